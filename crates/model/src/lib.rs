@@ -1,0 +1,19 @@
+//! The vocabulary that every role shares. Nothing here does I/O.
+
+mod class;
+mod count;
+mod customers;
+mod limits;
+mod missing;
+mod plan;
+mod rule;
+mod time;
+
+pub use class::{Class, ClassSet, Protocol};
+pub use count::{Count, Volume};
+pub use customers::{Customers, Row, RowId, subnet_of};
+pub use limits::{ClassLimit, Level, Limit, Limits};
+pub use missing::{Missing, MissingKind};
+pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};
+pub use rule::{Action, Crossing, Filter, RuleId};
+pub use time::{Epoch, Instant, SLICE_MS, SLICES, Time};

@@ -1,0 +1,5 @@
+//! Mergeable one-second sketches whose error bound is certain.
+
+mod block;
+
+pub use block::Block;

@@ -1,0 +1,78 @@
+//! From a collector to the replicas of a shard, and back.
+
+use std::net::IpAddr;
+
+use floodwall_model::{Count, Epoch, Time, Volume};
+use floodwall_sketch::Block;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
+pub type Incarnation = u64;
+
+/// A step of one collector's stream to one shard. Its identity is the incarnation and the sequence number.
+///
+/// One is sent at least four times a second, even if it holds nothing: that is the heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    pub incarnation: Incarnation,
+    /// Counts from zero for each incarnation and shard.
+    pub sequence: u64,
+    /// When the newest datagram in it arrived, or when the socket was last found empty. A resent delta
+    /// keeps its time.
+    pub read_at: Time,
+    /// The first window that this incarnation listened through. It will close no earlier one.
+    pub first_window: Epoch,
+    /// Every exporter has reported its traffic up to here, as far as the collector can tell.
+    pub seen_through: Time,
+    pub blocks: Vec<Block>,
+    pub closes: Vec<Close>,
+    pub sightings: Vec<Sighting>,
+}
+
+/// A collector's word that a window has had its time.
+///
+/// A later close for the same window replaces this one: what was lacking arrived, or a record came late.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Close {
+    pub epoch: Epoch,
+    /// The sum of the blocks that this stream has carried for the window. A replica that holds less has
+    /// missed some.
+    pub total: Count,
+    /// Empty if the collector has all of the window.
+    pub gaps: Vec<Gap>,
+}
+
+/// Something that a collector lacks for a window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    /// `None` for a loss that cannot be laid to one exporter, such as a socket drop.
+    pub exporter: Option<IpAddr>,
+    pub reason: String,
+    /// The most that is lacking, as a part of that exporter's (or the collector's) second: 0 to 1.
+    pub part: f32,
+}
+
+/// What a collector saw in one second of the traffic that a rule's target received.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub target: IpNet,
+    pub epoch: Epoch,
+    pub detail: Detail,
+}
+
+/// Where a target's traffic came from. Ports and sources are the heaviest few; exporters are all there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detail {
+    pub exporters: Vec<(IpAddr, Volume)>,
+    pub source_ports: Vec<(u16, Volume)>,
+    pub destination_ports: Vec<(u16, Volume)>,
+    pub source_networks: Vec<(IpNet, Volume)>,
+}
+
+/// A replica needs nothing more of this stream below `next`. Sent a few times a second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub incarnation: Incarnation,
+    pub next: u64,
+}

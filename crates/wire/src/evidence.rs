@@ -1,0 +1,30 @@
+//! From an aggregator to every controller.
+
+use floodwall_model::{Class, Crossing, Epoch, Missing, Volume};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::delta::Detail;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// Sent at once, and again a few times a second until the aggregator sees a rule that answers it or
+    /// the evidence is ten seconds old.
+    Crossings(Vec<Crossing>),
+    /// How every ruled target of the shard fared in one second. Sent about two seconds after it ends, and
+    /// again if more arrives for it.
+    Readings { epoch: Epoch, readings: Vec<Reading> },
+}
+
+/// One ruled target in one second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub target: IpNet,
+    /// The upper end of its traffic, less that of narrower targets that are over their limits or ruled.
+    pub seen: Vec<(Class, Volume)>,
+    /// What the missing records could have carried. `None` if this replica cannot tell.
+    pub allowance: Option<Volume>,
+    /// What the allowance is for.
+    pub missing: Vec<Missing>,
+    pub detail: Detail,
+}

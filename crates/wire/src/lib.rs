@@ -1,0 +1,49 @@
+//! The messages that nodes exchange, in the order of the data's path.
+
+pub mod delta;
+pub mod edge;
+pub mod evidence;
+pub mod query;
+pub mod rules;
+
+use floodwall_model::Role;
+use serde::{Deserialize, Serialize};
+
+/// The version of this format. Peers state it when they connect.
+pub const VERSION: u32 = 1;
+
+/// One frame between two nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Delta(delta::Delta),
+    Ack(delta::Ack),
+
+    Evidence(evidence::Evidence),
+
+    Rules(rules::RuleUpdate),
+
+    Edge(edge::EdgeReport),
+
+    Query(query::Query),
+    Answer(query::Answer),
+}
+
+impl Message {
+    /// Whether a node whose certificate has role `from` may send this to one with role `to`.
+    pub fn allowed(&self, from: Role, to: Role) -> bool {
+        use Role::{Aggregator, Collector, Controller, Enforcer};
+        match self {
+            Self::Delta(_) => (from, to) == (Collector, Aggregator),
+            Self::Ack(_) => (from, to) == (Aggregator, Collector),
+
+            Self::Evidence(_) => (from, to) == (Aggregator, Controller),
+
+            Self::Rules(_) => from == Controller && to != Controller,
+
+            Self::Edge(_) => (from, to) == (Enforcer, Controller),
+
+            Self::Query(_) => (from, to) == (Controller, Aggregator),
+            Self::Answer(_) => (from, to) == (Aggregator, Controller),
+        }
+    }
+}
