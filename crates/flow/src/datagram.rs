@@ -1,0 +1,185 @@
+//! What one datagram held.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    NetflowV5,
+    NetflowV9,
+    Ipfix,
+    Sflow,
+}
+
+impl Format {
+    pub const fn name(self) -> &'static str {
+        ["netflow_v5", "netflow_v9", "ipfix", "sflow"][self as usize]
+    }
+}
+
+/// One sequence of datagrams, with its own counter and uptime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    /// The datagram's source. An IPv4 address is never in its IPv6-mapped form.
+    pub source: SocketAddr,
+    pub format: Format,
+    /// v5: the engine's type and ID. v9: the source ID. IPFIX: the observation domain. sFlow: the sub-agent.
+    pub domain: u32,
+    /// The address by which an sFlow agent calls itself. Anyone can claim any.
+    pub agent: Option<IpAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub stream: StreamId,
+    pub sequence: u32,
+    /// The exporter's clock. v5 has milliseconds (or zeros in their place), v9 and IPFIX whole seconds.
+    /// sFlow has none.
+    pub unix_ms: Option<i64>,
+    /// IPFIX has none.
+    pub uptime_ms: Option<u32>,
+}
+
+/// A decoded datagram. One value is reused for every datagram, so decoding does not allocate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    pub header: Header,
+    /// The records that describe IP traffic.
+    pub records: Vec<Record>,
+    /// Every flow record or flow sample in the datagram, skipped ones too.
+    pub flow_records: u32,
+    pub options_records: u32,
+    /// Template and options template records.
+    pub template_records: u32,
+    /// What was left out of `records`, and why.
+    pub skips: Skips,
+    /// When the exporter booted by its own clock, if it has ever said (IPFIX field 160).
+    pub boot_unix_ms: Option<i64>,
+    /// The flow cache's timeouts, if the exporter has ever announced them.
+    pub timeouts: Timeouts,
+    /// An entry for each sFlow flow sample, in order.
+    pub sample_sources: Vec<SampleSource>,
+}
+
+impl Datagram {
+    /// How far the next datagram's sequence number should be past this one's, by the format's rule.
+    /// `None` if the rule counts records and some could not be counted.
+    pub fn sequence_step(&self) -> Option<u32> {
+        match self.header.stream.format {
+            Format::NetflowV5 => Some(self.flow_records),
+            Format::NetflowV9 | Format::Sflow => Some(1),
+            Format::Ipfix => {
+                let uncounted = self.skips.get(Skip::UnknownTemplate) + self.skips.get(Skip::Malformed);
+                (uncounted == 0).then_some(self.flow_records + self.options_records)
+            }
+        }
+    }
+}
+
+impl Default for Datagram {
+    fn default() -> Self {
+        let source = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0);
+        let stream = StreamId { source, format: Format::Ipfix, domain: 0, agent: None };
+        Self {
+            header: Header { stream, sequence: 0, unix_ms: None, uptime_ms: None },
+            records: Vec::new(),
+            flow_records: 0,
+            options_records: 0,
+            template_records: 0,
+            skips: Skips::default(),
+            boot_unix_ms: None,
+            timeouts: Timeouts::default(),
+            sample_sources: Vec::new(),
+        }
+    }
+}
+
+/// Fields 36 and 37, in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeouts {
+    pub active_s: Option<u32>,
+    pub idle_s: Option<u32>,
+}
+
+/// The counters of the data source that took an sFlow sample. Both wrap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SampleSource {
+    /// The source's type in the high half and its index in the low.
+    pub id: u64,
+    /// Rises by one with each of the source's flow samples.
+    pub sequence: u32,
+    /// Samples that the agent has lost since it started.
+    pub drops: u32,
+}
+
+/// Why part of a datagram gave no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Skip {
+    /// A set whose template has not arrived.
+    UnknownTemplate,
+    /// A set, sample or record that is cut short or contradicts its own length.
+    Malformed,
+    /// A template that cannot describe a record, or for which there is no room.
+    RefusedTemplate,
+    /// A record or sample with no IP destination, such as ARP or a layer 2 flow.
+    NotIp,
+    /// A record with only running totals (fields 85 and 86), which cannot be summed.
+    TotalsOnly,
+    /// A record with no counters at all, such as a NAT or firewall event.
+    NoCounters,
+    /// An sFlow sample that is not a flow sample: interface counters, or a vendor's own kind.
+    NotAFlowSample,
+}
+
+impl Skip {
+    pub const ALL: [Self; 7] = [
+        Self::UnknownTemplate,
+        Self::Malformed,
+        Self::RefusedTemplate,
+        Self::NotIp,
+        Self::TotalsOnly,
+        Self::NoCounters,
+        Self::NotAFlowSample,
+    ];
+
+    /// Its label in metrics.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::UnknownTemplate => "unknown_template",
+            Self::Malformed => "malformed",
+            Self::RefusedTemplate => "refused_template",
+            Self::NotIp => "not_ip",
+            Self::TotalsOnly => "totals_only",
+            Self::NoCounters => "no_counters",
+            Self::NotAFlowSample => "not_a_flow_sample",
+        }
+    }
+
+    /// Whether customers' traffic may have gone uncounted, so that a window is not whole.
+    pub const fn hides_traffic(self) -> bool {
+        matches!(self, Self::UnknownTemplate | Self::Malformed | Self::TotalsOnly)
+    }
+}
+
+/// A count for each [`Skip`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Skips([u32; Skip::ALL.len()]);
+
+impl Skips {
+    pub fn add(&mut self, reason: Skip, count: u32) {
+        self.0[reason as usize] += count;
+    }
+
+    pub fn get(&self, reason: Skip) -> u32 {
+        self.0[reason as usize]
+    }
+
+    /// The reasons that occurred, with their counts.
+    pub fn iter(&self) -> impl Iterator<Item = (Skip, u32)> {
+        Skip::ALL.into_iter().zip(self.0).filter(|(_, count)| *count > 0)
+    }
+}

@@ -1,0 +1,78 @@
+//! One flow record or packet sample, in the same shape for every format.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+
+/// Traffic as its exporter reported it: not scaled, and in the exporter's own time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub src: IpAddr,
+    pub dst: IpAddr,
+    /// The IP protocol number, past any IPv6 extension headers.
+    pub protocol: u8,
+    pub src_port: u16,
+    pub dst_port: u16,
+    /// For a flow, the union of its packets' flags.
+    pub tcp_flags: u8,
+    /// A fragment after the first, which has no ports.
+    pub later_fragment: bool,
+    pub packets: u64,
+    /// IP bytes in a flow record; the frame's length in a packet sample.
+    pub bytes: u64,
+    /// One packet in this many was sampled. `None` while the exporter has not said, or has said zero.
+    pub sampling_rate: Option<NonZeroU32>,
+    pub times: FlowTimes,
+    pub direction: Direction,
+    /// The SNMP index of the interface by which the traffic came in, or zero if unknown.
+    pub input: u32,
+    /// The same for the interface by which it left.
+    pub output: u32,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self {
+            src: Ipv4Addr::UNSPECIFIED.into(),
+            dst: Ipv4Addr::UNSPECIFIED.into(),
+            protocol: 0,
+            src_port: 0,
+            dst_port: 0,
+            tcp_flags: 0,
+            later_fragment: false,
+            packets: 0,
+            bytes: 0,
+            sampling_rate: None,
+            times: FlowTimes::Unknown,
+            direction: Direction::Unknown,
+            input: 0,
+            output: 0,
+        }
+    }
+}
+
+/// When a flow's first and last packets passed, by the exporter's clock and unchecked: the end may lie
+/// before the start, or in the future. A record with only one of the two has it as both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlowTimes {
+    /// A flow record that carries no time.
+    Unknown,
+    /// A packet sample with no time of its own. It was taken as its datagram was sent.
+    AtExport,
+    /// Milliseconds of uptime, which wrap. IPFIX headers have no uptime: see [`Datagram::boot_unix_ms`].
+    ///
+    /// [`Datagram::boot_unix_ms`]: crate::Datagram::boot_unix_ms
+    Uptime { start_ms: u32, end_ms: u32 },
+    /// Unix milliseconds. Fields in seconds, in NTP format and relative to the header are all converted.
+    Unix { start_ms: i64, end_ms: i64 },
+}
+
+/// On which side of the router the traffic was observed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// The record does not say.
+    Unknown,
+    /// Field 61 is 0, or an sFlow sample's data source is its input interface.
+    Ingress,
+    /// Field 61 is 1, or an sFlow sample's data source is its output interface and not its input.
+    Egress,
+}
