@@ -3,6 +3,7 @@
 mod class;
 mod count;
 mod customers;
+mod exporter;
 mod limits;
 mod missing;
 mod plan;
@@ -12,6 +13,7 @@ mod time;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, Row, RowId, subnet_of};
+pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
 pub use limits::{ClassLimit, Level, Limit, Limits};
 pub use missing::{Missing, MissingKind};
 pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};

@@ -1,0 +1,6 @@
+//! What a collector knows of its routers.
+#![allow(dead_code)]
+
+mod settings;
+
+pub use settings::{Router, Settings, SettingsError};

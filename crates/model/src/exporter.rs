@@ -1,0 +1,95 @@
+//! What a collector reports of each router.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExporterState {
+    /// In its first five seconds. Its windows are partial.
+    WarmingUp,
+    Live,
+    /// Quiet for much longer than is usual for it. Windows are partial.
+    Silent,
+    /// Silent for over ten minutes. Windows no longer wait for it.
+    Gone,
+}
+
+/// One exporter as one collector sees it. Counters run from when that collector first heard from it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExporterHealth {
+    pub address: IpAddr,
+    pub state: ExporterState,
+    pub formats: Vec<String>,
+    pub last_heard_ms_ago: i64,
+    pub records_per_second: u64,
+    /// The rates being applied, one for each sampler. Empty while unknown.
+    pub sampling_rates: Vec<u32>,
+    pub sampling_rate_overridden: bool,
+    /// How far its clock is ahead of true time. `None` for sFlow, which does not carry the time of day.
+    pub clock_error_ms: Option<i64>,
+    /// How closely its records can be placed in time.
+    pub clock_precision_ms: i64,
+    /// The longest recent time from a flow's first packet to the sending of its record.
+    pub export_lag_ms: i64,
+    /// How long after its end a window waits for this exporter.
+    pub wait_ms: i64,
+    /// Whether it exports promptly enough for a flood to be blocked within three seconds of starting.
+    pub fast_enough: bool,
+    /// False if it breaks its format's sequence rule, so that loss cannot be told.
+    pub loss_known: bool,
+    #[serde(flatten)]
+    pub counters: ExporterCounters,
+    /// What an operator should look into, in words.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExporterCounters {
+    pub datagrams: u64,
+    /// Records passed on to be counted.
+    pub records: u64,
+    pub duplicate_datagrams: u64,
+    /// Sequence numbers that never arrived: records for v5 and IPFIX, datagrams for v9 and sFlow.
+    pub lost: u64,
+    /// Samples that an sFlow agent says it dropped before sending.
+    pub agent_drops: u64,
+    pub restarts: u64,
+    pub clock_steps: u64,
+    /// Sets given up on because their template did not come in time.
+    pub unknown_templates: u64,
+    /// Datagrams, sets or records that were malformed, or carried only running totals.
+    pub unusable: u64,
+    /// Records given up on because their sampling rate was unknown or absurd.
+    pub unknown_rate_records: u64,
+    pub sampling_rate_changes: u64,
+    /// Records left out for their direction or interface.
+    pub filtered_records: u64,
+    /// Records with no believable time, placed at the time of sending.
+    pub untimed_records: u64,
+    /// Records for a window that had already closed.
+    pub late_records: u64,
+}
+
+impl ExporterCounters {
+    /// Each counter with its name, for metrics.
+    pub fn named(&self) -> [(&'static str, u64); 14] {
+        [
+            ("datagrams", self.datagrams),
+            ("records", self.records),
+            ("duplicate_datagrams", self.duplicate_datagrams),
+            ("lost", self.lost),
+            ("agent_drops", self.agent_drops),
+            ("restarts", self.restarts),
+            ("clock_steps", self.clock_steps),
+            ("unknown_templates", self.unknown_templates),
+            ("unusable", self.unusable),
+            ("unknown_rate_records", self.unknown_rate_records),
+            ("sampling_rate_changes", self.sampling_rate_changes),
+            ("filtered_records", self.filtered_records),
+            ("untimed_records", self.untimed_records),
+            ("late_records", self.late_records),
+        ]
+    }
+}
