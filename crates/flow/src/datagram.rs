@@ -55,7 +55,7 @@ pub struct Datagram {
     pub options_records: u32,
     /// Template and options template records.
     pub template_records: u32,
-    /// What was left out of `records`, and why.
+    /// What gave no record, or a record with no counters, and why.
     pub skips: Skips,
     /// When the exporter booted by its own clock, if it has ever said (IPFIX field 160).
     pub boot_unix_ms: Option<i64>,
@@ -66,6 +66,17 @@ pub struct Datagram {
 }
 
 impl Datagram {
+    /// Empties it for a new datagram, keeping its buffers.
+    pub(crate) fn begin(&mut self, header: Header) {
+        self.header = header;
+        self.records.clear();
+        self.sample_sources.clear();
+        (self.flow_records, self.options_records, self.template_records) = (0, 0, 0);
+        self.skips = Skips::default();
+        self.boot_unix_ms = None;
+        self.timeouts = Timeouts::default();
+    }
+
     /// How far the next datagram's sequence number should be past this one's, by the format's rule.
     /// `None` if the rule counts records and some could not be counted.
     pub fn sequence_step(&self) -> Option<u32> {
@@ -116,7 +127,7 @@ pub struct SampleSource {
     pub drops: u32,
 }
 
-/// Why part of a datagram gave no record.
+/// Why part of a datagram adds no traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Skip {
     /// A set whose template has not arrived.
@@ -127,9 +138,9 @@ pub enum Skip {
     RefusedTemplate,
     /// A record or sample with no IP destination, such as ARP or a layer 2 flow.
     NotIp,
-    /// A record with only running totals (fields 85 and 86), which cannot be summed.
+    /// A record with only running totals (fields 85 and 86), which cannot be summed. It is kept, with zero counters.
     TotalsOnly,
-    /// A record with no counters at all, such as a NAT or firewall event.
+    /// A record with no counters at all, such as a NAT or firewall event. It is kept too.
     NoCounters,
     /// An sFlow sample that is not a flow sample: interface counters, or a vendor's own kind.
     NotAFlowSample,

@@ -50,6 +50,13 @@ impl Default for Record {
     }
 }
 
+/// Flow caches have no flag for a later fragment. They report it with both ports zero.
+#[inline]
+pub(crate) fn looks_like_fragment(protocol: u8, src_port: u16, dst_port: u16) -> bool {
+    const UDP: u8 = 17;
+    protocol == UDP && src_port == 0 && dst_port == 0
+}
+
 /// When a flow's first and last packets passed, by the exporter's clock and unchecked: the end may lie
 /// before the start, or in the future. A record with only one of the two has it as both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,0 +1,54 @@
+//! Tells the formats apart, and holds what exporters have said before.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::sessions::Sessions;
+use crate::{Datagram, sets, sflow, v5};
+
+/// Why a whole datagram was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// Other traffic on the port, or a version such as NetFlow v7 or sFlow v4.
+    #[error("not NetFlow v5, NetFlow v9, IPFIX or sFlow v5")]
+    UnknownFormat,
+    /// Cut short on the way, or in a capture by its snap length.
+    #[error("shorter than its header says")]
+    Truncated,
+}
+
+/// Decodes datagrams from any number of exporters.
+///
+/// Serialising it saves their templates, sampling rates and timeouts.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Decoder {
+    sessions: Sessions,
+    /// Room to lay out a record that has fields of variable length.
+    #[serde(skip)]
+    scratch: Vec<u8>,
+}
+
+impl Decoder {
+    /// Decodes one UDP payload into `out`. After an error, `out` holds nothing of use.
+    pub fn decode(&mut self, source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Result<(), Refused> {
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        match payload {
+            [0, 5, ..] => v5::decode(source, payload, out),
+            [0, 9 | 10, ..] => sets::decode(&mut self.sessions, &mut self.scratch, source, payload, out),
+            [0, 0, 0, 5, ..] => sflow::decode(source, payload, out),
+            _ => return Err(Refused::UnknownFormat),
+        }
+        .ok_or(Refused::Truncated)
+    }
+
+    /// Rises whenever a template, rate or timeout is new or different, so that it is worth saving again.
+    pub fn revision(&self) -> u64 {
+        self.sessions.revision()
+    }
+
+    /// How many templates are held.
+    pub fn templates(&self) -> usize {
+        self.sessions.templates()
+    }
+}

@@ -1,0 +1,142 @@
+//! The information elements that are read, and where they lie in a record.
+
+/// Element IDs from the IANA IPFIX registry. NetFlow v9 shares them.
+pub(crate) mod id {
+    pub(crate) const BYTES: u16 = 1;
+    pub(crate) const PACKETS: u16 = 2;
+    pub(crate) const PROTOCOL: u16 = 4;
+    pub(crate) const TCP_FLAGS: u16 = 6;
+    pub(crate) const SRC_PORT: u16 = 7;
+    pub(crate) const SRC_V4: u16 = 8;
+    pub(crate) const INPUT: u16 = 10;
+    pub(crate) const DST_PORT: u16 = 11;
+    pub(crate) const DST_V4: u16 = 12;
+    pub(crate) const OUTPUT: u16 = 14;
+    pub(crate) const END_UPTIME: u16 = 21;
+    pub(crate) const START_UPTIME: u16 = 22;
+    pub(crate) const SRC_V6: u16 = 27;
+    pub(crate) const DST_V6: u16 = 28;
+    pub(crate) const SAMPLING_INTERVAL: u16 = 34;
+    pub(crate) const ACTIVE_TIMEOUT: u16 = 36;
+    pub(crate) const IDLE_TIMEOUT: u16 = 37;
+    pub(crate) const SAMPLER: u16 = 48;
+    pub(crate) const SAMPLER_INTERVAL: u16 = 50;
+    pub(crate) const DIRECTION: u16 = 61;
+    pub(crate) const TOTAL_BYTES: u16 = 85;
+    pub(crate) const TOTAL_PACKETS: u16 = 86;
+    pub(crate) const FRAGMENT_OFFSET: u16 = 88;
+    pub(crate) const LAYER2_SECTION: u16 = 104;
+    pub(crate) const TEMPLATE: u16 = 145;
+    pub(crate) const START_SECONDS: u16 = 150;
+    pub(crate) const END_SECONDS: u16 = 151;
+    pub(crate) const START_MILLISECONDS: u16 = 152;
+    pub(crate) const END_MILLISECONDS: u16 = 153;
+    pub(crate) const START_MICROSECONDS: u16 = 154;
+    pub(crate) const END_MICROSECONDS: u16 = 155;
+    pub(crate) const START_NANOSECONDS: u16 = 156;
+    pub(crate) const END_NANOSECONDS: u16 = 157;
+    pub(crate) const START_BEFORE_EXPORT: u16 = 158;
+    pub(crate) const END_BEFORE_EXPORT: u16 = 159;
+    pub(crate) const BOOT_TIME: u16 = 160;
+    pub(crate) const DURATION_MILLISECONDS: u16 = 161;
+    pub(crate) const DURATION_MICROSECONDS: u16 = 162;
+    pub(crate) const UDP_SRC_PORT: u16 = 180;
+    pub(crate) const UDP_DST_PORT: u16 = 181;
+    pub(crate) const TCP_SRC_PORT: u16 = 182;
+    pub(crate) const TCP_DST_PORT: u16 = 183;
+    pub(crate) const SELECTOR: u16 = 302;
+    pub(crate) const PACKET_INTERVAL: u16 = 305;
+    pub(crate) const PACKET_SPACE: u16 = 306;
+    pub(crate) const TIME_INTERVAL: u16 = 307;
+    pub(crate) const TIME_SPACE: u16 = 308;
+    pub(crate) const SAMPLE_SIZE: u16 = 309;
+    pub(crate) const POPULATION: u16 = 310;
+    pub(crate) const PROBABILITY: u16 = 311;
+    pub(crate) const FRAME_SIZE: u16 = 312;
+    pub(crate) const IP_SECTION: u16 = 313;
+    pub(crate) const FRAME_SECTION: u16 = 315;
+    pub(crate) const OBSERVED_SECONDS: u16 = 322;
+    pub(crate) const OBSERVED_MILLISECONDS: u16 = 323;
+    pub(crate) const OBSERVED_MICROSECONDS: u16 = 324;
+    pub(crate) const OBSERVED_NANOSECONDS: u16 = 325;
+    /// Reserved in the registry. It stands here for every enterprise field and v9 scope that is not read.
+    pub(crate) const IGNORED: u16 = 0;
+}
+
+/// An unsigned number of one to eight bytes in a record. An absent one has no bytes and reads as zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Number {
+    offset: u16,
+    len: u8,
+    /// Right shift and mask that turn the eight bytes at `offset` into the value.
+    shift: u8,
+    mask: u64,
+}
+
+impl Number {
+    pub(crate) fn is_present(self) -> bool {
+        self.len > 0
+    }
+
+    /// This field if the template has it, else the other.
+    pub(crate) fn or(self, other: Self) -> Self {
+        if self.is_present() { self } else { other }
+    }
+
+    /// `record` may run on past the record's end. One load then serves every width, with no branch on it.
+    #[inline(always)]
+    pub(crate) fn read(self, record: &[u8]) -> u64 {
+        let offset = usize::from(self.offset);
+        match record.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
+            Some(word) => u64::from_be_bytes(*word) >> self.shift & self.mask,
+            None => self.read_near_end(record),
+        }
+    }
+
+    #[inline(never)]
+    fn read_near_end(self, record: &[u8]) -> u64 {
+        let bytes = record.iter().skip(self.offset.into()).take(self.len.into());
+        bytes.fold(0, |value, byte| value << 8 | u64::from(*byte))
+    }
+
+    #[inline]
+    pub(crate) fn get(self, record: &[u8]) -> Option<u64> {
+        self.is_present().then(|| self.read(record))
+    }
+
+    /// Reads a float of four or eight bytes.
+    pub(crate) fn get_float(self, record: &[u8]) -> Option<f64> {
+        match self.len {
+            4 => Some(f32::from_bits(self.read(record) as u32).into()),
+            8 => Some(f64::from_bits(self.read(record))),
+            _ => None,
+        }
+    }
+}
+
+/// A template's fields of fixed length, each at its offset in a record without the others.
+///
+/// Of a repeated field the first counts, which in a tunnel's record is the outer header's.
+pub(crate) struct Offsets(pub(crate) Vec<Placed>);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Placed {
+    pub(crate) id: u16,
+    pub(crate) offset: u16,
+    pub(crate) len: u16,
+}
+
+impl Offsets {
+    pub(crate) fn number(&self, id: u16) -> Number {
+        let field = self.0.iter().find(|field| field.id == id && (1..=8).contains(&field.len));
+        field.map_or_else(Number::default, |field| {
+            let len = field.len as u8;
+            Number { offset: field.offset, len, shift: 64 - 8 * len, mask: u64::MAX }
+        })
+    }
+
+    /// The offset of a field that must have exactly this length.
+    pub(crate) fn exact(&self, id: u16, len: u16) -> Option<u16> {
+        self.0.iter().find(|field| field.id == id && field.len == len).map(|field| field.offset)
+    }
+}

@@ -1,0 +1,61 @@
+//! An options template, compiled: what its records announce about the exporter.
+
+use crate::field::{Number, Offsets, id};
+use crate::rates::{RateFields, Scope};
+use crate::sessions::Announced;
+
+#[derive(Clone, Debug)]
+pub(crate) struct OptionsLayout {
+    interface: Number,
+    template: Number,
+    sampler: Number,
+    rate: Option<RateFields>,
+    active_timeout: Number,
+    idle_timeout: Number,
+    boot_time: Number,
+}
+
+impl OptionsLayout {
+    /// `all` includes the scopes.
+    pub(crate) fn new(scopes: &Offsets, all: &Offsets) -> Self {
+        Self {
+            // Some exporters give a system scope, and name the interface among the other fields.
+            interface: all.number(id::INPUT).or(scopes.number(id::OUTPUT)),
+            template: scopes.number(id::TEMPLATE),
+            sampler: all.number(id::SELECTOR).or(all.number(id::SAMPLER)),
+            rate: RateFields::new(all),
+            active_timeout: all.number(id::ACTIVE_TIMEOUT),
+            idle_timeout: all.number(id::IDLE_TIMEOUT),
+            boot_time: all.number(id::BOOT_TIME),
+        }
+    }
+
+    /// Notes what a record announces. Returns whether any of it is news.
+    pub(crate) fn apply(&self, record: &[u8], announced: &mut Announced) -> bool {
+        let before = (announced.timeouts, announced.boot_unix_ms);
+        let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
+        announced.timeouts.active_s = seconds(self.active_timeout).or(announced.timeouts.active_s);
+        announced.timeouts.idle_s = seconds(self.idle_timeout).or(announced.timeouts.idle_s);
+        announced.boot_unix_ms = boot_unix_ms(self.boot_time, record).or(announced.boot_unix_ms);
+
+        let new_rate = self.rate.is_some_and(|rate| {
+            announced.rates.announce(self.sampler.get(record), self.scope(record), rate.read(record))
+        });
+        new_rate || before != (announced.timeouts, announced.boot_unix_ms)
+    }
+
+    /// No interface or template has the number zero, so that value speaks for all of them.
+    fn scope(&self, record: &[u8]) -> Scope {
+        match (self.interface.read(record) as u32, self.template.read(record) as u16) {
+            (0, 0) => Scope::System,
+            (0, template) => Scope::Template(template),
+            (interface, _) => Scope::Interface(interface),
+        }
+    }
+}
+
+/// The boot time in a record, unless it is absent, zero or beyond any calendar.
+#[inline]
+pub(crate) fn boot_unix_ms(field: Number, record: &[u8]) -> Option<i64> {
+    field.get(record).filter(|ms| (1..1 << 48).contains(ms)).map(|ms| ms as i64)
+}

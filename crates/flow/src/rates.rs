@@ -1,0 +1,143 @@
+//! Sampling rates: the fields that state one, and which announced rate applies to a record.
+//!
+//! A rate that is too high causes false blocks, so none is guessed. A record that no announcement covers
+//! has no rate.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::field::{Number, Offsets, id};
+
+/// The most rates kept for one session.
+const MAX_RATES: usize = 4096;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RateFields {
+    size: Number,
+    population: Number,
+    interval: Number,
+    space: Number,
+    probability: Number,
+    sampler_interval: Number,
+    sampling_interval: Number,
+}
+
+impl RateFields {
+    /// `None` if the template has no field that could state a rate.
+    pub(crate) fn new(offsets: &Offsets) -> Option<Self> {
+        let number = |element| offsets.number(element);
+        let (interval, space) = match number(id::PACKET_SPACE).is_present() {
+            true => (id::PACKET_INTERVAL, id::PACKET_SPACE),
+            false => (id::TIME_INTERVAL, id::TIME_SPACE),
+        };
+        let fields = Self {
+            size: number(id::SAMPLE_SIZE),
+            population: number(id::POPULATION),
+            interval: number(interval),
+            space: number(space),
+            probability: number(id::PROBABILITY),
+            sampler_interval: number(id::SAMPLER_INTERVAL),
+            sampling_interval: number(id::SAMPLING_INTERVAL),
+        };
+        [
+            fields.population,
+            fields.space,
+            fields.probability,
+            fields.sampler_interval,
+            fields.sampling_interval,
+        ]
+        .into_iter()
+        .any(Number::is_present)
+        .then_some(fields)
+    }
+
+    /// The first usable statement. An interval (305) without its space (306) is not one.
+    pub(crate) fn read(&self, record: &[u8]) -> Option<NonZeroU32> {
+        let whole = |rate: u64| NonZeroU32::new(rate.try_into().ok()?);
+        let ratio = |all: u64, sampled: u64| whole(all.saturating_add(sampled / 2).checked_div(sampled)?);
+        ratio(self.population.read(record), self.size.read(record))
+            .or_else(|| {
+                let interval = self.interval.read(record);
+                ratio(interval.saturating_add(self.space.get(record)?), interval)
+            })
+            .or_else(|| whole(self.probability.get_float(record)?.recip().round() as u64))
+            .or_else(|| whole(self.sampler_interval.read(record)))
+            .or_else(|| whole(self.sampling_interval.read(record)))
+    }
+}
+
+/// What an options record speaks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// The whole observation domain.
+    System,
+    Template(u16),
+    Interface(u32),
+}
+
+/// What a flow record offers for finding its rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Selection {
+    pub(crate) sampler: Option<u64>,
+    /// Where it was sampled, or zero.
+    pub(crate) interface: u32,
+    pub(crate) template: u16,
+}
+
+/// The rates that one session's options have announced, by sampler and scope.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rates {
+    announced: BTreeMap<(Option<u64>, Scope), NonZeroU32>,
+    /// Some rate has had an interface as its scope.
+    by_interface: bool,
+}
+
+impl Rates {
+    pub(crate) fn len(&self) -> usize {
+        self.announced.len()
+    }
+
+    pub(crate) fn vary_by_interface(&self) -> bool {
+        self.by_interface
+    }
+
+    /// Notes an announcement; a rate of `None` takes back the old one. Returns whether it is news.
+    pub(crate) fn announce(&mut self, sampler: Option<u64>, scope: Scope, rate: Option<NonZeroU32>) -> bool {
+        let key = (sampler, scope);
+        let Some(rate) = rate else { return self.announced.remove(&key).is_some() };
+        if self.announced.len() >= MAX_RATES && !self.announced.contains_key(&key) {
+            return false;
+        }
+        self.by_interface |= matches!(scope, Scope::Interface(_));
+        self.announced.insert(key, rate) != Some(rate)
+    }
+
+    /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
+    pub(crate) fn find(&self, selection: Selection) -> Option<NonZeroU32> {
+        let scopes =
+            [Scope::Interface(selection.interface), Scope::Template(selection.template), Scope::System];
+        let narrowest =
+            |sampler| scopes.iter().find_map(|scope| self.announced.get(&(sampler, *scope)).copied());
+        if let sampler @ Some(_) = selection.sampler {
+            // A sampler that is described for one interface is the same sampler on another.
+            let described =
+                self.announced.range((sampler, Scope::System)..=(sampler, Scope::Interface(u32::MAX)));
+            return narrowest(sampler).or_else(|| unanimous(described)).or_else(|| narrowest(None));
+        }
+        // The record does not name its sampler, or its interface. That is no matter if all that it could
+        // have come from agree.
+        let could_apply = |scope| {
+            scopes.contains(scope) || selection.interface == 0 && matches!(scope, Scope::Interface(_))
+        };
+        narrowest(None)
+            .or_else(|| unanimous(self.announced.iter().filter(|((_, scope), _)| could_apply(scope))))
+    }
+}
+
+fn unanimous<'a, K>(announced: impl Iterator<Item = (K, &'a NonZeroU32)>) -> Option<NonZeroU32> {
+    let mut rates = announced.map(|(_, rate)| *rate);
+    let first = rates.next()?;
+    rates.all(|rate| rate == first).then_some(first)
+}

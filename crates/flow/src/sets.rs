@@ -1,0 +1,225 @@
+//! NetFlow v9 (RFC 3954) and IPFIX (RFC 7011): a header, then sets of templates, options and flows.
+//!
+//! Sets are walked by their lengths, because v9's count of records is often wrong.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+
+use crate::cursor::Cursor;
+use crate::layout::FlowLayout;
+use crate::options::boot_unix_ms;
+use crate::rates::Selection;
+use crate::sessions::{Announced, Key, Sessions};
+use crate::template::{Definition, Layout, Template};
+use crate::{Datagram, Direction, Format, Header, Skip, StreamId};
+
+/// Set IDs from here up name the template of the data in them.
+const FIRST_TEMPLATE_ID: u16 = 256;
+
+pub(crate) fn decode(
+    sessions: &mut Sessions,
+    scratch: &mut Vec<u8>,
+    source: SocketAddr,
+    payload: &[u8],
+    out: &mut Datagram,
+) -> Option<()> {
+    let (header, mut sets) = header(source, payload)?;
+    out.begin(header);
+    let key = Key::from(header.stream);
+    let before = sessions.growth();
+
+    let mut reader =
+        Reader { sessions, scratch, key, format: header.stream.format, out, looked_ahead: false };
+    while let Some((id, body)) = next_set(&mut sets) {
+        reader.set(id, body, sets);
+    }
+    if !sets.only_padding() {
+        out.skips.add(Skip::Malformed, 1);
+    }
+
+    for announced in sessions.announcements(key) {
+        out.boot_unix_ms = out.boot_unix_ms.or(announced.boot_unix_ms);
+        out.timeouts.active_s = out.timeouts.active_s.or(announced.timeouts.active_s);
+        out.timeouts.idle_s = out.timeouts.idle_s.or(announced.timeouts.idle_s);
+    }
+    sessions.heard(key);
+    if sessions.growth() != before {
+        sessions.enforce_limits(key);
+    }
+    Some(())
+}
+
+/// The header, and the sets that follow it.
+fn header(source: SocketAddr, payload: &[u8]) -> Option<(Header, Cursor<'_>)> {
+    let mut cursor = Cursor(payload);
+    let (format, uptime_ms) = match (cursor.u16()?, cursor.u16()?) {
+        (9, _count) => (Format::NetflowV9, Some(cursor.u32()?)),
+        (_, len) => {
+            cursor = Cursor(payload.get(4..len.into())?);
+            (Format::Ipfix, None)
+        }
+    };
+    let (seconds, sequence, domain) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
+    let stream = StreamId { source, format, domain, agent: None };
+    Some((Header { stream, sequence, unix_ms: Some(i64::from(seconds) * 1000), uptime_ms }, cursor))
+}
+
+/// A set's ID and body. If there is no whole set, `sets` stays where it was.
+fn next_set<'a>(sets: &mut Cursor<'a>) -> Option<(u16, &'a [u8])> {
+    let mut cursor = *sets;
+    let (id, len) = (cursor.u16()?, cursor.u16()?);
+    let body = cursor.take(usize::from(len).checked_sub(4)?)?;
+    *sets = cursor;
+    Some((id, body))
+}
+
+struct Reader<'a> {
+    sessions: &'a mut Sessions,
+    scratch: &'a mut Vec<u8>,
+    key: Key,
+    format: Format,
+    out: &'a mut Datagram,
+    looked_ahead: bool,
+}
+
+impl Reader<'_> {
+    fn set(&mut self, id: u16, body: &[u8], later_sets: Cursor) {
+        let result = match self.holds_options_templates(id) {
+            Some(options) => self.templates(Cursor(body), options),
+            None if id >= FIRST_TEMPLATE_ID => match self.data(id, body) {
+                Err(Skip::UnknownTemplate) if !self.looked_ahead => {
+                    self.look_ahead(later_sets);
+                    self.data(id, body)
+                }
+                result => result,
+            },
+            None => Err(Skip::Malformed),
+        };
+        if let Err(reason) = result {
+            self.out.skips.add(reason, 1);
+        }
+    }
+
+    /// `None` unless the set holds templates of either kind.
+    fn holds_options_templates(&self, set_id: u16) -> Option<bool> {
+        match (self.format, set_id) {
+            (Format::NetflowV9, 0) | (Format::Ipfix, 2) => Some(false),
+            (Format::NetflowV9, 1) | (Format::Ipfix, 3) => Some(true),
+            _ => None,
+        }
+    }
+
+    fn templates(&mut self, mut body: Cursor, options: bool) -> Result<(), Skip> {
+        while body.0.len() >= 4 && !body.only_padding() {
+            let (id, definition) =
+                Definition::parse(&mut body, self.format, options).ok_or(Skip::Malformed)?;
+            self.out.template_records += 1;
+            // Over UDP, withdrawals are to be ignored (RFC 7011, section 8.4).
+            if !definition.is_withdrawal()
+                && (id < FIRST_TEMPLATE_ID || self.sessions.define(self.key, id, definition).is_err())
+            {
+                self.out.skips.add(Skip::RefusedTemplate, 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Data may come before its template in the same datagram. This learns the later templates whose IDs
+    /// are unknown; a new definition of a known ID must wait its turn. Faults are counted in that turn too.
+    fn look_ahead(&mut self, mut sets: Cursor) {
+        self.looked_ahead = true;
+        while let Some((set_id, body)) = next_set(&mut sets) {
+            let Some(options) = self.holds_options_templates(set_id) else { continue };
+            let mut body = Cursor(body);
+            while let Some((id, definition)) = Definition::parse(&mut body, self.format, options) {
+                if id >= FIRST_TEMPLATE_ID && self.sessions.template(self.key, id).is_none() {
+                    _ = self.sessions.define(self.key, id, definition);
+                }
+            }
+        }
+    }
+
+    fn data(&mut self, id: u16, body: &[u8]) -> Result<(), Skip> {
+        let template = self.sessions.template(self.key, id).ok_or(Skip::UnknownTemplate)?;
+        match &template.layout {
+            Layout::Flow(layout) => {
+                let rates = RateFinder::new(self.sessions, self.key, id);
+                flows(template, layout, rates, body, self.scratch, self.out)
+            }
+            Layout::Options(layout) => {
+                let (template, layout) = (template.clone(), layout.clone());
+                template.for_each_record(body, self.scratch, |record, _| {
+                    self.out.options_records += 1;
+                    self.sessions.announce(self.key, |announced| layout.apply(record, announced));
+                })
+            }
+        }
+    }
+}
+
+fn flows(
+    template: &Template,
+    layout: &FlowLayout,
+    mut rates: RateFinder,
+    body: &[u8],
+    scratch: &mut Vec<u8>,
+    out: &mut Datagram,
+) -> Result<(), Skip> {
+    let header_unix_ms = out.header.unix_ms.unwrap_or(0);
+    let before = out.records.len();
+    let result = template.for_each_record(body, scratch, |fields, section| {
+        out.flow_records += 1;
+        match layout.read(fields, section, header_unix_ms) {
+            Ok(mut record) => {
+                if record.sampling_rate.is_none() {
+                    let interface =
+                        if record.direction == Direction::Egress { record.output } else { record.input };
+                    record.sampling_rate = rates.find(layout.sampler.get(fields), interface);
+                }
+                out.records.push(record);
+            }
+            Err(reason) => out.skips.add(reason, 1),
+        }
+        if let boot @ Some(_) = boot_unix_ms(layout.boot_time, fields) {
+            out.boot_unix_ms = boot;
+        }
+    });
+    if let Some(reason) = layout.uncounted {
+        out.skips.add(reason, (out.records.len() - before) as u32);
+    }
+    result
+}
+
+/// Finds announced rates for one set. Neighbouring records nearly always share one, so the last is kept.
+struct RateFinder<'a> {
+    sessions: &'a Sessions,
+    key: Key,
+    template: u16,
+    by_interface: bool,
+    last: Option<(Selection, Option<NonZeroU32>)>,
+}
+
+impl<'a> RateFinder<'a> {
+    fn new(sessions: &'a Sessions, key: Key, template: u16) -> Self {
+        let by_interface = sessions.announcements(key).any(|announced| announced.rates.vary_by_interface());
+        Self { sessions, key, template, by_interface, last: None }
+    }
+
+    #[inline(always)]
+    fn find(&mut self, sampler: Option<u64>, interface: u32) -> Option<NonZeroU32> {
+        let interface = if self.by_interface { interface } else { 0 };
+        let selection = Selection { sampler, interface, template: self.template };
+        match self.last {
+            Some((last, rate)) if last == selection => rate,
+            _ => self.look_up(selection),
+        }
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, selection: Selection) -> Option<NonZeroU32> {
+        let find = |announced: &Announced| announced.rates.find(selection);
+        let rate = self.sessions.announcements(self.key).find_map(find);
+        self.last = Some((selection, rate));
+        rate
+    }
+}

@@ -1,0 +1,96 @@
+//! The many ways in which a template can give a flow's times.
+
+use crate::field::{Number, Offsets, id};
+use crate::{FlowTimes, Format};
+
+/// Seconds from 1900, where NTP time starts, to 1970.
+const NTP_TO_UNIX_S: u32 = 2_208_988_800;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Unit {
+    Uptime,
+    Milliseconds,
+    Ntp,
+    MicrosecondsBeforeExport,
+    Seconds,
+}
+
+/// Start and end elements, the most exact first.
+const CHOICES: [(Unit, u16, u16); 10] = [
+    (Unit::Milliseconds, id::START_MILLISECONDS, id::END_MILLISECONDS),
+    (Unit::Ntp, id::START_MICROSECONDS, id::END_MICROSECONDS),
+    (Unit::Ntp, id::START_NANOSECONDS, id::END_NANOSECONDS),
+    (Unit::MicrosecondsBeforeExport, id::START_BEFORE_EXPORT, id::END_BEFORE_EXPORT),
+    (Unit::Uptime, id::START_UPTIME, id::END_UPTIME),
+    (Unit::Seconds, id::START_SECONDS, id::END_SECONDS),
+    (Unit::Milliseconds, id::OBSERVED_MILLISECONDS, id::OBSERVED_MILLISECONDS),
+    (Unit::Ntp, id::OBSERVED_MICROSECONDS, id::OBSERVED_MICROSECONDS),
+    (Unit::Ntp, id::OBSERVED_NANOSECONDS, id::OBSERVED_NANOSECONDS),
+    (Unit::Seconds, id::OBSERVED_SECONDS, id::OBSERVED_SECONDS),
+];
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeFields {
+    unit: Unit,
+    start: Number,
+    end: Number,
+    /// Set only where it stands in for one of the two.
+    duration: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Duration {
+    field: Number,
+    units_per_ms: u64,
+    from_start: bool,
+}
+
+impl TimeFields {
+    pub(crate) fn new(format: Format, offsets: &Offsets) -> Option<Self> {
+        // A v9 header has its uptime to the millisecond and its clock only to the second.
+        let preferred =
+            (format == Format::NetflowV9).then_some((Unit::Uptime, id::START_UPTIME, id::END_UPTIME));
+        let (unit, start, end) = (preferred.into_iter().chain(CHOICES))
+            .map(|(unit, start, end)| (unit, offsets.number(start), offsets.number(end)))
+            .find(|(_, start, end)| start.is_present() || end.is_present())?;
+        let duration = [(id::DURATION_MILLISECONDS, 1), (id::DURATION_MICROSECONDS, 1000)]
+            .map(|(element, units_per_ms)| Duration {
+                field: offsets.number(element),
+                units_per_ms,
+                from_start: start.is_present(),
+            })
+            .into_iter()
+            .find(|duration| duration.field.is_present() && start.is_present() != end.is_present());
+        Some(Self { unit, start: start.or(end), end: end.or(start), duration })
+    }
+
+    #[inline(always)]
+    pub(crate) fn read(&self, record: &[u8], header_unix_ms: i64) -> FlowTimes {
+        let raw = [self.start.read(record), self.end.read(record)];
+        // Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
+        let signed = |value: u64| value.min(1 << 48) as i64;
+        let [mut start_ms, mut end_ms] = match self.unit {
+            Unit::Uptime => raw.map(signed),
+            Unit::MicrosecondsBeforeExport => raw.map(|ago| header_unix_ms - signed(ago) / 1000),
+            _ if raw == [0, 0] => return FlowTimes::Unknown,
+            Unit::Milliseconds => raw.map(signed),
+            Unit::Seconds => raw.map(|seconds| signed(seconds.saturating_mul(1000))),
+            Unit::Ntp => raw.map(ntp_to_unix_ms),
+        };
+        if let Some(duration) = self.duration {
+            let ms = signed(duration.field.read(record) / duration.units_per_ms);
+            if duration.from_start { end_ms += ms } else { start_ms -= ms }
+        }
+        match self.unit {
+            Unit::Uptime => FlowTimes::Uptime { start_ms: start_ms as u32, end_ms: end_ms as u32 },
+            _ => FlowTimes::Unix { start_ms, end_ms },
+        }
+    }
+}
+
+/// The subtraction wraps, which carries NTP's seconds past their overflow in 2036.
+fn ntp_to_unix_ms(stamp: u64) -> i64 {
+    let seconds = ((stamp >> 32) as u32).wrapping_sub(NTP_TO_UNIX_S);
+    let fraction_ms = ((stamp & 0xffff_ffff) * 1000 + (1 << 31)) >> 32;
+    i64::from(seconds) * 1000 + fraction_ms as i64
+}

@@ -1,0 +1,55 @@
+//! NetFlow v5: a 24-byte header, then records of one fixed shape.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+
+use crate::cursor::Cursor;
+use crate::record::looks_like_fragment;
+use crate::{Datagram, Direction, FlowTimes, Format, Header, Record, StreamId};
+
+const RECORD_LEN: usize = 48;
+/// The two bits above these name a sampling mode, which some routers leave zero though they sample.
+const RATE_BITS: u16 = 0x3fff;
+
+pub(crate) fn decode(source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Option<()> {
+    let mut cursor = Cursor(payload);
+    let (_version, count) = (cursor.u16()?, cursor.u16()?);
+    let (uptime_ms, seconds, nanoseconds) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
+    let (sequence, engine, sampling) = (cursor.u32()?, cursor.u16()?, cursor.u16()?);
+    let (records, _) = cursor.take(usize::from(count) * RECORD_LEN)?.as_chunks();
+
+    out.begin(Header {
+        stream: StreamId { source, format: Format::NetflowV5, domain: engine.into(), agent: None },
+        sequence,
+        unix_ms: Some(i64::from(seconds) * 1000 + i64::from(nanoseconds / 1_000_000).min(999)),
+        uptime_ms: Some(uptime_ms),
+    });
+    let rate = NonZeroU32::new((sampling & RATE_BITS).into());
+    out.flow_records = count.into();
+    out.records.extend(records.iter().map(|bytes| record(bytes, rate)));
+    Some(())
+}
+
+#[inline]
+fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record {
+    let four = |at: usize| [bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]];
+    let u32_at = |at| u32::from_be_bytes(four(at));
+    let u16_at = |at: usize| u16::from_be_bytes([bytes[at], bytes[at + 1]]);
+    let (src_port, dst_port, protocol) = (u16_at(32), u16_at(34), bytes[38]);
+    Record {
+        src: four(0).into(),
+        dst: four(4).into(),
+        input: u16_at(12).into(),
+        output: u16_at(14).into(),
+        packets: u32_at(16).into(),
+        bytes: u32_at(20).into(),
+        times: FlowTimes::Uptime { start_ms: u32_at(24), end_ms: u32_at(28) },
+        src_port,
+        dst_port,
+        tcp_flags: bytes[37],
+        protocol,
+        later_fragment: looks_like_fragment(protocol, src_port, dst_port),
+        sampling_rate,
+        direction: Direction::Unknown,
+    }
+}
