@@ -1,0 +1,170 @@
+//! A cluster's secrets: its certificate authority, a certificate for each node, and API tokens.
+//!
+//! A node's certificate carries `floodwall://ROLE/NAME` as an alternative name. Certificates do not expire,
+//! because a node must be able to connect with a clock that is wrong by any amount; a node is shut out by
+//! retiring it.
+
+use std::sync::Arc;
+
+use floodwall_model::Role;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, SanType,
+};
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+
+use crate::Peer;
+
+/// The server name in every node's certificate. The dialler checks the node's own name after the handshake.
+pub(crate) const SERVER_NAME: &str = "node.floodwall.internal";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertError {
+    #[error("cannot make a certificate: {0}")]
+    Make(#[from] rcgen::Error),
+    #[error("a certificate or key is not valid PEM: {0}")]
+    Pem(#[from] pem::Error),
+    #[error("a certificate or key cannot be used: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("the authority's certificate cannot be used: {0}")]
+    Authority(#[from] VerifierBuilderError),
+}
+
+/// The cluster's certificate authority.
+pub struct Authority {
+    cert_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, CertError> {
+        let key = KeyPair::generate()?;
+        let cert_pem = Self::params().self_signed(&key)?.pem();
+        Ok(Self { cert_pem, issuer: Issuer::new(Self::params(), key) })
+    }
+
+    /// An authority that was saved with [`Self::cert_pem`] and [`Self::key_pem`].
+    pub fn from_pem(cert_pem: &str, key_pem: &str) -> Result<Self, CertError> {
+        let issuer = Issuer::new(Self::params(), KeyPair::from_pem(key_pem)?);
+        Ok(Self { cert_pem: cert_pem.to_owned(), issuer })
+    }
+
+    pub fn cert_pem(&self) -> String {
+        self.cert_pem.clone()
+    }
+
+    pub fn key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// Makes a node's key and certificate. `hosts` are the names and addresses of its HTTPS server.
+    pub fn issue(&self, name: &str, role: Role, hosts: &[String]) -> Result<Credentials, CertError> {
+        let mut params = CertificateParams::new([&[SERVER_NAME.to_owned()], hosts].concat())?;
+        params.subject_alt_names.push(SanType::URI(format!("floodwall://{role}/{name}").try_into()?));
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        let cert_pem = params.signed_by(&key, &self.issuer)?.pem();
+        Ok(Credentials { authority_pem: self.cert_pem(), cert_pem, key_pem: key.serialize_pem() })
+    }
+
+    fn params() -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "floodwall cluster authority");
+        params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params
+    }
+}
+
+/// What one node needs to prove who it is and to check its peers. It has no `Debug`, so no log can show it.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority_pem: String,
+    pub cert_pem: String,
+    pub key_pem: String,
+}
+
+impl Credentials {
+    /// The node that the certificate names.
+    pub(crate) fn holder(&self) -> Result<Option<Peer>, CertError> {
+        Ok(holder(&self.certificate()?))
+    }
+
+    /// For dialling other nodes.
+    pub(crate) fn peer_client(&self) -> Result<ClientConfig, CertError> {
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(self.roots()?)
+            .with_client_auth_cert(vec![self.certificate()?], self.key()?)?;
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(config)
+    }
+
+    /// For accepting other nodes, which must show a certificate.
+    pub(crate) fn peer_server(&self) -> Result<ServerConfig, CertError> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![self.certificate()?], self.key()?)?;
+        config.send_tls13_tickets = 0;
+        Ok(config)
+    }
+
+    /// For HTTPS, whose clients show a token instead.
+    pub(crate) fn https_server(&self) -> Result<ServerConfig, CertError> {
+        Ok(ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(vec![self.certificate()?], self.key()?)?)
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>, CertError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(self.authority_pem.as_bytes())?)?;
+        Ok(Arc::new(roots))
+    }
+
+    fn certificate(&self) -> Result<CertificateDer<'static>, pem::Error> {
+        CertificateDer::from_pem_slice(self.cert_pem.as_bytes())
+    }
+
+    fn key(&self) -> Result<PrivateKeyDer<'static>, pem::Error> {
+        PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
+    }
+}
+
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// The node that a certificate names. It does not check the signature.
+pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Option<Peer> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let identity = parsed.valid_uri_names().find_map(|uri| uri.strip_prefix("floodwall://"))?;
+    let (role, name) = identity.split_once('/')?;
+    Some(Peer { name: name.into(), role: serde_json::from_value(role.into()).ok()? })
+}
+
+/// A new API token: 256 random bits in hexadecimal.
+pub fn new_token() -> String {
+    hex(&rand::random::<[u8; 32]>())
+}
+
+/// A token's SHA-256 in hexadecimal. It is enough for checking the token, and useless for presenting it.
+pub fn token_digest(token: &str) -> String {
+    hex(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref())
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}

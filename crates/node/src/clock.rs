@@ -1,0 +1,229 @@
+//! A node's three clocks: monotonic, the machine's wall clock, and true time.
+//!
+//! True time is kept as an offset from the monotonic clock, so a step of the local wall clock cannot
+//! move it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::Duration;
+
+use floodwall_model::{Instant, Time};
+use tokio::time::{Interval, MissedTickBehavior};
+
+/// A correction backwards of up to this much holds true time still until it has caught up. A larger one
+/// is a step.
+const HOLD_US: i64 = 20_000;
+
+/// The clock seam. All readings are microseconds.
+pub trait Oscillator: Send + Sync {
+    /// Never steps.
+    fn monotonic(&self) -> i64;
+    /// Unix time as the machine has it. It may be wrong by any amount, and may step.
+    fn wall(&self) -> i64;
+    /// The clock with which the kernel stamps the datagrams that it receives.
+    fn kernel_wall(&self) -> i64;
+}
+
+/// A handle on a node's clocks.
+#[derive(Clone)]
+pub struct Clock(Arc<Shared>);
+
+struct Shared {
+    oscillator: Arc<dyn Oscillator>,
+    /// True time less monotonic time.
+    offset_us: AtomicI64,
+    /// True time at the last small correction, below which it does not fall.
+    floor_us: AtomicI64,
+    synced: AtomicBool,
+}
+
+impl Clock {
+    /// Until it hears from the controllers, true time runs on from the wall clock.
+    pub fn new(oscillator: Arc<dyn Oscillator>) -> Self {
+        let offset_us = AtomicI64::new(oscillator.wall() - oscillator.monotonic());
+        Self(Arc::new(Shared { oscillator, offset_us, floor_us: i64::MIN.into(), synced: false.into() }))
+    }
+
+    /// Monotonic time, for timers.
+    pub fn instant(&self) -> Instant {
+        Instant(self.0.oscillator.monotonic())
+    }
+
+    /// True time.
+    pub fn now(&self) -> Time {
+        let micros = self.instant().0.saturating_add(self.offset_us());
+        Time(micros.max(self.0.floor_us.load(Relaxed)).div_euclid(1000))
+    }
+
+    /// Whether [`Self::now`] has been set from the controllers since this process started.
+    pub fn is_synced(&self) -> bool {
+        self.0.synced.load(Relaxed)
+    }
+
+    pub async fn sleep_until(&self, deadline: Instant) {
+        tokio::time::sleep(deadline - self.instant()).await;
+    }
+
+    /// Ticks at once and then every `period`. After a pause it ticks once, not once for each period missed.
+    pub fn ticker(&self, period: Duration) -> Interval {
+        let mut ticker = tokio::time::interval(period);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        ticker
+    }
+
+    /// A converter for the receive timestamps of one socket. Make it before the socket.
+    pub fn arrivals(&self) -> Arrivals {
+        let (read_at, kernel_offset) = self.read_kernel_offset();
+        Arrivals { clock: self.clone(), read_at, kernel_offset, step: None }
+    }
+
+    pub(crate) fn wall_us(&self) -> i64 {
+        self.0.oscillator.wall()
+    }
+
+    pub(crate) fn offset_us(&self) -> i64 {
+        self.0.offset_us.load(Relaxed)
+    }
+
+    /// Sets true time to monotonic time plus `offset_us`.
+    pub(crate) fn correct(&self, offset_us: i64) {
+        let before = self.offset_us();
+        let floor = if before.saturating_sub(offset_us) > HOLD_US {
+            i64::MIN
+        } else {
+            self.instant().0.saturating_add(before).max(self.0.floor_us.load(Relaxed))
+        };
+        self.0.floor_us.store(floor, Relaxed);
+        self.0.offset_us.store(offset_us, Relaxed);
+        self.0.synced.store(true, Relaxed);
+    }
+
+    /// Monotonic time, and the kernel's wall clock less it. A reading that the scheduler interrupted would
+    /// look like a step, so it is taken again.
+    fn read_kernel_offset(&self) -> (i64, i64) {
+        let oscillator = &self.0.oscillator;
+        loop {
+            let before = oscillator.monotonic();
+            let wall = oscillator.kernel_wall();
+            let after = oscillator.monotonic();
+            if after - before < Arrivals::STEP_US / 4 {
+                return (after, wall - after);
+            }
+        }
+    }
+}
+
+/// Turns the kernel's receive timestamps into true time.
+///
+/// The kernel stamps with the wall clock, which may step while datagrams wait in the socket. So the gap
+/// between that clock and the monotonic one is read after each batch. When it has changed, a stamp has
+/// two readings, and the one that falls on its own side of the step is right.
+pub struct Arrivals {
+    clock: Clock,
+    read_at: i64,
+    kernel_offset: i64,
+    step: Option<Step>,
+}
+
+/// The last step of the kernel's clock, which came between two monotonic moments.
+struct Step {
+    after: i64,
+    before: i64,
+    earlier_offset: i64,
+}
+
+impl Arrivals {
+    /// A smaller change is the noise of reading two clocks.
+    const STEP_US: i64 = 2000;
+
+    /// Call after each read from the socket, before converting what it returned.
+    pub fn refresh(&mut self) {
+        let (read_at, offset) = self.clock.read_kernel_offset();
+        if (offset - self.kernel_offset).abs() > Self::STEP_US {
+            self.step =
+                Some(Step { after: self.read_at, before: read_at, earlier_offset: self.kernel_offset });
+        }
+        (self.read_at, self.kernel_offset) = (read_at, offset);
+    }
+
+    /// When a datagram arrived, given the kernel's stamp in Unix microseconds.
+    pub fn true_time(&self, stamp_us: i64) -> Time {
+        let mut monotonic = stamp_us.saturating_sub(self.kernel_offset);
+        if let Some(step) = &self.step
+            && !(step.after - Self::STEP_US..=self.read_at + Self::STEP_US).contains(&monotonic)
+        {
+            monotonic = stamp_us.saturating_sub(step.earlier_offset).min(step.before);
+        }
+        Time(monotonic.min(self.read_at).saturating_add(self.clock.offset_us()).div_euclid(1000))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default)]
+    struct Manual {
+        monotonic: AtomicI64,
+        wall_offset: AtomicI64,
+    }
+
+    impl Manual {
+        fn advance_ms(&self, ms: i64) {
+            self.monotonic.fetch_add(ms * 1000, Relaxed);
+        }
+    }
+
+    impl Oscillator for Manual {
+        fn monotonic(&self) -> i64 {
+            self.monotonic.load(Relaxed)
+        }
+        fn wall(&self) -> i64 {
+            self.monotonic() + self.wall_offset.load(Relaxed)
+        }
+        fn kernel_wall(&self) -> i64 {
+            self.wall()
+        }
+    }
+
+    fn synced_at(true_ms: i64) -> (Arc<Manual>, Clock) {
+        let manual = Arc::new(Manual::default());
+        let clock = Clock::new(manual.clone());
+        clock.correct(true_ms * 1000);
+        (manual, clock)
+    }
+
+    #[test]
+    fn stamps_on_both_sides_of_a_wall_clock_step_keep_their_true_times() {
+        for step_ms in [-3_600_000, -300, 300, 3_600_000] {
+            let (manual, clock) = synced_at(50_000);
+            let mut arrivals = clock.arrivals();
+            manual.advance_ms(5);
+            let before = manual.wall();
+            manual.wall_offset.store(step_ms * 1000, Relaxed);
+            manual.advance_ms(10);
+            let after = manual.wall();
+            manual.advance_ms(5);
+            arrivals.refresh();
+            assert_eq!(arrivals.true_time(before), Time(50_005), "step {step_ms}");
+            assert_eq!(arrivals.true_time(after), Time(50_015), "step {step_ms}");
+
+            let later = manual.wall();
+            manual.advance_ms(30_000);
+            arrivals.refresh();
+            assert_eq!(arrivals.true_time(later), Time(50_020), "step {step_ms}, read after a pause");
+        }
+    }
+
+    #[test]
+    fn a_small_correction_backwards_holds_time_still_and_a_large_one_steps() {
+        let (manual, clock) = synced_at(50_000);
+        clock.correct(49_995_000);
+        assert_eq!(clock.now(), Time(50_000));
+        manual.advance_ms(7);
+        assert_eq!(clock.now(), Time(50_002));
+        clock.correct(40_000_000);
+        assert_eq!(clock.now(), Time(40_007));
+    }
+}

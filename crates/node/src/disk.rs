@@ -1,0 +1,96 @@
+//! A node's databases, and the place where blocking work runs.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use redb::{Builder, Database, DatabaseError, ReadableDatabase, TableDefinition, TableError};
+use tokio::sync::oneshot;
+
+/// The one table that every database has beside its owner's.
+const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
+
+/// The page cache of each database. The kernel caches the file as well, and redb's default is 1 GiB.
+const CACHE_BYTES: usize = 4 << 20;
+
+/// A piece of blocking work.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// The disk seam.
+pub trait Storage: Send + Sync {
+    /// Opens a database, or creates it. Blocks.
+    fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
+    /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
+    fn run(&self, job: Job);
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    /// Another version of floodwall wrote it. It is left as it is.
+    #[error("the {name} database has format {found}, and this version of floodwall reads format {expected}")]
+    Format { name: String, found: u32, expected: u32 },
+    #[error("cannot use the {name} database")]
+    Database { name: String, source: redb::Error },
+}
+
+/// A handle on a node's disk.
+#[derive(Clone)]
+pub struct Disk(Arc<dyn Storage>);
+
+impl Disk {
+    pub fn new(storage: Arc<dyn Storage>) -> Self {
+        Self(storage)
+    }
+
+    /// Opens the database `name`. A new one is stamped with `format`, and one with another stamp is refused.
+    pub async fn open(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+        let (storage, name) = (self.0.clone(), name.to_owned());
+        self.offload(move || match open_stamped(&*storage, &name, format) {
+            Ok((database, found)) if found == format => Ok(Arc::new(database)),
+            Ok((_, found)) => Err(DiskError::Format { name, found, expected: format }),
+            Err(source) => Err(DiskError::Database { name, source }),
+        })
+        .await
+    }
+
+    /// Starts blocking or long work away from the node's event loop. It runs to its end whether or not the
+    /// result is awaited.
+    pub fn offload<T, F>(&self, work: F) -> Offloaded<T>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.0.run(Box::new(move || drop(sender.send(work()))));
+        Offloaded(Some(receiver))
+    }
+}
+
+fn open_stamped(storage: &dyn Storage, name: &str, format: u32) -> Result<(Database, u32), redb::Error> {
+    let database = storage.create(name, Database::builder().set_cache_size(CACHE_BYTES))?;
+    let found = match database.begin_read()?.open_table(FORMAT) {
+        Ok(table) => redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value()),
+        Err(TableError::TableDoesNotExist(_)) => None,
+        Err(error) => return Err(error.into()),
+    };
+    if found.is_none() {
+        let transaction = database.begin_write()?;
+        transaction.open_table(FORMAT)?.insert((), format)?;
+        transaction.commit()?;
+    }
+    Ok((database, found.unwrap_or(format)))
+}
+
+/// The result of [`Disk::offload`]. It never comes if the node stops before the work has run.
+pub struct Offloaded<T>(Option<oneshot::Receiver<T>>);
+
+impl<T> Future for Offloaded<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let Some(receiver) = &mut self.0 else { return Poll::Pending };
+        let result = ready!(Pin::new(receiver).poll(context));
+        self.0 = None;
+        result.map_or(Poll::Pending, Poll::Ready)
+    }
+}

@@ -1,0 +1,158 @@
+//! The network as a role sees it: named peers, sends that never wait, and one inbox.
+//!
+//! Between a peer's [`Event::Up`] and its [`Event::Down`], the messages of each [`Lane`] arrive in order
+//! and without gaps. Whatever was on its way when a connection ended is lost, so a role resends or
+//! resynchronizes on `Up`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_model::{Member, NodeName, Role};
+use floodwall_wire::Message;
+use tokio::sync::mpsc;
+
+/// The other end of a connection, as its certificate names it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Peer {
+    pub name: NodeName,
+    pub role: Role,
+}
+
+impl From<&Member> for Peer {
+    fn from(member: &Member) -> Self {
+        Self { name: member.name.clone(), role: member.role }
+    }
+}
+
+/// What the network tells a role. For each peer, `Up` and `Down` alternate.
+#[derive(Debug)]
+pub enum Event {
+    Up(Peer),
+    Down(Peer),
+    /// A message that the peer's role is allowed to send to this one.
+    Message(Peer, Message),
+}
+
+/// An encoded message. Clones share the bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame(pub Bytes);
+
+impl Frame {
+    pub fn new(message: &Message) -> Self {
+        Self(postcard::to_stdvec(message).expect("every message has a postcard form").into())
+    }
+
+    pub fn decode(&self) -> Result<Message, postcard::Error> {
+        postcard::from_bytes(&self.0)
+    }
+}
+
+/// One of a connection's two ordered streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// If its queue is full, the connection is closed, so that no gap goes unnoticed.
+    Urgent,
+    /// Moves only while the urgent lane is empty. If its queue is full, the message is refused.
+    Bulk,
+}
+
+/// The network seam. No method waits.
+pub trait Transport: Send + Sync {
+    /// Queues a frame. False if the peer is not connected or the frame was refused.
+    fn send(&self, to: &str, frame: &Frame, lane: Lane) -> bool;
+    /// The bytes that wait for a peer in both lanes, or `None` if it is not connected.
+    fn backlog(&self, to: &str) -> Option<usize>;
+    /// The connected peers that have this role, by name.
+    fn connected(&self, role: Role) -> Vec<NodeName>;
+    /// From now on, keeps connections with these nodes and refuses others.
+    fn set_members(&self, members: &[Member]);
+}
+
+/// The sending side of a node's network.
+#[derive(Clone)]
+pub struct Net(Arc<dyn Transport>);
+
+impl Net {
+    pub fn new(transport: Arc<dyn Transport>) -> Self {
+        Self(transport)
+    }
+
+    /// False if the peer is not connected, or is too far behind and has now been disconnected.
+    pub fn send(&self, to: &str, message: &Message) -> bool {
+        self.send_frame(to, &Frame::new(message))
+    }
+
+    /// The same for a message that is already encoded.
+    pub fn send_frame(&self, to: &str, frame: &Frame) -> bool {
+        self.0.send(to, frame, Lane::Urgent)
+    }
+
+    /// Sends in the bulk lane, where a large message holds up no other. False if it was not queued.
+    pub fn send_bulk(&self, to: &str, frame: &Frame) -> bool {
+        self.0.send(to, frame, Lane::Bulk)
+    }
+
+    /// Sends to those of `to` that are connected, encoding once.
+    pub fn broadcast(&self, to: impl IntoIterator<Item = impl AsRef<str>>, message: &Message) {
+        let frame = Frame::new(message);
+        for name in to {
+            self.send_frame(name.as_ref(), &frame);
+        }
+    }
+
+    /// Sends to every connected peer that has this role.
+    pub fn broadcast_role(&self, role: Role, message: &Message) {
+        self.broadcast(self.connected(role), message);
+    }
+
+    /// The bytes that wait for a peer, or `None` if it is not connected.
+    pub fn backlog(&self, to: &str) -> Option<usize> {
+        self.0.backlog(to)
+    }
+
+    /// The connected peers that have this role, by name.
+    pub fn connected(&self, role: Role) -> Vec<NodeName> {
+        self.0.connected(role)
+    }
+
+    pub(crate) fn set_members(&self, members: &[Member]) {
+        self.0.set_members(members);
+    }
+}
+
+/// The receiving side of a node's network.
+pub struct Inbox(mpsc::Receiver<Event>);
+
+impl Inbox {
+    /// While this many events wait, connections stop reading and their peers see a backlog.
+    const CAPACITY: usize = 512;
+
+    /// An inbox, and the end that a transport feeds.
+    pub fn channel() -> (mpsc::Sender<Event>, Self) {
+        let (sender, receiver) = mpsc::channel(Self::CAPACITY);
+        (sender, Self(receiver))
+    }
+
+    /// The next event. Dropping the future loses nothing.
+    pub async fn recv(&mut self) -> Event {
+        match self.0.recv().await {
+            Some(event) => event,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// The next event, if one is waiting.
+    pub fn try_recv(&mut self) -> Option<Event> {
+        self.0.try_recv().ok()
+    }
+}
+
+/// Whether `from` opens the connection to `to`. Of two nodes that talk, exactly one does.
+pub(crate) fn dials(from: &Member, to: &Member) -> bool {
+    match (from.role, to.role) {
+        (Role::Controller, Role::Controller) => from.name < to.name,
+        (Role::Aggregator, Role::Aggregator) => from.shard == to.shard && from.name < to.name,
+        (Role::Collector, Role::Aggregator) | (_, Role::Controller) => true,
+        _ => false,
+    }
+}
