@@ -1,12 +1,32 @@
 //! From an enforcer to every controller.
 
-use floodwall_model::{Epoch, RuleId, Time, Volume};
+use floodwall_model::{Epoch, Time, Volume};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeReport {
+    /// The versions of the rule set that the edge has installed since the last report, and when, oldest
+    /// first. The current one is repeated each second.
+    pub installed: Vec<(u64, Time)>,
+    /// Left out while the edge's counters cannot be read.
+    pub drops: Option<Drops>,
+    /// Why the edge does not hold what it should.
+    pub trouble: Option<String>,
+}
+
+/// What an edge dropped in one second. A filter left out dropped nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EdgeReport {
-    /// The edge has had this version of the rule set installed since `at`.
-    Installed { version: u64, at: Time },
-    /// What its filters dropped in one second. Sent every second; a filter left out dropped nothing.
-    Drops { epoch: Epoch, drops: Vec<(RuleId, Volume)> },
+pub struct Drops {
+    pub epoch: Epoch,
+    pub filters: Vec<Dropped>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub target: IpNet,
+    /// The most in any one-second span that ended in this second.
+    pub rate: Volume,
+    /// Everything since the last report.
+    pub added: Volume,
 }

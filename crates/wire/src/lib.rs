@@ -21,6 +21,7 @@ pub enum Message {
     Evidence(evidence::Evidence),
 
     Rules(rules::RuleUpdate),
+    Provisional(rules::Provisional),
 
     Edge(edge::EdgeReport),
 
@@ -39,6 +40,7 @@ impl Message {
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
 
             Self::Rules(_) => from == Controller && to != Controller,
+            Self::Provisional(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
 

@@ -1,0 +1,74 @@
+//! The transitions that the controllers' log holds.
+
+use floodwall_model::{Action, ClassSet, Crossing, RuleId, Time};
+use floodwall_wire::delta::Detail;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+use crate::policy::Forbidden;
+
+/// A change to the ledger. A decider's commands are harmless when repeated or out of date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Starts or widens a rule, or raises an alert, for each.
+    Answer(Vec<Crossing>),
+    /// Every enforcer has had this version of the rule set, and had these rules by these times.
+    Installed {
+        version: u64,
+        rules: Vec<(IpNet, Time)>,
+    },
+    /// Records where floods come from.
+    Describe(Vec<(IpNet, Detail)>),
+    /// Ends rules and alerts that have been quiet for their hold, each named by its target, id and version.
+    Quiet(Vec<(IpNet, RuleId, u64)>),
+    Block(Block),
+    Withdraw(Withdrawal),
+    /// Lets a suppressed target be blocked again.
+    Unsuppress(IpNet),
+    /// While paused, floods raise alerts. Rules in force stay as they are, and end as usual.
+    Pause(bool),
+    /// The hooks have had every event up to this sequence number.
+    Delivered(u64),
+}
+
+/// An operator's own rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub target: IpNet,
+    pub classes: ClassSet,
+    /// `None` follows the customer's row.
+    pub action: Option<Action>,
+    pub by: String,
+    pub comment: String,
+}
+
+/// An operator's early end to a rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub id: RuleId,
+    /// For how long floods on the target raise only an alert.
+    pub suppress_seconds: u32,
+    pub by: String,
+    pub comment: String,
+}
+
+impl Withdrawal {
+    /// The suppression for an operator who states none.
+    pub const DEFAULT_SUPPRESS_SECONDS: u32 = 300;
+}
+
+/// Why an operator's command changed nothing.
+#[derive(Clone, Debug, Error, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error("{0} cannot be blocked: {1}")]
+    Forbidden(IpNet, Forbidden),
+    #[error("a rule must match at least one protocol")]
+    MatchesNothing,
+    #[error("all {0} rules of the budget are in force; withdraw one or raise the budget")]
+    Budget(u32),
+    #[error("no rule {0} is in force")]
+    NoSuchRule(RuleId),
+    #[error("{0} is not suppressed")]
+    NotSuppressed(IpNet),
+}

@@ -1,0 +1,340 @@
+//! One controller's judgement of what should happen next.
+//!
+//! Every controller runs a decider and feeds it everything, leader or not, so a new leader has the waiting
+//! crossings and the quiet counts at hand. Nothing here is replicated: a restarted controller starts its
+//! counts again, which can only hold a rule longer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{Crossing, Epoch, Instant, NodeName, Plan, RuleId, Time, Volume};
+use floodwall_wire::delta::Detail;
+use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::rules::Provisional;
+use ipnet::IpNet;
+
+use crate::edges::{Edge, Edges};
+use crate::quiet::{REVISABLE_SECONDS, Tally};
+use crate::verdict::Verdict;
+use crate::{Command, Ledger, Rule, is_fresh};
+
+/// A command that has had no effect after this long is given again.
+const RETRY: Duration = Duration::from_millis(400);
+/// How often quiet seconds are counted.
+const RECOUNT: Duration = Duration::from_millis(400);
+/// How often the crossings of a flood that has its alert are judged again.
+const REJUDGE: Duration = Duration::from_millis(500);
+/// The most crossings that wait for an answer. Aggregators repeat the others.
+const WAITING: usize = 50_000;
+/// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
+const STEP_MS: i64 = 500;
+const STEP_WITHIN: Duration = Duration::from_secs(60);
+/// An edge's share of a flood is known once it has reported this many seconds into the rule's life.
+const SHARE_KNOWN_AFTER: Epoch = 2;
+/// For how long a silent edge whose share is unknown is taken to carry the whole flood.
+const BENEFIT_OF_DOUBT: Epoch = 600;
+/// How many of a flood's ingress routers its rule records.
+const ROUTERS_RECORDED: usize = 16;
+
+/// What a decider is asked against.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    pub ledger: &'a Ledger,
+    /// The newest plan.
+    pub plan: &'a Plan,
+    pub now: Time,
+    pub instant: Instant,
+}
+
+/// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second.
+/// After any of them, the leader proposes what `poll_commands` gives, and a controller whose ledger is
+/// current sends what `poll_provisional` gives to the enforcers.
+#[derive(Debug, Default)]
+pub struct Decider {
+    waiting: BTreeMap<IpNet, Waiting>,
+    pub(crate) watches: BTreeMap<IpNet, Watch>,
+    pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
+    pub(crate) edges: Edges,
+    /// The first second that this decider listened to, or the first since true time stepped.
+    since: Epoch,
+    /// The second of the last tick.
+    latest: Epoch,
+    anchor: Option<(Instant, Time)>,
+    next_recount: Instant,
+    recounted: bool,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    crossing: Crossing,
+    propose_at: Instant,
+    /// The version against which its provisional filter was last sent.
+    pushed: Option<u64>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Watch {
+    id: RuleId,
+    pub(crate) tally: Tally,
+    pub(crate) detail: Detail,
+}
+
+#[derive(Debug)]
+pub(crate) struct AlertWatch {
+    pub(crate) crossed: Instant,
+    pub(crate) rate: Volume,
+    judge_at: Instant,
+}
+
+impl Decider {
+    pub fn handle_evidence(&mut self, replica: &NodeName, evidence: Evidence, context: Context<'_>) {
+        match evidence {
+            Evidence::Crossings(crossings) => {
+                crossings.into_iter().for_each(|crossing| self.handle_crossing(crossing, context));
+            }
+            Evidence::Readings { epoch, readings } if epoch <= context.now.epoch() => {
+                readings
+                    .into_iter()
+                    .for_each(|reading| self.handle_reading(replica, epoch, reading, context));
+            }
+            Evidence::Readings { .. } => {}
+        }
+    }
+
+    pub fn handle_edge(&mut self, enforcer: &NodeName, report: &EdgeReport, context: Context<'_>) {
+        self.edges.follow(context.plan);
+        let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
+        let drops = report.drops.as_ref().filter(|drops| !edge.has_reported(drops.epoch));
+        edge.handle_report(report, context.instant);
+        let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
+        for dropped in &drops.filters {
+            if let Some(rule) = context.ledger.rule(dropped.target) {
+                self.watch(rule).tally.handle_drops(enforcer, drops.epoch, dropped);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: Context<'_>) {
+        self.follow_time(context);
+        if context.instant >= self.next_recount {
+            self.next_recount = context.instant + RECOUNT;
+            self.waiting.retain(|_, waiting| !matches!(judge(&waiting.crossing, context), Verdict::Nothing));
+            self.alerts.retain(|target, _| context.ledger.alert(*target).is_some());
+            for alert in context.ledger.alerts() {
+                self.alert_watch(alert, context.instant);
+            }
+            self.recount(context);
+        }
+    }
+
+    /// What the leader should propose now.
+    pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
+        let mut commands = Vec::from_iter(self.answers(context));
+        if std::mem::take(&mut self.recounted) {
+            commands.extend(
+                [self.installations(context), self.descriptions(context), self.endings(context)]
+                    .into_iter()
+                    .flatten(),
+            );
+        }
+        commands
+    }
+
+    /// The filters that are sure to be committed as things stand, and that have not been sent yet.
+    pub fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
+        let version = context.ledger.version();
+        let is_sent = |waiting: &Waiting| {
+            waiting.pushed.is_some_and(|at| !crate::version::restricted_since(at, version))
+        };
+        // Near the budget, which floods get a rule of their own depends on the order of the log.
+        if context.ledger.rules().len() + self.waiting.len() > context.plan.policy.budget as usize {
+            return None;
+        }
+        let mut provisional = Provisional { version, arrived_at: context.now, filters: Vec::new() };
+        for waiting in self.waiting.values_mut().filter(|waiting| !is_sent(waiting)) {
+            waiting.pushed = Some(version);
+            if let Verdict::Start(permit) = judge(&waiting.crossing, context) {
+                let id = context.ledger.next_id(permit.target);
+                provisional.filters.push(permit.filter(id, waiting.crossing.classes, None));
+                provisional.arrived_at = provisional.arrived_at.min(waiting.crossing.arrived_at);
+            }
+        }
+        (!provisional.filters.is_empty()).then_some(provisional)
+    }
+
+    fn handle_crossing(&mut self, crossing: Crossing, context: Context<'_>) {
+        if !is_fresh(crossing.arrived_at, context.now) {
+            return;
+        }
+        let target = crossing.target;
+        if let Some(rule) = context.ledger.answering(target) {
+            let loud = crossing.span_end.plus_ms(-1).min(context.now).epoch();
+            self.watch(rule).tally.restart_after(loud);
+        }
+        if let Some(alert) = context.ledger.alert(target) {
+            let watch = self.alert_watch(alert, context.instant);
+            let age = Duration::from_millis(context.now.ms_since(crossing.arrived_at).max(0) as u64);
+            if context.instant - watch.crossed > age {
+                watch.crossed = Instant(context.instant.0 - age.as_micros() as i64);
+                watch.rate = crossing.traffic.iter().map(|(_, volume)| *volume).sum();
+            }
+            if context.instant < watch.judge_at {
+                return;
+            }
+            watch.judge_at = context.instant + REJUDGE;
+        }
+        let is_open = |crossing: &Crossing| !matches!(judge(crossing, context), Verdict::Nothing);
+        // The first proof stands, so that `detected_at` is the earliest.
+        let has_earlier = self.waiting.get(&target).is_some_and(|waiting| is_open(&waiting.crossing));
+        if !has_earlier && self.waiting.len() < WAITING && is_open(&crossing) {
+            self.waiting.insert(target, Waiting { crossing, propose_at: context.instant, pushed: None });
+        }
+    }
+
+    fn handle_reading(&mut self, replica: &NodeName, epoch: Epoch, reading: Reading, context: Context<'_>) {
+        let Some(rule) = context.ledger.rule(reading.target) else { return };
+        let watch = self.watch(rule);
+        watch.tally.handle_reading(replica, epoch, &reading, rule, context.plan);
+        if watch.detail == Detail::default() {
+            watch.detail = reading.detail;
+            watch.detail.exporters.sort_by_key(|(_, volume)| std::cmp::Reverse(volume.packets));
+            watch.detail.exporters.truncate(ROUTERS_RECORDED);
+        }
+    }
+
+    fn watch(&mut self, rule: &Rule) -> &mut Watch {
+        let new = || {
+            let mut tally = Tally::default();
+            // A rule may date from before a step in true time.
+            tally.restart_after(self.since.max(rule.acknowledged_at.epoch().min(self.latest)));
+            Watch { id: rule.id().clone(), tally, detail: Detail::default() }
+        };
+        let watch = self.watches.entry(rule.target()).or_insert_with(new);
+        if watch.id != *rule.id() {
+            *watch = new();
+        }
+        watch
+    }
+
+    pub(crate) fn watch_of(&self, rule: &Rule) -> Option<&Watch> {
+        self.watches.get(&rule.target()).filter(|watch| watch.id == *rule.id())
+    }
+
+    fn alert_watch(&mut self, alert: &Rule, now: Instant) -> &mut AlertWatch {
+        let new = || AlertWatch { crossed: now, rate: alert.measured(), judge_at: now };
+        self.alerts.entry(alert.target()).or_insert_with(new)
+    }
+
+    /// Starts every count again if true time has stepped: the seconds that it skipped were never quiet.
+    fn follow_time(&mut self, context: Context<'_>) {
+        self.latest = context.now.epoch();
+        let steady = self.anchor.filter(|(instant, time)| {
+            (context.now.ms_since(*time) - (context.instant - *instant).as_millis() as i64).abs() < STEP_MS
+        });
+        if steady.is_none() {
+            self.since = self.latest;
+            self.edges.forget_seconds();
+            self.watches.values_mut().for_each(|watch| watch.tally.start_over(self.since));
+        }
+        if steady.is_none_or(|(instant, _)| context.instant - instant > STEP_WITHIN) {
+            self.anchor = Some((context.instant, context.now));
+        }
+    }
+
+    fn recount(&mut self, context: Context<'_>) {
+        self.recounted = true;
+        self.edges.follow(context.plan);
+        self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
+        if context.ledger.rules().len() == 0 {
+            return;
+        }
+        for rule in context.ledger.rules() {
+            self.watch(rule);
+        }
+        let now = context.now.epoch();
+        let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
+        for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
+            let (edges, since, shares) = (&self.edges, self.since, watch.tally.shares.clone());
+            let unheard = |epoch| {
+                silences.get(&epoch).into_iter().flatten().map(|name| {
+                    let peak = shares.get(*name).map_or(Volume::ZERO, |share| share.peak);
+                    let doubt = is_share_unknown(&edges.by_name[*name], rule, since, now);
+                    (*name, if doubt { peak.zip(rule.measured(), u64::max) } else { peak })
+                })
+            };
+            watch.tally.recount(rule, context.plan, now, unheard);
+        }
+    }
+
+    fn answers(&mut self, context: Context<'_>) -> Option<Command> {
+        let mut crossings = Vec::new();
+        self.waiting.retain(|_, waiting| {
+            if context.instant < waiting.propose_at {
+                return true;
+            }
+            waiting.propose_at = context.instant + RETRY;
+            let is_open = !matches!(judge(&waiting.crossing, context), Verdict::Nothing);
+            crossings.extend(is_open.then(|| waiting.crossing.clone()));
+            is_open
+        });
+        (!crossings.is_empty()).then_some(Command::Answer(crossings))
+    }
+
+    fn installations(&self, context: Context<'_>) -> Option<Command> {
+        let ledger = context.ledger;
+        let version = self.edges.common_version().min(ledger.version());
+        let is_news = |rule: &Rule| (ledger.installed_version() + 1..=version).contains(&rule.version);
+        let rules: Vec<_> = ledger
+            .rules()
+            .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
+            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule.first_version)?)))
+            .collect();
+        (!rules.is_empty() || ledger.rules().any(|rule| is_news(rule)))
+            .then_some(Command::Installed { version, rules })
+    }
+
+    fn descriptions(&self, context: Context<'_>) -> Option<Command> {
+        let details: Vec<_> = (context.ledger.rules().filter(|rule| rule.detail == Detail::default()))
+            .filter_map(|rule| Some((rule.target(), &self.watch_of(rule)?.detail)))
+            .filter(|(_, detail)| **detail != Detail::default())
+            .map(|(target, detail)| (target, detail.clone()))
+            .collect();
+        (!details.is_empty()).then_some(Command::Describe(details))
+    }
+
+    fn endings(&self, context: Context<'_>) -> Option<Command> {
+        let ended: Vec<_> = (context.ledger.rules().chain(context.ledger.alerts()))
+            .filter(|rule| {
+                rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold)
+            })
+            .map(|rule| (rule.target(), rule.id().clone(), rule.version))
+            .collect();
+        (!ended.is_empty()).then_some(Command::Quiet(ended))
+    }
+
+    /// An alert drops nothing, so it is quiet whenever no crossing comes.
+    pub(crate) fn quiet_seconds(&self, rule: &Rule, now: Instant) -> u32 {
+        if rule.is_alert() {
+            self.alerts.get(&rule.target()).map_or(0, |watch| (now - watch.crossed).as_secs() as u32)
+        } else {
+            self.watch_of(rule).map_or(0, |watch| watch.tally.quiet_seconds)
+        }
+    }
+}
+
+fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
+    context.ledger.judge(crossing, context.plan, context.now)
+}
+
+/// Whether a silent edge may hold a rule's filter without this controller having heard what it drops.
+///
+/// An edge that was already silent when the rule began never got the filter, so what passes it is exported.
+fn is_share_unknown(edge: &Edge, rule: &Rule, listening_since: Epoch, now: Epoch) -> bool {
+    let began = rule.acknowledged_at.epoch();
+    let last = edge.last_reported().unwrap_or(listening_since);
+    let had_filter_briefly = (began - SHARE_KNOWN_AFTER..began + SHARE_KNOWN_AFTER).contains(&last);
+    let never_heard =
+        edge.last_reported().is_none() && began <= listening_since && rule.installed_at.is_some();
+    (never_heard || (had_filter_briefly && edge.last_reported().is_some())) && now - last < BENEFIT_OF_DOUBT
+}

@@ -1,0 +1,118 @@
+//! What one controller has heard from each enforcer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Instant, NodeName, Plan, Role, Time};
+use floodwall_wire::edge::EdgeReport;
+
+use crate::quiet::REVISABLE_SECONDS;
+
+/// An enforcer reports every second; after this long it is taken to be out of reach.
+const REACH: Duration = Duration::from_secs(3);
+/// How many of an edge's latest installations are remembered.
+const INSTALLATIONS: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Edge {
+    installed: VecDeque<(u64, Time)>,
+    heard: Option<Instant>,
+    /// The recent seconds for which it reported its drops.
+    reported: BTreeSet<Epoch>,
+    pub(crate) trouble: Option<String>,
+}
+
+impl Edge {
+    pub(crate) fn handle_report(&mut self, report: &EdgeReport, now: Instant) {
+        self.heard = Some(now);
+        self.trouble.clone_from(&report.trouble);
+        for &(version, at) in &report.installed {
+            // An enforcer that lost its disk starts again from a lower version.
+            self.installed.retain(|(known, _)| *known <= version);
+            if self.version() != Some(version) {
+                self.installed.push_back((version, at));
+            }
+        }
+        self.installed.drain(..self.installed.len().saturating_sub(INSTALLATIONS));
+        if let Some(drops) = &report.drops {
+            self.reported.insert(drops.epoch);
+            let kept = drops.epoch.saturating_sub(2 * REVISABLE_SECONDS)..=drops.epoch;
+            while self.reported.first().is_some_and(|epoch| !kept.contains(epoch)) {
+                self.reported.pop_first();
+            }
+        }
+    }
+
+    pub(crate) fn version(&self) -> Option<u64> {
+        self.installed.back().map(|(version, _)| *version)
+    }
+
+    /// When it first had `version` or a later one.
+    pub(crate) fn installed_at(&self, version: u64) -> Option<Time> {
+        let index = self.installed.partition_point(|(known, _)| *known < version);
+        self.installed.get(index).map(|(_, at)| *at)
+    }
+
+    pub(crate) fn is_reachable(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now - heard < REACH)
+    }
+
+    pub(crate) fn has_reported(&self, epoch: Epoch) -> bool {
+        self.reported.contains(&epoch)
+    }
+
+    pub(crate) fn last_reported(&self) -> Option<Epoch> {
+        self.reported.last().copied()
+    }
+}
+
+/// The enforcers of the newest plan.
+#[derive(Debug, Default)]
+pub(crate) struct Edges {
+    plan_version: Option<u64>,
+    pub(crate) by_name: BTreeMap<NodeName, Edge>,
+}
+
+impl Edges {
+    pub(crate) fn follow(&mut self, plan: &Plan) {
+        if self.plan_version.replace(plan.version) != Some(plan.version) {
+            let mut known = std::mem::take(&mut self.by_name);
+            let names = plan.with_role(Role::Enforcer).map(|member| member.name.clone());
+            self.by_name =
+                names.map(|name| (name.clone(), known.remove(&name).unwrap_or_default())).collect();
+        }
+    }
+
+    /// Whether it has seen a plan. Until then, having no edges means nothing.
+    pub(crate) fn is_known(&self) -> bool {
+        self.plan_version.is_some()
+    }
+
+    /// The version that every edge has. With no edges, that is any version.
+    pub(crate) fn common_version(&self) -> u64 {
+        self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(u64::MAX)
+    }
+
+    /// When the last edge had `version`, if all have it.
+    pub(crate) fn installed_at(&self, version: u64) -> Option<Time> {
+        self.by_name
+            .values()
+            .try_fold(Time::default(), |last, edge| Some(last.max(edge.installed_at(version)?)))
+    }
+
+    /// For each of `epochs`, the edges that have not said what they dropped in it.
+    pub(crate) fn silences(&self, epochs: std::ops::Range<Epoch>) -> BTreeMap<Epoch, Vec<&NodeName>> {
+        let mut silences = BTreeMap::<_, Vec<_>>::new();
+        for (name, edge) in &self.by_name {
+            let mut reported = edge.reported.range(epochs.clone()).peekable();
+            for epoch in epochs.clone().filter(|epoch| reported.next_if_eq(&epoch).is_none()) {
+                silences.entry(epoch).or_default().push(name);
+            }
+        }
+        silences
+    }
+
+    pub(crate) fn forget_seconds(&mut self) {
+        self.by_name.values_mut().for_each(|edge| edge.reported.clear());
+    }
+}

@@ -1,0 +1,272 @@
+//! The replicated state: which rules are in force, and what became of the others.
+//!
+//! Applying a command depends only on the ledger, the command, its time and the plan, so every controller
+//! comes to the same state. A rule's id depends only on its target and on how many versions had passed when
+//! that target's last rule ended. Any controller can therefore name a rule before it is committed.
+
+mod automatic;
+mod operator;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwall_model::{Filter, Plan, RuleId, Time};
+use floodwall_wire::delta::Detail;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::journal::Journal;
+use crate::{
+    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Refusal, Rule, Unblocked, policy, version,
+};
+
+/// How many targets' last endings are remembered. Past this the older half go.
+const REMEMBERED: usize = 40_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    version: u64,
+    /// Every enforcer has had this version.
+    installed_version: u64,
+    paused: bool,
+    rules: BTreeMap<IpNet, Arc<Rule>>,
+    alerts: BTreeMap<IpNet, Arc<Rule>>,
+    alerts_raised: u64,
+    past: BTreeMap<IpNet, Past>,
+    /// The generation of a target that `past` does not know: no less than that of any forgotten one.
+    forgotten_generation: u64,
+    journal: Journal,
+}
+
+/// How a target's last rule ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// The version in which it ended.
+    generation: u64,
+    pub(crate) ended_at: Time,
+    pub(crate) suppressed_until: Time,
+    /// Its hold, if it ended on quiet.
+    quiet_after: Option<u32>,
+}
+
+impl Ledger {
+    /// Applies a committed command. `at` is when it was proposed, and `plan` is the newest before it in the
+    /// log. For an operator's block or withdrawal, returns the rule.
+    pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
+        match command {
+            Command::Answer(crossings) => {
+                crossings.iter().for_each(|crossing| self.answer(crossing, at, plan))
+            }
+            Command::Installed { version, rules } => self.installed(*version, rules),
+            Command::Describe(details) => self.describe(details),
+            Command::Quiet(ended) => self.quiet(ended, at),
+            Command::Block(block) => return self.block(block, at, plan).map(Some),
+            Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
+            Command::Unsuppress(target) => self.unsuppress(*target, at)?,
+            Command::Pause(paused) => {
+                self.paused = *paused;
+                self.version = version::after_restriction(self.version);
+            }
+            Command::Delivered(through) => self.journal.delivered(*through),
+        }
+        Ok(None)
+    }
+
+    /// Brings the rules into line with a newly committed plan.
+    pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
+        self.version = version::after_restriction(self.version);
+        for rule in self.rules.clone().into_values() {
+            let action = match &rule.origin {
+                Origin::Operator { action, .. } => Some(*action),
+                _ => None,
+            };
+            let permit =
+                policy::permit(plan, rule.target()).map_err(Unblocked::Forbidden).and_then(|permit| {
+                    let alert_only = action.is_none() && (plan.policy.alert_only || permit.row.alert_only);
+                    if alert_only { Err(Unblocked::AlertOnly) } else { Ok(permit) }
+                });
+            match permit {
+                Ok(permit) => {
+                    let filter = permit.filter(rule.id().clone(), rule.filter.classes, action.flatten());
+                    if filter != rule.filter || permit.row.customer != rule.customer {
+                        self.change(rule.target(), at, Change::Replanned, |rule| {
+                            rule.filter = filter;
+                            rule.customer.clone_from(&permit.row.customer);
+                        });
+                    }
+                }
+                Err(why) => drop(self.end(rule.target(), at, EndedBy::Plan(why))),
+            }
+        }
+    }
+
+    /// The version of the rule set. It rises whenever a filter, or what may be blocked, changes.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The rule set: what every edge should hold.
+    pub fn filters(&self) -> impl Iterator<Item = &Filter> {
+        self.rules.values().map(|rule| &rule.filter)
+    }
+
+    /// The rules in force, by target.
+    pub fn rules(&self) -> impl ExactSizeIterator<Item = &Arc<Rule>> {
+        self.rules.values()
+    }
+
+    pub fn rule(&self, target: IpNet) -> Option<&Arc<Rule>> {
+        self.rules.get(&target)
+    }
+
+    /// The floods that are going on and not blocked, by target.
+    pub fn alerts(&self) -> impl ExactSizeIterator<Item = &Arc<Rule>> {
+        self.alerts.values()
+    }
+
+    pub fn alert(&self, target: IpNet) -> Option<&Arc<Rule>> {
+        self.alerts.get(&target)
+    }
+
+    /// The rules and alerts that have ended, the latest first.
+    pub fn history(&self) -> impl Iterator<Item = &Arc<Rule>> {
+        self.journal.history.iter().rev()
+    }
+
+    /// The events after the last [`Command::Delivered`], in order.
+    pub fn undelivered(&self) -> impl ExactSizeIterator<Item = &Event> {
+        self.journal.undelivered.iter()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    /// The targets that operators have suppressed, and until when.
+    pub fn suppressions(&self, now: Time) -> impl Iterator<Item = (IpNet, Time)> {
+        self.past
+            .iter()
+            .map(|(target, past)| (*target, past.suppressed_until))
+            .filter(move |(_, until)| *until > now)
+    }
+
+    pub(crate) fn installed_version(&self) -> u64 {
+        self.installed_version
+    }
+
+    pub(crate) fn past(&self, target: IpNet) -> Option<&Past> {
+        self.past.get(&target)
+    }
+
+    /// The rule that stands for floods on a target: its own, or else a cover that does not spare it.
+    pub(crate) fn answering(&self, target: IpNet) -> Option<&Arc<Rule>> {
+        self.rule(target).or_else(|| {
+            std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| self.rule(net)).find(
+                |rule| {
+                    rule.origin == Origin::Cover
+                        && !rule.filter.except.iter().any(|spared| spared.contains(&target))
+                },
+            )
+        })
+    }
+
+    /// The id of the next rule on a target.
+    pub(crate) fn next_id(&self, target: IpNet) -> RuleId {
+        let generation = self.past(target).map_or(self.forgotten_generation, |past| past.generation);
+        format!("r{:016x}", xxh3_64_with_seed(target.to_string().as_bytes(), generation)).into()
+    }
+
+    fn installed(&mut self, version: u64, rules: &[(IpNet, Time)]) {
+        self.installed_version = self.installed_version.max(version.min(self.version));
+        for (target, at) in rules {
+            if let Some(rule) = self.rules.get_mut(target)
+                && rule.installed_at.is_none()
+                && rule.first_version <= version
+            {
+                let rule = Arc::make_mut(rule);
+                let at = rule.acknowledged_at.max(*at);
+                rule.installed_at = Some(at);
+                rule.note(at, Change::Installed);
+            }
+        }
+    }
+
+    fn describe(&mut self, details: &[(IpNet, Detail)]) {
+        for (target, detail) in details {
+            if let Some(rule) = self.rules.get_mut(target).filter(|rule| rule.detail == Detail::default()) {
+                Arc::make_mut(rule).detail = detail.clone();
+            }
+        }
+    }
+
+    /// Puts a new rule in force, in place of the target's alert.
+    fn start(&mut self, mut rule: Rule) -> Arc<Rule> {
+        let (target, at) = (rule.target(), rule.acknowledged_at);
+        self.end_alert(target, at, EndedBy::Replaced(rule.id().clone()));
+        self.version += 1;
+        (rule.first_version, rule.version) = (self.version, self.version);
+        let rule = Arc::new(rule);
+        self.journal.record(EventKind::Start, at, &rule);
+        self.rules.insert(target, rule.clone());
+        rule
+    }
+
+    fn change(
+        &mut self,
+        target: IpNet,
+        at: Time,
+        change: Change,
+        edit: impl FnOnce(&mut Rule),
+    ) -> Option<Arc<Rule>> {
+        let shared = self.rules.get_mut(&target)?;
+        self.version += 1;
+        let rule = Arc::make_mut(shared);
+        edit(rule);
+        rule.version = self.version;
+        rule.note(at, change);
+        self.journal.record(EventKind::Change, at, shared);
+        Some(shared.clone())
+    }
+
+    fn end(&mut self, target: IpNet, at: Time, by: EndedBy) -> Option<Arc<Rule>> {
+        let rule = self.rules.remove(&target)?;
+        self.version = version::after_restriction(self.version);
+        let past = Past {
+            generation: self.version,
+            ended_at: at,
+            suppressed_until: match by {
+                EndedBy::Operator { suppressed_until, .. } => suppressed_until,
+                _ => Time::default(),
+            },
+            quiet_after: rule.hold_seconds.filter(|_| by == EndedBy::Quiet),
+        };
+        self.past.insert(target, past);
+        if self.past.len() > REMEMBERED {
+            self.forget_older_half(at);
+        }
+        Some(self.close(rule, at, by))
+    }
+
+    fn end_alert(&mut self, target: IpNet, at: Time, by: EndedBy) {
+        if let Some(alert) = self.alerts.remove(&target) {
+            self.close(alert, at, by);
+        }
+    }
+
+    fn close(&mut self, mut shared: Arc<Rule>, at: Time, by: EndedBy) -> Arc<Rule> {
+        let rule = Arc::make_mut(&mut shared);
+        rule.note(at, Change::Ended(by.clone()));
+        rule.ending = Some(Ending { at, by, version: self.version });
+        self.journal.record(EventKind::End, at, &shared);
+        shared
+    }
+
+    fn forget_older_half(&mut self, now: Time) {
+        let mut generations: Vec<_> = self.past.values().map(|past| past.generation).collect();
+        let middle = *generations.select_nth_unstable(REMEMBERED / 2).1;
+        self.past.retain(|_, past| past.generation > middle || past.suppressed_until > now);
+        self.version = version::after_restriction(self.version);
+        self.forgotten_generation = self.version;
+    }
+}

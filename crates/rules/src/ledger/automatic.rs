@@ -1,0 +1,153 @@
+//! The transitions that evidence causes.
+
+use std::sync::Arc;
+
+use floodwall_model::{ClassSet, Crossing, Filter, Plan, RuleId, Time};
+use floodwall_wire::delta::Detail;
+use ipnet::IpNet;
+
+use crate::verdict::Verdict;
+use crate::{Change, EndedBy, EventKind, Ledger, Origin, Rule, Step, Unblocked, budget, policy};
+
+const HOLD_SECONDS: u32 = 60;
+/// A flood that is back this soon after a withdrawal doubles the hold, up to the longest.
+const SOON_MS: i64 = 300_000;
+const LONGEST_HOLD_SECONDS: u32 = 480;
+/// The most alerts at once. At the bound, a new one takes the place of the oldest.
+const ALERTS: usize = 20_000;
+
+impl Ledger {
+    pub(super) fn answer(&mut self, crossing: &Crossing, at: Time, plan: &Plan) {
+        match self.judge(crossing, plan, at) {
+            Verdict::Nothing => {}
+            Verdict::Start(permit) => {
+                let filter = permit.filter(self.next_id(permit.target), crossing.classes, None);
+                self.start(self.automatic(filter, Origin::Automatic, crossing, plan, at));
+            }
+            Verdict::Widen(target) => self.widen(target, crossing, at),
+            Verdict::MakeRoom(cover) => {
+                self.cover(cover, crossing, at, plan);
+                // The cover either holds the target or left one rule fewer, so this ends.
+                self.answer(crossing, at, plan);
+            }
+            Verdict::Alert(why) => self.raise(crossing, why, at, plan),
+        }
+    }
+
+    pub(super) fn quiet(&mut self, ended: &[(IpNet, RuleId, u64)], at: Time) {
+        for (target, id, version) in ended {
+            let is_meant = |rule: &Arc<Rule>| rule.id() == id && rule.version == *version;
+            if self.rule(*target).is_some_and(is_meant) {
+                self.end(*target, at, EndedBy::Quiet);
+            } else if self.alert(*target).is_some_and(is_meant) {
+                self.end_alert(*target, at, EndedBy::Quiet);
+            }
+        }
+    }
+
+    fn widen(&mut self, target: IpNet, crossing: &Crossing, at: Time) {
+        let Some(rule) = self.rule(target) else { return };
+        let (id, added) = (rule.id().clone(), crossing.classes.as_matched().without(rule.filter.classes));
+        self.change(target, at, Change::Widened { added }, |rule| {
+            rule.filter.classes = rule.filter.classes | added;
+            rule.note_crossed([crossing.limit]);
+        });
+        self.end_alert(crossing.target, at, EndedBy::Replaced(id));
+    }
+
+    /// Replaces the automatic rules that a row has inside `cover` with one, in a single step.
+    fn cover(&mut self, cover: IpNet, crossing: &Crossing, at: Time, plan: &Plan) {
+        let permit = policy::permit(plan, cover).expect("the verdict checked the cover");
+        let row = plan.customers.covering(cover);
+        let is_member = |target: IpNet| cover.contains(&target) && plan.customers.covering(target) == row;
+        let members: Vec<_> = self
+            .rules()
+            .filter(|rule| budget::is_automatic(&rule.origin) && is_member(rule.target()))
+            .cloned()
+            .collect();
+        let joining = Some(crossing).filter(|crossing| is_member(crossing.target));
+
+        let classes = members.iter().map(|rule| rule.filter.classes).chain(joining.map(|it| it.classes));
+        let classes = classes.fold(ClassSet::NONE, |all, classes| all | classes).as_matched();
+        let crossed = members.iter().flat_map(|rule| rule.crossed.clone()).chain(joining.map(|it| it.limit));
+        let id = match self.rule(cover).map(|rule| (rule.id().clone(), classes.without(rule.filter.classes)))
+        {
+            Some((id, added)) => {
+                self.change(cover, at, Change::Widened { added }, |rule| {
+                    rule.origin = Origin::Cover;
+                    rule.filter.classes = classes;
+                    rule.note_crossed(crossed);
+                });
+                id
+            }
+            None => {
+                let evidence = joining.or(members.first().and_then(|rule| rule.evidence.as_ref()));
+                let filter = permit.filter(self.next_id(cover), classes, None);
+                let mut rule = self.automatic(filter, Origin::Cover, evidence.unwrap_or(crossing), plan, at);
+                rule.note_crossed(crossed);
+                self.start(rule).id().clone()
+            }
+        };
+        for member in members.iter().filter(|rule| rule.target() != cover) {
+            self.end(member.target(), at, EndedBy::Replaced(id.clone()));
+        }
+        if joining.is_some() {
+            self.end_alert(crossing.target, at, EndedBy::Replaced(id));
+        }
+    }
+
+    fn raise(&mut self, crossing: &Crossing, why: Unblocked, at: Time, plan: &Plan) {
+        if let Some(shared) = self.alerts.get_mut(&crossing.target) {
+            let alert = Arc::make_mut(shared);
+            alert.origin = Origin::Alert(why);
+            alert.note(at, Change::Unblocked(why));
+            return self.journal.record(EventKind::Change, at, shared);
+        }
+        self.alerts_raised += 1;
+        let filter = Filter {
+            rule_id: format!("a{}", self.alerts_raised).into(),
+            target: crossing.target,
+            classes: crossing.classes.as_matched(),
+            except: Vec::new(),
+            action: Default::default(),
+            blackhole: false,
+        };
+        let mut alert = self.automatic(filter, Origin::Alert(why), crossing, plan, at);
+        alert.hold_seconds = Some(HOLD_SECONDS);
+        alert.note(at, Change::Unblocked(why));
+        if self.alerts.len() == ALERTS
+            && let Some(oldest) = self.alerts().min_by_key(|alert| alert.acknowledged_at)
+        {
+            self.end_alert(oldest.target(), at, EndedBy::Replaced(alert.id().clone()));
+        }
+        let alert = Arc::new(alert);
+        self.journal.record(EventKind::Start, at, &alert);
+        self.alerts.insert(crossing.target, alert);
+    }
+
+    fn automatic(&self, filter: Filter, origin: Origin, evidence: &Crossing, plan: &Plan, at: Time) -> Rule {
+        let returned = self.past(filter.target).filter(|past| at.ms_since(past.ended_at) < SOON_MS);
+        let hold = returned.and_then(|past| past.quiet_after).map_or(HOLD_SECONDS, |hold| hold * 2);
+        let row = plan.customers.covering(filter.target).map(|id| plan.customers.row(id));
+        let acknowledged_at = at.max(evidence.detected_at);
+        Rule {
+            filter,
+            customer: row.map(|row| row.customer.clone()).unwrap_or_default(),
+            origin,
+            evidence: Some(evidence.clone()),
+            crossed: vec![evidence.limit],
+            detail: Detail::default(),
+            detected_at: evidence.detected_at,
+            acknowledged_at,
+            installed_at: None,
+            hold_seconds: Some(hold.min(LONGEST_HOLD_SECONDS)),
+            first_version: 0,
+            version: 0,
+            timeline: vec![
+                Step { at: evidence.detected_at, change: Change::Detected },
+                Step { at: acknowledged_at, change: Change::Acknowledged },
+            ],
+            ending: None,
+        }
+    }
+}

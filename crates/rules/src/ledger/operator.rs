@@ -1,0 +1,74 @@
+//! The transitions that operators cause.
+
+use std::sync::Arc;
+
+use floodwall_model::{Plan, Time};
+use floodwall_wire::delta::Detail;
+use ipnet::IpNet;
+
+use crate::{Block, Change, EndedBy, Ledger, Origin, Refusal, Rule, Step, Withdrawal, budget, policy};
+
+impl Ledger {
+    pub(super) fn block(&mut self, block: &Block, at: Time, plan: &Plan) -> Result<Arc<Rule>, Refusal> {
+        let permit =
+            policy::permit(plan, block.target).map_err(|why| Refusal::Forbidden(block.target, why))?;
+        if block.classes.is_empty() {
+            return Err(Refusal::MatchesNothing);
+        }
+        let origin =
+            Origin::Operator { by: block.by.clone(), comment: block.comment.clone(), action: block.action };
+
+        let taken_over = self.change(permit.target, at, Change::TakenOver { by: block.by.clone() }, |rule| {
+            // Taking a rule over must not let its flood through.
+            let automatic = budget::is_automatic(&rule.origin);
+            let classes = if automatic { block.classes | rule.filter.classes } else { block.classes };
+            rule.filter = permit.filter(rule.id().clone(), classes, block.action);
+            rule.origin = origin.clone();
+            rule.hold_seconds = None;
+        });
+        if let Some(rule) = taken_over {
+            return Ok(rule);
+        }
+        if self.rules.len() >= plan.policy.budget as usize {
+            return Err(Refusal::Budget(plan.policy.budget));
+        }
+        if let Some(past) = self.past.get_mut(&permit.target) {
+            past.suppressed_until = Time::default();
+        }
+        Ok(self.start(Rule {
+            filter: permit.filter(self.next_id(permit.target), block.classes, block.action),
+            customer: permit.row.customer.clone(),
+            origin,
+            evidence: None,
+            crossed: Vec::new(),
+            detail: Detail::default(),
+            detected_at: at,
+            acknowledged_at: at,
+            installed_at: None,
+            hold_seconds: None,
+            first_version: 0,
+            version: 0,
+            timeline: vec![Step { at, change: Change::Acknowledged }],
+            ending: None,
+        }))
+    }
+
+    pub(super) fn withdraw(&mut self, withdrawal: &Withdrawal, at: Time) -> Result<Arc<Rule>, Refusal> {
+        let by = EndedBy::Operator {
+            by: withdrawal.by.clone(),
+            comment: withdrawal.comment.clone(),
+            suppressed_until: at.plus_ms(i64::from(withdrawal.suppress_seconds) * 1000),
+        };
+        let target = self.rules().find(|rule| *rule.id() == withdrawal.id).map(|rule| rule.target());
+        target
+            .and_then(|target| self.end(target, at, by))
+            .ok_or_else(|| Refusal::NoSuchRule(withdrawal.id.clone()))
+    }
+
+    pub(super) fn unsuppress(&mut self, target: IpNet, at: Time) -> Result<(), Refusal> {
+        let past = self.past.get_mut(&target).filter(|past| past.suppressed_until > at);
+        past.ok_or(Refusal::NotSuppressed(target))?.suppressed_until = Time::default();
+        self.version += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,28 @@
+//! The life of a block rule, from evidence to withdrawal. Nothing here does I/O.
+//!
+//! The [`Ledger`] is the state that the controllers replicate; it changes only by a [`Command`]. Each
+//! controller also has a [`Decider`] of its own, which hears the aggregators and the edges, counts quiet
+//! seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
+//! and the enforcers consult it again.
+
+mod budget;
+mod command;
+mod decider;
+mod edges;
+mod journal;
+mod ledger;
+pub mod policy;
+mod quiet;
+mod rule;
+mod verdict;
+pub mod version;
+mod view;
+
+pub use command::{Block, Command, Refusal, Withdrawal};
+pub use decider::{Context, Decider};
+pub use journal::{Event, EventKind};
+pub use ledger::Ledger;
+pub use quiet::Held;
+pub use rule::{Change, EndedBy, Ending, Origin, Rule, Step, Unblocked};
+pub use verdict::is_fresh;
+pub use view::{EdgeState, EdgeView, RuleView, State};

@@ -1,0 +1,83 @@
+//! What may be blocked, whoever asks.
+
+use floodwall_model::{Action, ClassSet, Filter, Plan, Row, RuleId};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+/// Why no rule may have a target.
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Forbidden {
+    #[error("it is not inside one row of the customer file")]
+    OutsideCustomers,
+    #[error("it is wider than the widest rule allowed")]
+    TooWide,
+    #[error("all of it is on the never-block list or belongs to other customers")]
+    Spared,
+}
+
+/// Leave to block a target.
+#[derive(Debug)]
+pub struct Permit<'a> {
+    pub target: IpNet,
+    /// The narrowest row that holds the target.
+    pub row: &'a Row,
+    /// The ranges inside the target that a rule must spare: sorted, and none inside another.
+    pub except: Vec<IpNet>,
+}
+
+impl Permit<'_> {
+    pub(crate) fn filter(&self, rule_id: RuleId, classes: ClassSet, action: Option<Action>) -> Filter {
+        Filter {
+            rule_id,
+            target: self.target,
+            classes: classes.as_matched(),
+            except: self.except.clone(),
+            action: action.unwrap_or(self.row.action),
+            blackhole: self.row.blackhole,
+        }
+    }
+}
+
+/// Checks a target against a plan.
+pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
+    let target = target.trunc();
+    let row = plan.customers.row(plan.customers.covering(target).ok_or(Forbidden::OutsideCustomers)?);
+    let widest = if target.addr().is_ipv4() { plan.policy.widest_v4 } else { plan.policy.widest_v6 };
+    if target.prefix_len() < widest {
+        return Err(Forbidden::TooWide);
+    }
+
+    let others = plan
+        .customers
+        .inside(target)
+        .filter(|inner| inner.customer != row.customer || (inner.alert_only && !row.alert_only))
+        .map(|inner| inner.prefix);
+    let never = plan.policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
+    let except = outermost(others.chain(never.copied()));
+    if remainder(target, &except).is_empty() {
+        return Err(Forbidden::Spared);
+    }
+    Ok(Permit { target, row, except })
+}
+
+/// The ranges that lie inside no other of them, sorted.
+pub fn outermost(ranges: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
+    let mut ranges: Vec<_> = ranges.into_iter().map(|range| range.trunc()).collect();
+    ranges.sort();
+    ranges.dedup_by(|inner, outer| outer.contains(&*inner));
+    ranges
+}
+
+/// The fewest prefixes that hold exactly the addresses of `whole` outside `holes`, sorted.
+pub fn remainder(whole: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
+    if holes.iter().any(|hole| hole.contains(&whole)) {
+        return Vec::new();
+    }
+    let inside: Vec<_> = holes.iter().copied().filter(|hole| whole.contains(hole)).collect();
+    match whole.subnets(whole.prefix_len().saturating_add(1)) {
+        Ok(halves) if !inside.is_empty() => halves.flat_map(|half| remainder(half, &inside)).collect(),
+        _ => vec![whole],
+    }
+}

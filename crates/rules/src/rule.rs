@@ -1,0 +1,194 @@
+//! A rule, with its evidence and its story.
+
+use std::fmt;
+
+use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, RuleId, Time, Volume};
+use floodwall_wire::delta::Detail;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::policy::Forbidden;
+
+/// A timeline keeps its first step and the latest ones, this many in all.
+const TIMELINE_STEPS: usize = 32;
+
+/// A rule, or an alert: a flood that is reported and not blocked, whose filter is what would block it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    pub filter: Filter,
+    /// Empty for an alert outside customer space.
+    pub customer: String,
+    pub origin: Origin,
+    /// The crossing that started it. An operator's rule has none.
+    pub evidence: Option<Crossing>,
+    /// The limits that its flood has crossed.
+    pub crossed: Vec<ClassLimit>,
+    /// The top ports, source networks and routers, from the first second in which they were seen.
+    pub detail: Detail,
+    pub detected_at: Time,
+    pub acknowledged_at: Time,
+    /// When the last enforcer confirmed it.
+    pub installed_at: Option<Time>,
+    /// How many quiet seconds in a row withdraw it. `None` for an operator's rule.
+    pub hold_seconds: Option<u32>,
+    /// The version of the rule set in which it began.
+    pub first_version: u64,
+    /// The version of the rule set in which its filter last changed.
+    pub version: u64,
+    pub timeline: Vec<Step>,
+    pub ending: Option<Ending>,
+}
+
+impl Rule {
+    pub fn id(&self) -> &RuleId {
+        &self.filter.rule_id
+    }
+
+    pub fn target(&self) -> IpNet {
+        self.filter.target
+    }
+
+    pub fn is_alert(&self) -> bool {
+        matches!(self.origin, Origin::Alert(_))
+    }
+
+    /// The second of traffic that proved the flood.
+    pub fn measured(&self) -> Volume {
+        self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()
+    }
+
+    pub(crate) fn note(&mut self, at: Time, change: Change) {
+        if self.timeline.len() == TIMELINE_STEPS {
+            self.timeline.remove(1);
+        }
+        self.timeline.push(Step { at, change });
+    }
+
+    pub(crate) fn note_crossed(&mut self, limits: impl IntoIterator<Item = ClassLimit>) {
+        for new in limits {
+            match self.crossed.iter_mut().find(|old| old.classes == new.classes) {
+                Some(old) => old.limit = old.limit.tighter(new.limit),
+                None => self.crossed.push(new),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// The target crossed a limit.
+    Automatic,
+    /// The budget was short, so this rule stands for several floods on neighbouring targets.
+    Cover,
+    Operator {
+        by: String,
+        comment: String,
+        /// `None` follows the customer's row.
+        action: Option<Action>,
+    },
+    Alert(Unblocked),
+}
+
+/// Why a flood is not blocked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unblocked {
+    AlertOnly,
+    Paused,
+    Suppressed { until: Time },
+    Forbidden(Forbidden),
+    Budget,
+}
+
+impl fmt::Display for Unblocked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AlertOnly => f.write_str("alert-only is set"),
+            Self::Paused => f.write_str("blocking is paused"),
+            Self::Suppressed { .. } => f.write_str("an operator withdrew its rule"),
+            Self::Forbidden(why) => why.fmt(f),
+            Self::Budget => f.write_str("the rule budget is spent, and no neighbours can share a rule"),
+        }
+    }
+}
+
+/// One line of a rule's timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub at: Time,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Detected,
+    Acknowledged,
+    Installed,
+    Widened {
+        added: ClassSet,
+    },
+    /// An operator took it over, or restated it.
+    TakenOver {
+        by: String,
+    },
+    /// A new plan changed what it spares or what it does.
+    Replanned,
+    /// An alert's flood is now left alone for another reason.
+    Unblocked(Unblocked),
+    Ended(EndedBy),
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Detected => f.write_str("detected"),
+            Self::Acknowledged => f.write_str("acknowledged"),
+            Self::Installed => f.write_str("installed at every edge"),
+            Self::Widened { added } => {
+                let whole = added.whole_protocols().map(|protocol| protocol.to_string());
+                let signatures = added.signatures().map(|class| format!("{class:?}").to_lowercase());
+                write!(f, "widened to {}", whole.chain(signatures).collect::<Vec<_>>().join(", "))
+            }
+            Self::TakenOver { by } => write!(f, "taken over by {by}"),
+            Self::Replanned => f.write_str("adjusted to a new configuration"),
+            Self::Unblocked(why) => write!(f, "not blocked: {why}"),
+            Self::Ended(by) => write!(f, "ended: {by}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    pub at: Time,
+    pub by: EndedBy,
+    /// The first version of the rule set without it.
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndedBy {
+    Quiet,
+    Operator {
+        by: String,
+        comment: String,
+        suppressed_until: Time,
+    },
+    /// A new plan does not allow it.
+    Plan(Unblocked),
+    /// This rule took its place: a cover for a rule, or any rule for an alert.
+    Replaced(RuleId),
+}
+
+impl fmt::Display for EndedBy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Quiet => f.write_str("the flood was over"),
+            Self::Operator { by, .. } => write!(f, "withdrawn by {by}"),
+            Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
+            Self::Replaced(id) => write!(f, "replaced by rule {id}"),
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Rules as the operator sees them: the ledger's facts joined with what this controller has heard.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodwall_model::{Limit, NodeName, Time, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::{Context, Decider, Held, Rule, quiet};
+
+/// A withdrawn rule is listed for no longer than this, even if an edge has yet to remove it.
+const WITHDRAWING_MS: i64 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Not yet at every enforcer.
+    Pending,
+    Installed,
+    /// Ended, and still at an enforcer that can be reached.
+    Withdrawing,
+    /// A flood that is not blocked. Never among the rules in force.
+    Alert,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RuleView {
+    pub rule: Arc<Rule>,
+    pub state: State,
+    /// Known here a moment before the ledger has it.
+    pub installed_at: Option<Time>,
+    /// The limit on all of the target's traffic.
+    pub limit: Option<Limit>,
+    /// The traffic seen in the latest second.
+    pub seen: Volume,
+    /// What the edges dropped in the latest second.
+    pub dropping: Volume,
+    /// What the edges have dropped since this controller started.
+    pub dropped: Volume,
+    /// How far it is towards `rule.hold_seconds`.
+    pub quiet_seconds: u32,
+    /// Why that count is not running.
+    pub held: Option<Held>,
+    /// How many enforcers have its filter as it now is, and how many there are.
+    pub edges: (usize, usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EdgeState {
+    Pending,
+    Installed,
+    Removed,
+    Unreachable,
+}
+
+/// One rule at one edge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeView {
+    pub name: NodeName,
+    pub state: EdgeState,
+    pub installed_at: Option<Time>,
+    /// Why the edge does not hold what it should.
+    pub trouble: Option<String>,
+    pub dropped: Volume,
+    /// The most that it dropped in a second.
+    pub peak: Volume,
+}
+
+impl Decider {
+    /// The rules in force by target, then those being withdrawn. A target is listed once.
+    pub fn rules(&self, context: Context<'_>) -> Vec<RuleView> {
+        let ledger = context.ledger;
+        let reachable = self.edges.by_name.values().filter(|edge| edge.is_reachable(context.instant));
+        let removed_through = reachable.filter_map(|edge| edge.version()).min().unwrap_or(u64::MAX);
+        let mut listed = BTreeSet::new();
+        let withdrawing = ledger
+            .history()
+            .take_while(|rule| {
+                rule.ending.as_ref().is_some_and(|ending| {
+                    ending.version > removed_through && context.now.ms_since(ending.at) < WITHDRAWING_MS
+                })
+            })
+            .filter(|rule| {
+                !rule.is_alert() && ledger.rule(rule.target()).is_none() && listed.insert(rule.target())
+            });
+
+        let mut versions: Vec<_> =
+            self.edges.by_name.values().map(|edge| edge.version().unwrap_or(0)).collect();
+        versions.sort_unstable();
+        ledger.rules().chain(withdrawing).map(|rule| self.view(rule, &versions, context)).collect()
+    }
+
+    /// The floods that are going on and not blocked.
+    pub fn alerts(&self, context: Context<'_>) -> Vec<RuleView> {
+        let view = |alert: &Arc<Rule>| RuleView {
+            rule: alert.clone(),
+            state: State::Alert,
+            installed_at: None,
+            limit: alert.crossed.first().map(|crossed| crossed.limit),
+            seen: self.alerts.get(&alert.target()).map_or(alert.measured(), |watch| watch.rate),
+            dropping: Volume::ZERO,
+            dropped: Volume::ZERO,
+            quiet_seconds: self.quiet_seconds(alert, context.instant),
+            held: None,
+            edges: (0, self.edges.by_name.len()),
+        };
+        context.ledger.alerts().map(view).collect()
+    }
+
+    /// A rule's state and drops at each edge.
+    pub fn edges(&self, rule: &Rule, context: Context<'_>) -> Vec<EdgeView> {
+        let shares = self.watch_of(rule).map(|watch| &watch.tally.shares);
+        let edges = self.edges.by_name.iter().map(|(name, edge)| {
+            let version = edge.version().unwrap_or(0);
+            let state = match &rule.ending {
+                _ if !edge.is_reachable(context.instant) => EdgeState::Unreachable,
+                Some(ending) if version >= ending.version => EdgeState::Removed,
+                _ if version >= rule.version => EdgeState::Installed,
+                _ => EdgeState::Pending,
+            };
+            let share = shares.and_then(|shares| shares.get(name)).copied().unwrap_or_default();
+            let installed_at = edge.installed_at(rule.first_version);
+            EdgeView {
+                name: name.clone(),
+                state,
+                // An edge's older installations are forgotten, but none was later than the last edge's.
+                installed_at: installed_at.map(|at| rule.installed_at.map_or(at, |last| at.min(last))),
+                trouble: edge.trouble.clone(),
+                dropped: share.total,
+                peak: share.peak,
+            }
+        });
+        edges.collect()
+    }
+
+    /// `versions` are the edges' versions, sorted.
+    fn view(&self, rule: &Arc<Rule>, versions: &[u64], context: Context<'_>) -> RuleView {
+        let behind = versions.partition_point(|version| *version < rule.version);
+        let installed_at = rule.installed_at.or_else(|| {
+            let at = self.edges.installed_at(rule.first_version).filter(|_| self.edges.is_known())?;
+            Some(at.max(rule.acknowledged_at))
+        });
+        let is_everywhere =
+            (behind == 0 && self.edges.is_known()) || rule.version <= context.ledger.installed_version();
+        let tally = self.watch_of(rule).map(|watch| &watch.tally);
+        RuleView {
+            rule: rule.clone(),
+            state: match rule.ending {
+                Some(_) => State::Withdrawing,
+                None if is_everywhere && installed_at.is_some() => State::Installed,
+                None => State::Pending,
+            },
+            installed_at,
+            limit: quiet::limits(rule, context.plan).first().map(|overall| overall.limit),
+            seen: tally.map_or(rule.measured(), |tally| tally.seen.1),
+            dropping: tally.map_or(Volume::ZERO, |tally| tally.drop_rate(context.now.epoch())),
+            dropped: tally.iter().flat_map(|tally| tally.shares.values()).map(|share| share.total).sum(),
+            quiet_seconds: self.quiet_seconds(rule, context.instant),
+            held: match rule.hold_seconds {
+                None => Some(Held::Operator),
+                Some(_) => tally.map_or(Some(Held::Flood), |tally| tally.held.clone()),
+            },
+            edges: (versions.len() - behind, versions.len()),
+        }
+    }
+}
