@@ -1,0 +1,29 @@
+//! Simulated routers.
+//!
+//! A [`Scenario`] expands into a [`World`]: customers, background traffic, routers and floods, all a pure
+//! function of the seed. A [`Generator`] plays some of that world's routers with no sockets or clock, and
+//! keeps the [`Truth`] of what they exported. [`Sender`] drives generators on threads and real sockets.
+
+mod blocks;
+mod export;
+mod flood;
+mod generator;
+mod network;
+mod packet;
+mod random;
+mod router;
+mod scenario;
+mod sender;
+mod truth;
+mod world;
+mod zipf;
+
+pub use blocks::{Block, Blocks};
+pub use flood::Flood;
+pub use generator::{Datagram, Generator};
+pub use scenario::{
+    FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, ScenarioError, Shape, Stall,
+};
+pub use sender::{Pace, Sender, wall_clock};
+pub use truth::{Bounds, Tally, Truth};
+pub use world::World;

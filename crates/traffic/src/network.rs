@@ -1,0 +1,185 @@
+//! The simulated carrier's customers, and limits under which their ordinary traffic is innocent.
+//!
+//! Under Zipf the busiest addresses pass any ordinary limit. As an operator would, we give each of those
+//! a row of its own with a limit that fits, and size subnet and prefix limits from what remains.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use floodwall_model::{Action, Limit, Limits, Row, subnet_of};
+use ipnet::IpNet;
+
+use crate::packet::MAX_SIZE;
+use crate::random::Dice;
+use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
+use crate::zipf::Zipf;
+
+const V4_BASE: u32 = 0x0a00_0000;
+/// Customers with background traffic end here, and those made for wide floods begin.
+const V4_WIDE_BASE: u32 = 0x6000_0000;
+const V6_BASE: u128 = 0x3fff << 112;
+const V6_WIDE_BASE: u128 = 0x3fff_0800 << 96;
+const V6_PREFIX_LEN: u8 = 44;
+/// When scattered, a prefix lies at random in a space this many times its size.
+const SCATTER: u64 = 16;
+/// Customers made for wide floods; each takes a /16 or an IPv6 /32.
+const WIDE_CUSTOMERS_MAX: usize = 2048;
+/// The offset, in each customer's prefix, of an address that has no background. Floods on it are exactly
+/// as large as they say, and their truth needs no other record.
+const VICTIM_OFFSET: u32 = 1;
+
+/// One address family's background destinations, the most popular first.
+pub(crate) struct Hosts<A> {
+    addresses: Vec<A>,
+    zipf: Zipf,
+}
+
+impl<A: Copy + Into<IpAddr>> Hosts<A> {
+    fn new(mut addresses: Vec<A>, exponent: f64, dice: Dice) -> Self {
+        dice.shuffle(&mut addresses);
+        Self { zipf: Zipf::new(addresses.len(), exponent), addresses }
+    }
+
+    #[inline]
+    pub(crate) fn draw(&self, bits: u32) -> IpAddr {
+        self.addresses[self.zipf.rank(bits)].into()
+    }
+
+    /// Each address with its mean records a second.
+    fn rates(&self, records_per_second: f64) -> impl Iterator<Item = (IpAddr, f64)> {
+        let rate = move |rank| self.zipf.share(rank) * records_per_second;
+        self.addresses.iter().enumerate().map(move |(rank, address)| ((*address).into(), rate(rank)))
+    }
+}
+
+/// Turns record rates into limits.
+#[derive(Clone, Copy)]
+pub(crate) struct Sizing {
+    /// An ordinary host's limit, in records a second.
+    pub(crate) host: f64,
+    pub(crate) mean_sampling: f64,
+    /// The highest sampling rate over the mean.
+    pub(crate) lumpiness: f64,
+}
+
+impl Sizing {
+    /// A limit of which traffic with this mean stays under nine tenths in every second: room for a sender
+    /// that catches up after a delay, and for five standard deviations and more.
+    fn fit(self, mean: f64) -> f64 {
+        (1.4 * mean + 5.0 * (mean * self.lumpiness).sqrt() + 8.0 * self.lumpiness) / 0.9
+    }
+
+    /// A row with limits given in records a second. Its packet limits bind before its bit limits can.
+    fn row(self, customer: String, prefix: IpNet, records: [f64; 3]) -> Row {
+        let [host, subnet, whole] = records.map(|records| {
+            let pps = (records.ceil() * self.mean_sampling).ceil() as u64;
+            Limit { pps, bps: pps.saturating_mul((u64::from(MAX_SIZE) + 100) * 8) }
+        });
+        let limits = Limits { host, subnet, prefix: whole, by_class: Vec::new() };
+        Row { customer, prefix, limits, action: Action::Drop, alert_only: false, blackhole: false }
+    }
+}
+
+pub(crate) struct Network {
+    pub(crate) v4: Hosts<Ipv4Addr>,
+    pub(crate) v6: Hosts<Ipv6Addr>,
+    /// Each customer's IPv4 prefix, ascending.
+    v4_prefixes: Vec<IpNet>,
+    v6_prefixes: Vec<IpNet>,
+    sizing: Sizing,
+    /// Customers that no flood has had yet, in random order.
+    unattacked: Vec<usize>,
+    wide_rows: Vec<Row>,
+}
+
+impl Network {
+    pub(crate) fn new(spec: &NetworkSpec, sizing: Sizing, dice: Dice) -> Result<Self, ScenarioError> {
+        let customers = spec.customers;
+        let v6_count = ((f64::from(spec.addresses) * spec.ipv6_share) as u32).clamp(1, spec.addresses - 1);
+        let v4_count = spec.addresses - v6_count;
+        let first_host = VICTIM_OFFSET + 1;
+        let v4_size = (v4_count.div_ceil(customers) + first_host).next_power_of_two();
+        let scatter = if spec.scattered { SCATTER } else { 1 };
+        let space = u64::from(customers) * scatter * u64::from(v4_size);
+        require(space < u64::from(V4_WIDE_BASE - V4_BASE) / 2, "the customers' prefixes do not fit in IPv4")?;
+
+        let slot = |customer: u32| u64::from(customer) * scatter + dice.below(customer.into(), scatter);
+        let v4_start = |customer| V4_BASE.next_multiple_of(v4_size) + slot(customer) as u32 * v4_size;
+        let v6_start = |customer| V6_BASE + (u128::from(slot(customer)) << (128 - V6_PREFIX_LEN));
+        let v4 = (0..v4_count).map(|n| Ipv4Addr::from(v4_start(n % customers) + first_host + n / customers));
+        // IPv6 hosts have random interface identifiers, in four /48s of each customer.
+        let v6 = (0..v6_count).map(|n| {
+            let identifier = dice.fork(1).bits(n.into()) | 1 << 63;
+            Ipv6Addr::from(
+                v6_start(n % customers) | u128::from(n / customers % 4) << 80 | u128::from(identifier),
+            )
+        });
+        let v4_prefix = |c| IpNet::new_assert(Ipv4Addr::from(v4_start(c)).into(), 32 - v4_size.ilog2() as u8);
+        let v6_prefix = |c| IpNet::new_assert(Ipv6Addr::from(v6_start(c)).into(), V6_PREFIX_LEN);
+        let mut unattacked: Vec<usize> = (0..customers as usize).collect();
+        dice.fork(2).shuffle(&mut unattacked);
+        Ok(Self {
+            v4: Hosts::new(v4.collect(), spec.zipf, dice.fork(3)),
+            v6: Hosts::new(v6.collect(), spec.zipf, dice.fork(4)),
+            v4_prefixes: (0..customers).map(v4_prefix).collect(),
+            v6_prefixes: (0..customers).map(v6_prefix).collect(),
+            sizing,
+            unattacked,
+            wide_rows: Vec::new(),
+        })
+    }
+
+    /// A target that shares its customer with no other flood. A wide one gets a new customer.
+    pub(crate) fn pick_target(&mut self, shape: Shape, ipv6_host: bool) -> Result<IpNet, ScenarioError> {
+        let n = self.wide_rows.len();
+        let v4 = IpAddr::from(Ipv4Addr::from(V4_WIDE_BASE + ((n as u32) << 16)));
+        let (prefix, target_len) = match shape {
+            Shape::Host => return self.pick_host(ipv6_host),
+            Shape::Subnet => (IpNet::new_assert(v4, 16), 24),
+            Shape::Carpet => (IpNet::new_assert(v4, 16), 16),
+            Shape::Spray => {
+                (IpNet::new_assert(Ipv6Addr::from(V6_WIDE_BASE + ((n as u128) << 96)).into(), 32), 32)
+            }
+        };
+        require(n < WIDE_CUSTOMERS_MAX, "there are more than 2,048 subnet floods, carpets and sprays")?;
+        let host = self.sizing.host;
+        self.wide_rows.push(self.sizing.row(format!("wide-{n}"), prefix, [host, 5.0 * host, 50.0 * host]));
+        Ok(IpNet::new_assert(prefix.addr(), target_len))
+    }
+
+    fn pick_host(&mut self, ipv6: bool) -> Result<IpNet, ScenarioError> {
+        let Some(customer) = self.unattacked.pop() else {
+            return Err(ScenarioError::Invalid("there are more host floods than network.customers".into()));
+        };
+        let prefixes = if ipv6 { &self.v6_prefixes } else { &self.v4_prefixes };
+        Ok(crate::flood::address_in(prefixes[customer], VICTIM_OFFSET.into()).into())
+    }
+
+    /// The customer file, given each family's background records a second.
+    pub(crate) fn rows(&self, v4_rate: f64, v6_rate: f64) -> Vec<Row> {
+        let mut rows = self.wide_rows.clone();
+        self.add_rows(&self.v4_prefixes, self.v4.rates(v4_rate), &mut rows);
+        self.add_rows(&self.v6_prefixes, self.v6.rates(v6_rate), &mut rows);
+        rows
+    }
+
+    fn add_rows(&self, prefixes: &[IpNet], rates: impl Iterator<Item = (IpAddr, f64)>, rows: &mut Vec<Row>) {
+        let sizing = self.sizing;
+        let name = |customer: usize| format!("customer-{customer:04}");
+        let mut subnets = vec![BTreeMap::<IpNet, f64>::new(); prefixes.len()];
+        for (address, rate) in rates {
+            let customer = prefixes.partition_point(|prefix| prefix.addr() <= address) - 1;
+            if sizing.fit(rate) > sizing.host {
+                rows.push(sizing.row(name(customer), address.into(), [sizing.fit(rate); 3]));
+            } else {
+                *subnets[customer].entry(subnet_of(address)).or_default() += rate;
+            }
+        }
+        for (customer, subnets) in subnets.iter().enumerate() {
+            // A flood on one host counts towards the wider targets until it reaches that host's limit.
+            let subnet = sizing.fit(subnets.values().copied().fold(0.0, f64::max)) + 4.0 * sizing.host;
+            let whole = sizing.fit(subnets.values().sum()) + 2.0 * subnet;
+            rows.push(sizing.row(name(customer), prefixes[customer], [sizing.host, subnet, whole]));
+        }
+    }
+}

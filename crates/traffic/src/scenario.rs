@@ -1,0 +1,259 @@
+//! The scenario file: what to simulate. Every setting has a default, and together they make a small load.
+
+use floodwall_model::Class;
+use ipnet::{IpNet, Ipv4Net};
+use serde::{Deserialize, Serialize};
+
+/// Why a scenario cannot be played.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// Bad TOML, an unknown key or a value of the wrong type. The message names the line.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Fails with `message` unless `holds`.
+pub(crate) fn require(holds: bool, message: &str) -> Result<(), ScenarioError> {
+    if holds { Ok(()) } else { Err(ScenarioError::Invalid(message.to_owned())) }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub seed: u64,
+    /// How long the routers export.
+    pub seconds: u32,
+    /// Every so many seconds, the background keeps clear of one window's edges, where a record may count
+    /// next door. The truth of that window is then a number and not a range.
+    pub audit_every: u32,
+    pub network: NetworkSpec,
+    pub routers: RouterSpec,
+    #[serde(rename = "flood")]
+    pub floods: Vec<FloodSpec>,
+    #[serde(rename = "stall")]
+    pub stalls: Vec<Stall>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            seconds: 30,
+            audit_every: 5,
+            network: NetworkSpec::default(),
+            routers: RouterSpec::default(),
+            floods: Vec::new(),
+            stalls: Vec::new(),
+        }
+    }
+}
+
+/// The customers and their ordinary traffic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkSpec {
+    pub customers: u32,
+    /// Addresses that get background traffic.
+    pub addresses: u32,
+    /// The share of addresses, of background records and of host floods that is IPv6.
+    pub ipv6_share: f64,
+    /// The exponent of the addresses' popularity; zero is flat.
+    pub zipf: f64,
+    /// What an ordinary host's limit is worth, in sampled records a second.
+    pub limit_records: u32,
+    /// Customers' prefixes lie far apart, not side by side.
+    pub scattered: bool,
+}
+
+impl Default for NetworkSpec {
+    fn default() -> Self {
+        Self {
+            customers: 200,
+            addresses: 50_000,
+            ipv6_share: 0.1,
+            zipf: 1.0,
+            limit_records: 100,
+            scattered: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    V5,
+    V9,
+    Ipfix,
+    Sflow,
+}
+
+/// The routers and their faults.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RouterSpec {
+    pub count: u32,
+    /// Background records, over all routers.
+    pub records_per_second: u64,
+    /// Routers take these in turn.
+    pub formats: Vec<Format>,
+    /// Routers take these in turn; 1000 is one packet in a thousand.
+    pub sampling: Vec<u32>,
+    /// Routers send from consecutive addresses in here.
+    pub sources: Ipv4Net,
+    /// Each router's clock is this far ahead or behind.
+    pub clock_error_ms: u32,
+    /// Flow records wait this long in the router. sFlow has no such cache.
+    pub export_lag_ms: u32,
+    /// The share of datagrams that is sent twice.
+    pub duplicate_share: f64,
+    /// The share of datagrams that is never sent.
+    pub loss_share: f64,
+    /// Each router exports to two collectors.
+    pub dual_export: bool,
+    /// Routers sample before they filter, so blocked traffic is still exported.
+    pub export_dropped: bool,
+}
+
+impl Default for RouterSpec {
+    fn default() -> Self {
+        Self {
+            count: 16,
+            records_per_second: 100_000,
+            formats: vec![Format::Ipfix, Format::V9, Format::Sflow, Format::V5],
+            sampling: vec![1000],
+            sources: Ipv4Net::new_assert([127, 1, 0, 0].into(), 16),
+            clock_error_ms: 0,
+            export_lag_ms: 0,
+            duplicate_share: 0.0,
+            loss_share: 0.0,
+            dual_export: false,
+            export_dropped: false,
+        }
+    }
+}
+
+/// What a flood is aimed at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Shape {
+    /// One address, among a customer's busy ones.
+    Host,
+    /// Every address of a /24.
+    Subnet,
+    /// Every address of a /16.
+    Carpet,
+    /// Random addresses in an IPv6 /32.
+    Spray,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Pacing {
+    /// Records at equal intervals.
+    Even,
+    /// Records as random sampling yields them: a Poisson process.
+    Random,
+}
+
+/// A group of like floods. Times are in seconds from the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FloodSpec {
+    pub shape: Shape,
+    pub count: u32,
+    /// A target of your choice in the customers' space, in place of `shape`.
+    pub target: Option<IpNet>,
+    /// The rate, as a multiple of the target's limit.
+    pub times_limit: f64,
+    pub start: f64,
+    /// Each flood starts at a random moment in this long after `start`.
+    pub start_within: f64,
+    pub seconds: f64,
+    pub pacing: Pacing,
+    /// The flood's time is divided equally among these.
+    pub vectors: Vec<Class>,
+    /// How many routers carry it; by default, all that can.
+    pub routers: Option<u32>,
+    /// Each router reports it as one flow record every so many seconds; zero is a record for each sample.
+    pub flow_seconds: u32,
+}
+
+impl Default for FloodSpec {
+    fn default() -> Self {
+        Self {
+            shape: Shape::Host,
+            count: 1,
+            target: None,
+            times_limit: 2.0,
+            start: 8.0,
+            start_within: 0.0,
+            seconds: 5.0,
+            pacing: Pacing::Even,
+            vectors: vec![Class::Udp],
+            routers: None,
+            flow_seconds: 0,
+        }
+    }
+}
+
+/// The first `routers` routers export nothing for a while, and then catch up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stall {
+    pub start: f64,
+    pub seconds: f64,
+    pub routers: u32,
+}
+
+impl Scenario {
+    /// Reads a scenario file's text. [`World::new`](crate::World::new) checks the values.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        Ok(toml::from_str(text)?)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), ScenarioError> {
+        let (network, routers) = (&self.network, &self.routers);
+        let share = |value: f64| (0.0..=1.0).contains(&value);
+        let time = |value: f64| (0.0..=1e7).contains(&value);
+        require(self.seconds > 0 && self.audit_every > 0, "seconds and audit_every must be above 0")?;
+        require((1..=100_000).contains(&network.customers), "network.customers must be 1 to 100,000")?;
+        require((2..=50_000_000).contains(&network.addresses), "network.addresses must be 2 to 50 million")?;
+        require(share(network.ipv6_share), "network.ipv6_share must be 0 to 1")?;
+        require((0.0..=3.0).contains(&network.zipf), "network.zipf must be 0 to 3")?;
+        require(network.limit_records >= 10, "network.limit_records must be at least 10")?;
+        require((1..=65_000).contains(&routers.count), "routers.count must be 1 to 65,000")?;
+        require(routers.records_per_second <= 1 << 30, "routers.records_per_second is over a billion")?;
+        require(
+            routers.sources.hosts().nth(routers.count as usize - 1).is_some(),
+            "routers.sources has fewer addresses than there are routers",
+        )?;
+        require(!routers.formats.is_empty(), "routers.formats is empty")?;
+        require(
+            !routers.sampling.is_empty() && routers.sampling.iter().all(|rate| (1..1 << 14).contains(rate)),
+            "routers.sampling needs rates from 1 to 16,383, the most that NetFlow v5 can state",
+        )?;
+        require(
+            share(routers.duplicate_share) && share(routers.loss_share),
+            "routers.duplicate_share and routers.loss_share must be 0 to 1",
+        )?;
+        for flood in &self.floods {
+            require(
+                [flood.start, flood.start_within, flood.seconds].into_iter().all(time),
+                "flood: start, start_within and seconds must be 0 to 10 million",
+            )?;
+            require(
+                (0.01..=1e6).contains(&flood.times_limit),
+                "flood.times_limit must be 0.01 to a million",
+            )?;
+            require(!flood.vectors.is_empty(), "flood.vectors is empty")?;
+            require(flood.target.is_none() || flood.count == 1, "a flood with a target must have count 1")?;
+            require(flood.flow_seconds <= 120, "flood.flow_seconds must be at most 120")?;
+        }
+        require(
+            self.stalls.iter().all(|stall| time(stall.start) && time(stall.seconds)),
+            "stall: start and seconds must be 0 to 10 million",
+        )
+    }
+}
