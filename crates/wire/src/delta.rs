@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use floodwall_model::{Count, Epoch, Time, Volume};
 use floodwall_sketch::Block;
 use ipnet::IpNet;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
@@ -70,9 +71,9 @@ pub struct Detail {
     pub source_networks: Vec<(IpNet, Volume)>,
 }
 
-/// A replica needs nothing more of this stream below `next`. Sent a few times a second.
+/// The deltas of a stream that a replica has merged since it started. Sent a few times a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub incarnation: Incarnation,
-    pub next: u64,
+    pub merged: RangeSet<u64>,
 }

@@ -3,7 +3,9 @@
 pub mod delta;
 pub mod edge;
 pub mod evidence;
+pub mod minutes;
 pub mod query;
+pub mod replica;
 pub mod rules;
 
 use floodwall_model::Role;
@@ -17,6 +19,9 @@ pub const VERSION: u32 = 1;
 pub enum Message {
     Delta(delta::Delta),
     Ack(delta::Ack),
+
+    Replica(replica::Exchange),
+    Minutes(minutes::Exchange),
 
     Evidence(evidence::Evidence),
 
@@ -36,6 +41,8 @@ impl Message {
         match self {
             Self::Delta(_) => (from, to) == (Collector, Aggregator),
             Self::Ack(_) => (from, to) == (Aggregator, Collector),
+
+            Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
 

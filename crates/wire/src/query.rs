@@ -1,8 +1,12 @@
 //! From a controller to a replica, and back. The controller adds the shards' answers up.
 
 use bytes::Bytes;
-use floodwall_model::{Epoch, Missing};
+use floodwall_model::{Count, Epoch, Missing, ShardId, Volume};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+
+/// The most minutes that one `Series` or `Peaks` request may span.
+pub const MAX_MINUTES: i64 = 1440;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
@@ -16,6 +20,29 @@ pub enum Request {
     Latest,
     Window(Epoch),
     Minute(Epoch),
+    /// A subject's traffic in each saved minute that starts in `from..to`.
+    Series {
+        subject: Subject,
+        from: Epoch,
+        to: Epoch,
+    },
+    /// Each row's busiest seconds over the saved minutes that start in `from..to`.
+    Peaks {
+        from: Epoch,
+        to: Epoch,
+    },
+}
+
+/// Whose traffic a series shows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Carrier,
+    Customer(String),
+    /// One row of the customer file.
+    Row {
+        customer: String,
+        prefix: IpNet,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +55,9 @@ pub struct Answer {
 pub enum Reply {
     Latest(Epoch),
     Part(Part),
+    /// Oldest first. A minute that is not saved has no point.
+    Series(Vec<Point>),
+    Peaks(Vec<Peak>),
     /// It no longer exists, or never did.
     NotFound,
     /// This replica cannot answer rightly, and why. Another may.
@@ -55,6 +85,29 @@ pub struct Part {
     pub saved: bool,
     /// Minutes only: data came after it was saved.
     pub superseded: bool,
+    /// How many shards the cluster had then. Those added since have no part in it.
+    pub shards: ShardId,
     /// An encoded `floodwall_sketch::Summary`.
     pub summary: Bytes,
+}
+
+/// One shard's part of one minute of a series.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub epoch: Epoch,
+    pub status: Status,
+    /// How many shards the cluster had then. The minute is whole only with a point from each.
+    pub shards: ShardId,
+    /// In the order of `Protocol::ALL`.
+    pub by_protocol: [Count; 6],
+}
+
+/// The most that one second has brought to any host of a row, to any of its subnets, and to all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peak {
+    pub customer: String,
+    pub row: IpNet,
+    pub host: Volume,
+    pub subnet: Volume,
+    pub prefix: Volume,
 }

@@ -1,0 +1,86 @@
+//! Between the replicas of a shard: agreeing on each minute's bytes, and repairing lost ones.
+
+use bytes::Bytes;
+use floodwall_model::Epoch;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+/// Drawn at random each time a replica starts.
+pub type Life = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exchange {
+    /// A step towards agreement on the minute that starts at this epoch.
+    Agree(Epoch, Step),
+    /// Two replicas have synced these bytes, so the minute is this for good.
+    Saved(Epoch, Bytes),
+    Inventory(Inventory),
+    /// Asks for a `Saved`.
+    Fetch(Epoch),
+}
+
+/// Orders the attempts to save one minute. No two attempts share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: Life,
+}
+
+/// The bytes that a replica has synced for a minute that may not be saved yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub value: Bytes,
+}
+
+/// A replica's own rendering of a minute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub merit: Merit,
+    pub value: Bytes,
+}
+
+/// How much of a minute a candidate holds. The greater is the better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Merit {
+    pub complete: bool,
+    pub packets: u64,
+    pub records: u64,
+    pub complete_seconds: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Prepare(Ballot),
+    Promise(Promise),
+    /// The sender has promised a higher ballot, or still has open windows in the minute.
+    Refuse {
+        ballot: Ballot,
+        promised: Ballot,
+    },
+    /// Valid only for the life of the receiver that made the promise.
+    Accept {
+        life: Life,
+        vote: Vote,
+    },
+    Accepted(Ballot),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub ballot: Ballot,
+    pub life: Life,
+    /// The sender has run since before the minute ended, so it cannot have forgotten a vote on it.
+    pub remembers: bool,
+    pub vote: Option<Vote>,
+    pub candidate: Option<Candidate>,
+}
+
+/// What a replica has on its disk. Each minute is the range of its sixty epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub saved: RangeSet<Epoch>,
+    pub superseded: RangeSet<Epoch>,
+    /// Minutes for which it has a vote or a candidate, and that it does not know to be saved.
+    pub unsaved: RangeSet<Epoch>,
+}

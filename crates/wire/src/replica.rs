@@ -1,0 +1,91 @@
+//! Between the replicas of a shard: what each holds of the recent windows, and copies of it.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use floodwall_model::{Count, Epoch, NodeName, Volume};
+use ipnet::IpNet;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::delta::{Close, Incarnation};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Exchange {
+    Beat(Beat),
+    FetchWindow(Epoch),
+    /// `None` if the sender no longer has the window.
+    Window(Epoch, Option<WindowCopy>),
+    FetchShares,
+    /// One of the answers to `FetchShares`.
+    Shares(Vec<FloodShares>),
+}
+
+/// Sent four times a second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub caught_up: bool,
+    /// The collectors that the sender does not hear.
+    pub silent: Vec<NodeName>,
+    /// Every window that it holds, with a standing for those that have stopped changing.
+    pub windows: Vec<(Epoch, Option<Standing>)>,
+}
+
+/// How much of a window a replica has. The greater is the better copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    pub complete: bool,
+    /// The collectors whose close it holds, with all that the close counts.
+    pub accounted: u32,
+    pub packets: u64,
+    pub records: u64,
+}
+
+/// A window's counts, together with the deltas that are in them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WindowCopy {
+    pub complete: bool,
+    pub revised: bool,
+    pub streams: Vec<StreamCopy>,
+    /// An encoded `floodwall_sketch::Summary`.
+    pub summary: Bytes,
+}
+
+/// One stream's part in a copied window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamCopy {
+    pub collector: NodeName,
+    pub incarnation: Incarnation,
+    /// No delta outside these is in the copy.
+    pub included: RangeSet<u64>,
+    pub contribution: Contribution,
+}
+
+/// What one stream has brought to one window.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contribution {
+    pub merged: Count,
+    /// The lowest and the highest version of the plans under which its blocks were counted.
+    pub plans: Option<(u64, u64)>,
+    /// The newest close, and the sequence number of the delta that carried it.
+    pub close: Option<(u64, Close)>,
+}
+
+/// Where the flood behind a rule came in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloodShares {
+    pub target: IpNet,
+    /// The sender, or a replica that it learned from, has watched the flood from its start.
+    pub witnessed: bool,
+    /// How much of a second's traffic has been arriving after that second's first reading.
+    pub late: Option<Volume>,
+    pub collectors: Vec<(NodeName, Share)>,
+}
+
+/// The most that one collector, and each of its exporters, has carried of a flood in one second.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub peak: Volume,
+    /// Sorted by address.
+    pub exporters: Vec<(IpAddr, Volume)>,
+}
