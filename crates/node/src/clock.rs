@@ -99,13 +99,22 @@ impl Clock {
         self.0.synced.store(true, Relaxed);
     }
 
-    /// Monotonic time, and the kernel's wall clock less it. A reading that the scheduler interrupted would
-    /// look like a step, so it is taken again.
+    /// The wall clock less the monotonic one.
+    pub(crate) fn wall_offset_us(&self) -> i64 {
+        self.read_offset(|oscillator| oscillator.wall()).1
+    }
+
     fn read_kernel_offset(&self) -> (i64, i64) {
-        let oscillator = &self.0.oscillator;
+        self.read_offset(|oscillator| oscillator.kernel_wall())
+    }
+
+    /// Monotonic time, and another clock less it. A reading that the scheduler interrupted would look like
+    /// a step, so it is taken again.
+    fn read_offset(&self, read: impl Fn(&dyn Oscillator) -> i64) -> (i64, i64) {
+        let oscillator = &*self.0.oscillator;
         loop {
             let before = oscillator.monotonic();
-            let wall = oscillator.kernel_wall();
+            let wall = read(oscillator);
             let after = oscillator.monotonic();
             if after - before < Arrivals::STEP_US / 4 {
                 return (after, wall - after);

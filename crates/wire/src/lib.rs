@@ -3,6 +3,7 @@
 pub mod delta;
 pub mod edge;
 pub mod evidence;
+pub mod link;
 pub mod minutes;
 pub mod query;
 pub mod replica;
@@ -17,6 +18,9 @@ pub const VERSION: u32 = 1;
 /// One frame between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
+    ToController(link::ToController),
+    FromController(link::FromController),
+
     Delta(delta::Delta),
     Ack(delta::Ack),
 
@@ -39,6 +43,9 @@ impl Message {
     pub fn allowed(&self, from: Role, to: Role) -> bool {
         use Role::{Aggregator, Collector, Controller, Enforcer};
         match self {
+            Self::ToController(_) => to == Controller,
+            Self::FromController(_) => from == Controller,
+
             Self::Delta(_) => (from, to) == (Collector, Aggregator),
             Self::Ack(_) => (from, to) == (Aggregator, Collector),
 

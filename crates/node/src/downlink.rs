@@ -1,0 +1,230 @@
+//! The event loop of a controller: the other end of every node's [`Uplink`](crate::Uplink).
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use floodwall_model::{NodeName, Plans, Role, Time};
+use floodwall_wire::Message;
+use floodwall_wire::link::{FromController, Health, Ping, Pong, ToController};
+
+use crate::plans::{Membership, Publisher};
+use crate::reporter::Reporter;
+use crate::time::Council;
+use crate::{Env, Event, Frame, Peer, RuleSet};
+
+/// What a controller knows of a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeHealth {
+    /// It is connected to this controller, or is this controller.
+    pub up: bool,
+    /// When it last came up or went down.
+    pub since: Time,
+    /// It is up, and its `/healthz` says that it serves.
+    pub ready: bool,
+    /// The version of the newest plan that it holds.
+    pub plan: Option<u64>,
+    /// How far its wall clock is ahead of true time, give or take the network's delay.
+    pub clock_error_ms: i64,
+    /// The JSON that its role last gave to [`Monitor::set_detail`](crate::Monitor::set_detail).
+    pub detail: Arc<str>,
+}
+
+/// The nodes that a controller has heard from since it started, itself included.
+#[derive(Clone, Default)]
+pub struct Roster(Arc<Mutex<BTreeMap<NodeName, NodeHealth>>>);
+
+impl Roster {
+    pub fn nodes(&self) -> BTreeMap<NodeName, NodeHealth> {
+        self.0.lock().unwrap().clone()
+    }
+
+    pub fn get(&self, name: &str) -> Option<NodeHealth> {
+        self.0.lock().unwrap().get(name).cloned()
+    }
+
+    fn handle_up(&self, name: &NodeName, since: Time) {
+        let node =
+            NodeHealth { up: true, since, ready: false, plan: None, clock_error_ms: 0, detail: "{}".into() };
+        self.0.lock().unwrap().insert(name.clone(), node);
+    }
+
+    fn handle_health(&self, name: &str, health: Health) {
+        self.change(name, |node| {
+            (node.ready, node.plan, node.detail) = (health.ready, health.plan, health.detail);
+        });
+    }
+
+    fn change(&self, name: &str, change: impl FnOnce(&mut NodeHealth)) {
+        self.0.lock().unwrap().get_mut(name).map(change);
+    }
+}
+
+/// Keeps a controller's true time, hands out time, plans and rules, gathers the nodes' health, and passes
+/// everything else on. It works only while [`Self::next`] is polled.
+pub struct Downlink {
+    pub env: Env,
+    reporter: Reporter,
+    council: Council,
+    publisher: Publisher,
+    membership: Membership,
+    roster: Roster,
+    plans: Option<Plans>,
+    rules: Option<RuleSet>,
+    /// The whole rule set, encoded for the first node that needed it.
+    whole_rules: Option<Frame>,
+}
+
+impl Downlink {
+    pub fn new(env: Env) -> Self {
+        let mut council = Council::new(env.me.name.clone(), env.clock.instant());
+        council.set_controllers(env.controllers.iter().map(|member| member.name.clone()));
+        let roster = Roster::default();
+        roster.handle_up(&env.me.name, env.clock.now());
+        Self {
+            reporter: Reporter::new(&env),
+            council,
+            publisher: Publisher::default(),
+            membership: Membership::default(),
+            roster,
+            plans: None,
+            rules: None,
+            whole_rules: None,
+            env,
+        }
+    }
+
+    pub fn roster(&self) -> Roster {
+        self.roster.clone()
+    }
+
+    /// Hands these committed plans to every node, and takes the cluster's members from them.
+    pub fn publish_plans(&mut self, plans: Plans) {
+        let controllers = plans.newest().with_role(Role::Controller);
+        self.council.set_controllers(controllers.map(|member| member.name.clone()));
+        self.membership.update(&self.env.net, &plans, self.env.clock.now());
+        self.publisher.publish(&self.env.disk, plans.clone());
+        self.plans = Some(plans);
+    }
+
+    /// Sends every node what has changed in the committed rule set, unless its version is no higher.
+    pub fn publish_rules(&mut self, rules: RuleSet) {
+        if self.rules.as_ref().is_none_or(|earlier| earlier.version < rules.version) {
+            self.tell_nodes(&Message::Rules(rules.update_from(self.rules.as_ref())));
+            (self.rules, self.whole_rules) = (Some(rules), None);
+        }
+    }
+
+    /// The next event that is the controller's own business. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Event {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.reporter.due() => self.report(),
+                () = self.publisher.changed() => {
+                    if let Some(offer) = self.publisher.offer() {
+                        self.tell_nodes(&offer);
+                    }
+                }
+                event = self.env.inbox.recv() => {
+                    if let Some(event) = self.handle_event(event) {
+                        return event;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Enforcers come first: they are the ones that a block waits for.
+    fn tell_nodes(&self, message: &Message) {
+        let roles = [Role::Enforcer, Role::Aggregator, Role::Collector];
+        self.env.net.broadcast(roles.into_iter().flat_map(|role| self.env.net.connected(role)), message);
+    }
+
+    fn report(&mut self) {
+        self.count_votes();
+        self.reporter.report(self.plans.as_ref().map(|plans| plans.newest().version));
+        self.roster.handle_health(&self.env.me.name, self.reporter.health().clone());
+        self.note_wall_clock(&self.env.me.name, self.env.clock.wall_us());
+        if let Some(plans) = &self.plans {
+            self.membership.update(&self.env.net, plans, self.env.clock.now());
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Option<Event> {
+        match event {
+            Event::Up(ref peer) => self.handle_up(peer),
+            Event::Down(ref peer) => {
+                self.reporter.handle_down(&peer.name);
+                self.council.handle_down(&peer.name);
+                let now = self.env.clock.now();
+                self.roster
+                    .change(&peer.name, |node| (node.up, node.ready, node.since) = (false, false, now));
+            }
+            Event::Message(peer, Message::ToController(message)) => {
+                self.handle_link(&peer, message);
+                return None;
+            }
+            Event::Message(peer, Message::FromController(FromController::Pong(pong))) => {
+                if self.council.handle_pong(&peer.name, &pong, self.env.clock.instant()) {
+                    self.reporter.hurry(&peer.name);
+                }
+                self.count_votes();
+                return None;
+            }
+            Event::Message(..) => {}
+        }
+        Some(event)
+    }
+
+    fn handle_up(&mut self, peer: &Peer) {
+        self.roster.handle_up(&peer.name, self.env.clock.now());
+        if peer.role == Role::Controller {
+            return self.reporter.handle_up(&peer.name);
+        }
+        if let Some(offer) = self.publisher.offer() {
+            self.env.net.send(&peer.name, &offer);
+        }
+        if let Some(rules) = &self.rules {
+            let whole = || Frame::new(&Message::Rules(rules.update_from(None)));
+            self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));
+        }
+    }
+
+    fn handle_link(&mut self, from: &Peer, message: ToController) {
+        match message {
+            ToController::Ping(ping) => self.handle_ping(from, &ping),
+            ToController::Health(health) => self.roster.handle_health(&from.name, health),
+            ToController::WantPlan(digest) => {
+                if let Some(frame) = self.publisher.frame(digest) {
+                    self.env.net.send_bulk(&from.name, frame);
+                }
+            }
+        }
+    }
+
+    fn handle_ping(&mut self, from: &Peer, ping: &Ping) {
+        let clock = &self.env.clock;
+        let (now, wall) = (clock.instant(), clock.wall_us());
+        let true_time = clock.is_synced().then(|| now.0.saturating_add(clock.offset_us()));
+        let mut pong = Pong { ping_sent: ping.sent, wall, true_time, hearsay: Vec::new() };
+        if from.role == Role::Controller {
+            pong.hearsay = self.council.hearsay(wall - now.0, now);
+        } else {
+            self.council.handle_ping(&from.name, ping, now);
+        }
+        self.env.net.send(&from.name, &Message::FromController(FromController::Pong(pong)));
+        self.note_wall_clock(&from.name, ping.wall);
+    }
+
+    fn note_wall_clock(&self, name: &str, wall_us: i64) {
+        let error_ms = Time(wall_us.div_euclid(1000)).ms_since(self.env.clock.now());
+        self.roster.change(name, |node| node.clock_error_ms = error_ms);
+    }
+
+    fn count_votes(&self) {
+        let (clock, now) = (&self.env.clock, self.env.clock.instant());
+        if let Some(offset) = self.council.offset(clock.wall_offset_us(), now) {
+            clock.correct(offset);
+        }
+    }
+}

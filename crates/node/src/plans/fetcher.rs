@@ -1,0 +1,128 @@
+//! A node's side of the handing out of plans.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwall_model::{Instant, NodeName, Plan, Plans};
+use floodwall_wire::Message;
+use floodwall_wire::link::{PlanDigest, PlanId, ToController};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::cache::Cache;
+use crate::{Clock, Disk, Env, Net, Offloaded};
+
+/// A request that a connected controller has left unanswered for this long is made again.
+const RETRY: Duration = Duration::from_secs(10);
+
+/// A fetched plan's digest and bytes, and what they decode to.
+pub(crate) type Decoded = (PlanDigest, Bytes, postcard::Result<Arc<Plan>>);
+
+/// Gets the plans of the newest offer.
+pub(crate) struct Fetcher {
+    net: Net,
+    disk: Disk,
+    clock: Clock,
+    cache: Cache,
+    offers: BTreeMap<NodeName, Vec<PlanId>>,
+    held: BTreeMap<PlanDigest, Arc<Plan>>,
+    /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
+    adopted: Vec<PlanId>,
+    /// One plan is fetched at a time: from whom, which, and since when.
+    asked: Option<(NodeName, PlanDigest, Instant)>,
+    decoding: Option<Offloaded<Decoded>>,
+}
+
+impl Fetcher {
+    pub(crate) async fn open(env: &Env) -> Self {
+        let (cache, held) = Cache::open(env.disk.clone()).await;
+        Self {
+            net: env.net.clone(),
+            disk: env.disk.clone(),
+            clock: env.clock.clone(),
+            cache,
+            offers: BTreeMap::new(),
+            held: held.into_iter().collect(),
+            adopted: Vec::new(),
+            asked: None,
+            decoding: None,
+        }
+    }
+
+    /// The plans from the cache, unless a controller is offering some.
+    pub(crate) fn cached(&self) -> Option<Plans> {
+        let mut plans: Vec<_> = self.held.values().filter(|_| self.offers.is_empty()).cloned().collect();
+        plans.sort_by_key(|plan| plan.version);
+        collect(plans)
+    }
+
+    pub(crate) fn handle_offer(&mut self, from: &NodeName, offer: Vec<PlanId>) {
+        self.asked.take_if(|(asked, digest, _)| asked == from && offer.iter().all(|id| id.digest != *digest));
+        self.offers.insert(from.clone(), offer);
+    }
+
+    pub(crate) fn handle_down(&mut self, controller: &NodeName) {
+        self.offers.remove(controller);
+        self.asked.take_if(|(asked, ..)| asked == controller);
+    }
+
+    pub(crate) fn handle_plan(&mut self, bytes: Bytes) {
+        if self.decoding.is_none() {
+            let decode = move || (xxh3_64(&bytes), bytes.clone(), postcard::from_bytes(&bytes));
+            self.decoding = Some(self.disk.offload(decode));
+        }
+    }
+
+    /// Waits for a fetched plan to be decoded. Dropping the future loses nothing.
+    pub(crate) async fn decoded(&mut self) -> Decoded {
+        match &mut self.decoding {
+            Some(decoding) => decoding.await,
+            None => std::future::pending().await,
+        }
+    }
+
+    pub(crate) fn handle_decoded(&mut self, (digest, bytes, plan): Decoded) {
+        self.decoding = None;
+        match plan {
+            Ok(plan) => {
+                self.asked = None;
+                self.held.insert(digest, plan);
+                let offered = self.offers.values().flatten().map(|id| id.digest);
+                self.cache.save(digest, bytes, offered.collect());
+            }
+            Err(error) => tracing::error!(%error, "a controller sent a plan that cannot be read"),
+        }
+    }
+
+    /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
+    pub(crate) fn poll_plans(&mut self) -> Option<Plans> {
+        let (from, offer) = self.offers.iter().max_by_key(|(_, offer)| rank(offer))?;
+        if rank(offer) <= rank(&self.adopted) {
+            return None;
+        }
+        if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {
+            let now = self.clock.instant();
+            if self.decoding.is_none() && self.asked.as_ref().is_none_or(|(.., at)| now - *at > RETRY) {
+                self.asked = Some((from.clone(), lacking.digest, now));
+                self.net.send(from, &Message::ToController(ToController::WantPlan(lacking.digest)));
+            }
+            return None;
+        }
+        self.adopted = offer.clone();
+        self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));
+        collect(offer.iter().map(|id| self.held[&id.digest].clone()))
+    }
+}
+
+/// An offer is newer if its newest plan is, or else if it has let more old ones go.
+fn rank(offer: &[PlanId]) -> Option<(u64, u64)> {
+    Some((offer.last()?.version, offer.first()?.version))
+}
+
+fn collect(oldest_first: impl IntoIterator<Item = Arc<Plan>>) -> Option<Plans> {
+    let mut rest = oldest_first.into_iter();
+    let mut plans = Plans::new(rest.next()?);
+    rest.for_each(|plan| plans.push(plan));
+    Some(plans)
+}

@@ -1,0 +1,40 @@
+//! Plans, on their way from the controllers to the other nodes.
+//!
+//! A plan can run to tens of megabytes. So controllers only offer its digest, a node fetches it from one of
+//! them, and both encode and decode it away from their event loops.
+
+mod cache;
+mod fetcher;
+mod publisher;
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Member, Plans, Time};
+
+pub(crate) use fetcher::Fetcher;
+pub(crate) use publisher::Publisher;
+
+use crate::Net;
+
+/// A retired node stays connected for this many seconds, to finish the windows that it had a part in.
+const RETIREMENT_SECONDS: i64 = 10;
+
+/// Keeps the network's members in step with the plans.
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// The oldest and newest plans that the members were last taken from.
+    versions: Option<(u64, u64)>,
+}
+
+impl Membership {
+    /// Admits the members of the coming, current and just ended plans. A newer plan's address wins.
+    pub(crate) fn update(&mut self, net: &Net, plans: &Plans, now: Time) {
+        let oldest = plans.at(now.epoch() - RETIREMENT_SECONDS).version;
+        let versions = Some((oldest, plans.newest().version));
+        if std::mem::replace(&mut self.versions, versions) != versions {
+            let members = plans.iter().filter(|plan| plan.version >= oldest).flat_map(|plan| &plan.members);
+            let by_name: BTreeMap<_, _> = members.map(|member| (&member.name, member)).collect();
+            net.set_members(&by_name.into_values().cloned().collect::<Vec<Member>>());
+        }
+    }
+}

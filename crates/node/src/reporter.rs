@@ -1,0 +1,109 @@
+//! What every node, controllers included, sends to each controller unasked: pings and health.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::time::Duration;
+
+use floodwall_model::{Instant, NodeName};
+use floodwall_wire::Message;
+use floodwall_wire::link::{Health, Ping, ToController};
+use tokio::time::Sleep;
+
+use crate::{Clock, Env, Monitor, Net};
+
+/// All controllers are pinged in one round, so an idle node wakes for it twice a second. Pings also keep the
+/// connection alive.
+const ROUND: Duration = Duration::from_millis(500);
+/// The gap between pings while a clock's offset is not yet known well.
+const HURRIED: Duration = Duration::from_millis(40);
+/// Hurried pings that one call for them brings.
+const BURST: u8 = 4;
+
+pub(crate) struct Reporter {
+    net: Net,
+    clock: Clock,
+    monitor: Monitor,
+    /// The connected controllers, and how many hurried pings each is still due.
+    controllers: BTreeMap<NodeName, u8>,
+    next_round: Instant,
+    timer: Pin<Box<Sleep>>,
+    health: Health,
+}
+
+impl Reporter {
+    pub(crate) fn new(env: &Env) -> Self {
+        Self {
+            net: env.net.clone(),
+            clock: env.clock.clone(),
+            monitor: env.monitor.clone(),
+            controllers: BTreeMap::new(),
+            next_round: env.clock.instant(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            health: Health { ready: false, plan: None, detail: env.monitor.detail() },
+        }
+    }
+
+    pub(crate) fn handle_up(&mut self, controller: &NodeName) {
+        self.controllers.insert(controller.clone(), 0);
+        self.net.send(controller, &self.ping());
+        self.net.send(controller, &Message::ToController(ToController::Health(self.health.clone())));
+        self.hurry(controller);
+    }
+
+    pub(crate) fn handle_down(&mut self, controller: &NodeName) {
+        self.controllers.remove(controller);
+    }
+
+    /// Pings a controller a few times in quick succession, unless that is already under way.
+    pub(crate) fn hurry(&mut self, controller: &NodeName) {
+        if let Some(due @ 0) = self.controllers.get_mut(controller) {
+            *due = BURST;
+            let soon = (tokio::time::Instant::now() + HURRIED).min(self.timer.deadline());
+            self.timer.as_mut().reset(soon);
+        }
+    }
+
+    /// Waits until [`Self::report`] is due. Dropping the future loses nothing.
+    pub(crate) async fn due(&mut self) {
+        self.timer.as_mut().await;
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        self.timer.deadline() <= tokio::time::Instant::now()
+    }
+
+    /// Sends the pings that are due, and the node's health if it has changed.
+    pub(crate) fn report(&mut self, plan: Option<u64>) {
+        let now = self.clock.instant();
+        let round = now >= self.next_round;
+        if round {
+            self.next_round = now + ROUND;
+        }
+        let ping = self.ping();
+        for (name, due) in &mut self.controllers {
+            if round || *due > 0 {
+                *due = due.saturating_sub(1);
+                self.net.send(name, &ping);
+            }
+        }
+        let health = Health { ready: self.monitor.is_ready(), plan, detail: self.monitor.detail() };
+        if health != self.health {
+            self.health = health.clone();
+            self.net.broadcast(self.controllers.keys(), &Message::ToController(ToController::Health(health)));
+        }
+        let hurried = self.controllers.values().any(|due| *due > 0);
+        let wait = (self.next_round - now).min(if hurried { HURRIED } else { ROUND });
+        self.timer.as_mut().reset(tokio::time::Instant::now() + wait.max(Duration::from_millis(1)));
+    }
+
+    /// The health that was last reported.
+    pub(crate) fn health(&self) -> &Health {
+        &self.health
+    }
+
+    fn ping(&self) -> Message {
+        let sent = self.clock.instant().0;
+        let believed = sent.saturating_add(self.clock.offset_us());
+        Message::ToController(ToController::Ping(Ping { sent, wall: self.clock.wall_us(), believed }))
+    }
+}

@@ -1,0 +1,104 @@
+//! True time on a controller.
+//!
+//! With one of three controllers down, the median of the two that are left is no protection against a bad
+//! clock. So a silent controller keeps its vote: its last offset from the local monotonic clock stands, and
+//! pongs pass it on to a controller that has restarted since.
+//!
+//! If no running controller has ever heard the missing one, the other nodes break the tie. Each one's first
+//! ping tells what it believed before this controller could sway it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{Instant, NodeName};
+use floodwall_wire::link::{Hearsay, Ping, Pong};
+
+use super::gauge::{Gauge, Reading};
+use super::middles;
+
+/// How long a starting controller waits for every vote before it makes do with fewer.
+const PATIENCE: Duration = Duration::from_millis(1000);
+/// A controller measured within this time is not silent, and two readings this close are equally old.
+const RECENT_US: i64 = 1_500_000;
+/// The nodes' belief is off by a path's delay. Controllers must agree, so less than this breaks no tie.
+const BELIEF_ERROR_US: u64 = 200_000;
+
+pub(crate) struct Council {
+    me: NodeName,
+    started: Instant,
+    others: BTreeMap<NodeName, Voter>,
+    beliefs: BTreeMap<NodeName, i64>,
+}
+
+#[derive(Default)]
+struct Voter {
+    gauge: Gauge,
+    vote: Option<Reading>,
+}
+
+impl Council {
+    pub(crate) fn new(me: NodeName, now: Instant) -> Self {
+        Self { me, started: now, others: BTreeMap::new(), beliefs: BTreeMap::new() }
+    }
+
+    pub(crate) fn set_controllers(&mut self, names: impl Iterator<Item = NodeName>) {
+        let mut known = std::mem::take(&mut self.others);
+        let others = names.filter(|name| *name != self.me);
+        self.others = others.map(|name| (name.clone(), known.remove(&name).unwrap_or_default())).collect();
+    }
+
+    /// Takes in a ping from a node that is not a controller.
+    pub(crate) fn handle_ping(&mut self, from: &NodeName, ping: &Ping, now: Instant) {
+        self.beliefs.entry(from.clone()).or_insert(ping.believed.saturating_sub(now.0));
+    }
+
+    pub(crate) fn handle_down(&mut self, node: &NodeName) {
+        self.beliefs.remove(node);
+    }
+
+    /// Takes in another controller's pong, and says whether it should be pinged again soon.
+    pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
+        let Some(teller) = self.others.get_mut(from) else { return false };
+        let unsettled = teller.gauge.handle_pong(pong.ping_sent, pong.wall, now);
+        let Some(reading) = teller.gauge.reading().filter(|_| !unsettled) else { return true };
+        teller.vote = Some(reading);
+        for hearsay in &pong.hearsay {
+            let Some(voter) = self.others.get_mut(&hearsay.controller) else { continue };
+            let at = Instant(now.0.saturating_sub(hearsay.age_us.max(0)));
+            // Remembered votes drift apart with the rememberers' clocks, so the first name's memory leads.
+            let margin = if *from < self.me { -RECENT_US } else { RECENT_US };
+            let better = |vote: Reading| now.0 - vote.at.0 > RECENT_US && at.0 - vote.at.0 > margin;
+            if voter.vote.is_none_or(better) {
+                voter.vote = Some(Reading { offset: reading.offset.saturating_add(hearsay.ahead_us), at });
+            }
+        }
+        false
+    }
+
+    /// What to tell another controller, given the offset of the local wall clock.
+    pub(crate) fn hearsay(&self, wall_offset: i64, now: Instant) -> Vec<Hearsay> {
+        let tell = |(name, voter): (&NodeName, &Voter)| {
+            let vote = voter.vote?;
+            let ahead_us = vote.offset.saturating_sub(wall_offset);
+            Some(Hearsay { controller: name.clone(), ahead_us, age_us: now.0 - vote.at.0 })
+        };
+        self.others.iter().filter_map(tell).collect()
+    }
+
+    /// True time's offset, given that of the local wall clock. `None` while too little is known.
+    pub(crate) fn offset(&self, wall_offset: i64, now: Instant) -> Option<i64> {
+        let others = self.others.values().filter_map(|voter| Some(voter.vote?.offset));
+        let votes: Vec<i64> = others.chain([wall_offset]).collect();
+        let seats = self.others.len() + 1;
+        if votes.len() < seats && now - self.started < PATIENCE {
+            return None;
+        }
+        let belief = || middles(self.beliefs.values().copied().collect()).map(|(low, _)| low);
+        if votes.len() * 2 <= seats {
+            return belief();
+        }
+        let (low, high) = middles(votes)?;
+        let nearer_high = |belief: i64| belief.abs_diff(high) + BELIEF_ERROR_US < belief.abs_diff(low);
+        Some(if low != high && belief().is_some_and(nearer_high) { high } else { low })
+    }
+}

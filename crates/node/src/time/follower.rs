@@ -1,0 +1,40 @@
+//! True time on a node that is not a controller.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{Instant, NodeName};
+use floodwall_wire::link::Pong;
+
+use super::gauge::Gauge;
+use super::middles;
+
+/// A controller that has been silent for longer no longer counts.
+const FRESH: Duration = Duration::from_millis(1200);
+
+/// Follows the median of what the controllers say true time is. With none in reach, the node's time runs on
+/// from its monotonic clock.
+#[derive(Default)]
+pub(crate) struct Follower {
+    gauges: BTreeMap<NodeName, Gauge>,
+}
+
+impl Follower {
+    /// Takes in a pong, and says whether that controller should be pinged again soon.
+    pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
+        let gauge = self.gauges.entry(from.clone()).or_default();
+        pong.true_time.is_none_or(|time| gauge.handle_pong(pong.ping_sent, time, now))
+    }
+
+    pub(crate) fn handle_down(&mut self, controller: &NodeName) {
+        self.gauges.remove(controller);
+    }
+
+    /// True time's offset. Between two middle values, the one nearer to `current` wins.
+    pub(crate) fn offset(&self, current: i64, now: Instant) -> Option<i64> {
+        let readings = self.gauges.values().filter_map(Gauge::reading);
+        let fresh = readings.filter(|reading| now - reading.at <= FRESH).map(|reading| reading.offset);
+        let (low, high) = middles(fresh.collect())?;
+        Some(if high.abs_diff(current) < low.abs_diff(current) { high } else { low })
+    }
+}

@@ -1,0 +1,21 @@
+//! True time: the median of the controllers' wall clocks.
+//!
+//! It is found in two steps. Each controller measures the other controllers' clocks and takes the median
+//! ([`Council`]). Every other node measures what the controllers make of it and takes the median of that
+//! ([`Follower`]). Were nodes to take the median of the raw clocks, one that started while a controller was
+//! down would have two votes and no way to choose.
+//!
+//! Every offset here is a remote clock less the local monotonic clock, in microseconds.
+
+mod council;
+mod follower;
+mod gauge;
+
+pub(crate) use council::Council;
+pub(crate) use follower::Follower;
+
+/// The two middle values, which are the same one if the count is odd.
+fn middles(mut values: Vec<i64>) -> Option<(i64, i64)> {
+    values.sort_unstable();
+    Some((*values.get(values.len().checked_sub(1)? / 2)?, values[values.len() / 2]))
+}

@@ -1,0 +1,214 @@
+//! The event loop of a collector, an aggregator or an enforcer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{Plans, Role};
+use floodwall_wire::Message;
+use floodwall_wire::link::FromController;
+
+use crate::plans::{Fetcher, Membership};
+use crate::reporter::Reporter;
+use crate::rules::Mirrors;
+use crate::time::Follower;
+use crate::{Env, Event, Peer, RuleSet};
+
+/// How long a starting node waits for the controllers before it goes by its cached plans and its own clock.
+const PATIENCE: Duration = Duration::from_millis(2000);
+/// The most inputs that are kept for a role that has not yet started.
+const EARLY_INPUTS: usize = 4096;
+
+/// What a role's core is fed with.
+#[derive(Debug)]
+pub enum Input {
+    Up(Peer),
+    Down(Peer),
+    Message(Peer, Message),
+    /// The plans have changed since [`Uplink::start`] or the last such input.
+    Plans(Plans),
+    /// The committed rule set has a higher version than any before.
+    Rules(Arc<RuleSet>),
+}
+
+/// Keeps a node's true time, plans and rule set up to date and reports its health, and passes everything
+/// else on. It works only while it is polled, so a driver is a loop over [`Self::next`] and its own timers:
+///
+/// ```no_run
+/// # async fn run(env: floodwall_node::Env, mut handle: impl FnMut(floodwall_node::Input), tick: fn()) {
+/// let mut uplink = floodwall_node::Uplink::start(env).await;
+/// let mut ticker = uplink.env.clock.ticker(std::time::Duration::from_millis(25));
+/// loop {
+///     tokio::select! {
+///         biased;
+///         _ = ticker.tick() => tick(),
+///         input = uplink.next() => handle(input),
+///     }
+/// }
+/// # }
+/// ```
+pub struct Uplink {
+    pub env: Env,
+    reporter: Reporter,
+    follower: Follower,
+    fetcher: Fetcher,
+    membership: Membership,
+    mirrors: Mirrors,
+    /// `None` only within [`Self::start`].
+    plans: Option<Plans>,
+    ready: VecDeque<Input>,
+}
+
+impl Uplink {
+    /// Returns once the node has plans and true time. With no controller in reach it settles for cached
+    /// plans and the wall clock, and with no cached plans it waits.
+    pub async fn start(env: Env) -> Self {
+        let give_up = env.clock.instant() + PATIENCE;
+        let mut uplink = Self {
+            fetcher: Fetcher::open(&env).await,
+            reporter: Reporter::new(&env),
+            follower: Follower::default(),
+            membership: Membership::default(),
+            mirrors: Mirrors::default(),
+            plans: None,
+            ready: VecDeque::new(),
+            env,
+        };
+        while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
+            if uplink.env.clock.instant() >= give_up {
+                uplink.plans = uplink.plans.or_else(|| uplink.fetcher.cached());
+                if uplink.plans.is_some() {
+                    tracing::warn!("no controller has given the time; starting on this machine's clock");
+                    break;
+                }
+            }
+            uplink.step().await;
+            if uplink.ready.len() > EARLY_INPUTS {
+                uplink.drop_early_messages();
+            }
+        }
+        uplink.ready.retain(|input| !matches!(input, Input::Plans(_)));
+        uplink
+    }
+
+    pub fn plans(&self) -> &Plans {
+        self.plans.as_ref().expect("start returns only with plans")
+    }
+
+    /// The newest rule set, or `None` if no controller has sent one since this process started.
+    pub fn rules(&self) -> Option<&Arc<RuleSet>> {
+        self.mirrors.newest()
+    }
+
+    /// The next input. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Input {
+        loop {
+            if let Some(input) = self.ready.pop_front() {
+                return input;
+            }
+            self.step().await;
+        }
+    }
+
+    /// The next input, if one is waiting.
+    pub fn try_next(&mut self) -> Option<Input> {
+        while self.ready.is_empty() {
+            if self.reporter.is_due() {
+                self.report();
+            } else {
+                let event = self.env.inbox.try_recv()?;
+                self.handle_event(event);
+            }
+        }
+        self.ready.pop_front()
+    }
+
+    async fn step(&mut self) {
+        tokio::select! {
+            biased;
+            () = self.reporter.due() => self.report(),
+            decoded = self.fetcher.decoded() => {
+                self.fetcher.handle_decoded(decoded);
+                self.poll_plans();
+            }
+            event = self.env.inbox.recv() => self.handle_event(event),
+        }
+    }
+
+    fn report(&mut self) {
+        self.poll_plans();
+        self.reporter.report(self.plans.as_ref().map(|plans| plans.newest().version));
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Up(peer) => {
+                if peer.role == Role::Controller {
+                    self.reporter.handle_up(&peer.name);
+                }
+                self.ready.push_back(Input::Up(peer));
+            }
+            Event::Down(peer) => {
+                self.reporter.handle_down(&peer.name);
+                self.follower.handle_down(&peer.name);
+                self.fetcher.handle_down(&peer.name);
+                self.mirrors.handle_down(&peer.name);
+                self.ready.push_back(Input::Down(peer));
+                self.poll_plans();
+            }
+            Event::Message(peer, Message::FromController(message)) => self.handle_link(&peer, message),
+            Event::Message(peer, Message::Rules(update)) => {
+                if self.mirrors.handle_update(&peer.name, update) {
+                    self.ready.extend(self.mirrors.newest().cloned().map(Input::Rules));
+                }
+            }
+            Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
+        }
+    }
+
+    fn handle_link(&mut self, from: &Peer, message: FromController) {
+        match message {
+            FromController::Pong(pong) => {
+                let (clock, now) = (&self.env.clock, self.env.clock.instant());
+                if self.follower.handle_pong(&from.name, &pong, now) {
+                    self.reporter.hurry(&from.name);
+                }
+                if let Some(offset) = self.follower.offset(clock.offset_us(), now) {
+                    clock.correct(offset);
+                }
+            }
+            FromController::Offer(offer) => {
+                self.fetcher.handle_offer(&from.name, offer);
+                self.poll_plans();
+            }
+            FromController::Plan(bytes) => self.fetcher.handle_plan(bytes),
+        }
+    }
+
+    fn poll_plans(&mut self) {
+        if let Some(plans) = self.fetcher.poll_plans() {
+            tracing::info!(version = plans.newest().version, from = plans.newest().from, "plans received");
+            self.membership = Membership::default();
+            self.ready.push_back(Input::Plans(plans.clone()));
+            self.plans = Some(plans);
+        }
+        if let Some(plans) = &self.plans {
+            self.membership.update(&self.env.net, plans, self.env.clock.now());
+        }
+    }
+
+    /// Boils the early inputs down to who is connected and the newest rules. To the role it is as if its
+    /// connections had just been made.
+    fn drop_early_messages(&mut self) {
+        let mut connected = BTreeSet::new();
+        for input in self.ready.drain(..) {
+            match input {
+                Input::Up(peer) => drop(connected.insert(peer)),
+                Input::Down(peer) => drop(connected.remove(&peer)),
+                _ => {}
+            }
+        }
+        self.ready.extend(connected.into_iter().map(Input::Up));
+        self.ready.extend(self.mirrors.newest().cloned().map(Input::Rules));
+    }
+}

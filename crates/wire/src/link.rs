@@ -1,0 +1,79 @@
+//! Between every node and every controller: time, plans and health.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_model::NodeName;
+use serde::{Deserialize, Serialize};
+
+/// To a controller, from any node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToController {
+    Ping(Ping),
+    /// Sent on connecting, and whenever it changes.
+    Health(Health),
+    /// Asks for an offered plan.
+    WantPlan(PlanDigest),
+}
+
+/// From a controller, to any node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromController {
+    Pong(Pong),
+    /// The plans in use, oldest first. Sent on connecting, and whenever they change.
+    Offer(Vec<PlanId>),
+    /// A plan in postcard form. It is decoded away from the event loop, because it may be large.
+    Plan(Bytes),
+}
+
+/// Times are microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's monotonic clock. The pong carries it back.
+    pub sent: i64,
+    /// The sender's wall clock.
+    pub wall: i64,
+    /// What the sender takes true time to be.
+    pub believed: i64,
+}
+
+/// Times are microseconds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    pub ping_sent: i64,
+    /// The controller's wall clock: its vote.
+    pub wall: i64,
+    /// `None` until the controller has counted the votes.
+    pub true_time: Option<i64>,
+    /// Only between controllers: what the sender knows of the others' clocks.
+    pub hearsay: Vec<Hearsay>,
+}
+
+/// A third controller's clock, as the sender of a pong last saw it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hearsay {
+    pub controller: NodeName,
+    /// How far it is ahead of the pong's `wall`.
+    pub ahead_us: i64,
+    /// How long ago it was last measured.
+    pub age_us: i64,
+}
+
+/// The XXH3 hash of a plan's postcard form.
+pub type PlanDigest = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanId {
+    pub version: u64,
+    pub digest: PlanDigest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// What its `/healthz` says.
+    pub ready: bool,
+    /// The version of the newest plan that it holds.
+    pub plan: Option<u64>,
+    /// JSON, whose shape is up to the role.
+    pub detail: Arc<str>,
+}
