@@ -1,5 +1,6 @@
 //! The messages that nodes exchange, in the order of the data's path.
 
+pub mod consensus;
 pub mod delta;
 pub mod edge;
 pub mod evidence;
@@ -34,6 +35,10 @@ pub enum Message {
 
     Edge(edge::EdgeReport),
 
+    Consensus(bytes::Bytes),
+    Note(consensus::Note),
+    Testimony(consensus::Testimony),
+
     Query(query::Query),
     Answer(query::Answer),
 }
@@ -57,6 +62,10 @@ impl Message {
             Self::Provisional(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
+
+            Self::Consensus(_) => (from, to) == (Controller, Controller),
+            Self::Note(_) => (from, to) == (Controller, Aggregator),
+            Self::Testimony(_) => (from, to) == (Aggregator, Controller),
 
             Self::Query(_) => (from, to) == (Controller, Aggregator),
             Self::Answer(_) => (from, to) == (Aggregator, Controller),
