@@ -1,0 +1,106 @@
+//! Finds the header of the customer file, and with it the delimiter.
+
+use csv::{ReaderBuilder, StringRecord};
+
+use crate::limits::LimitName;
+use crate::{Error, Source};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// How many rows of titles and notes may stand above the header.
+const MOST_TITLE_ROWS: usize = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Column {
+    Customer,
+    Prefix,
+    Limit(LimitName),
+    Action,
+    AlertOnly,
+    Blackhole,
+    /// The operator's own remarks, which are not read.
+    Remark,
+    /// No heading. Spreadsheets leave such columns, and they must be empty.
+    Blank,
+}
+
+impl Column {
+    fn named(heading: &str) -> Option<Self> {
+        if heading.trim().starts_with('#') {
+            return Some(Self::Remark);
+        }
+        let heading = heading.to_lowercase();
+        let words: Vec<_> = heading.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).collect();
+        Some(match words.join("_").as_str() {
+            "" => Self::Blank,
+            "customer" => Self::Customer,
+            "prefix" => Self::Prefix,
+            "action" => Self::Action,
+            "alert_only" => Self::AlertOnly,
+            "blackhole" => Self::Blackhole,
+            "note" | "notes" | "comment" | "comments" | "description" => Self::Remark,
+            name => Self::Limit(LimitName::parse(name)?),
+        })
+    }
+}
+
+pub(super) struct Header {
+    pub(super) columns: Vec<Column>,
+    pub(super) headings: StringRecord,
+    /// Spreadsheets separate with semicolons where the comma is the decimal mark.
+    pub(super) decimal: char,
+}
+
+impl Header {
+    /// Returns the header, and the records below it with the offset of each.
+    pub(super) fn find(
+        source: &Source,
+    ) -> Result<(Self, impl Iterator<Item = (usize, StringRecord)>), Error> {
+        for delimiter in DELIMITERS {
+            let mut records = records(&source.text, delimiter);
+            let found = records.by_ref().take(MOST_TITLE_ROWS).find(|(_, record)| {
+                let has = |column| record.iter().any(|cell| Column::named(cell) == Some(column));
+                has(Column::Customer) && has(Column::Prefix)
+            });
+            if let Some((offset, headings)) = found {
+                let columns = columns(&headings).map_err(|cause| source.error(offset, cause))?;
+                let decimal = if delimiter == b';' { ',' } else { '.' };
+                return Ok((Self { columns, headings, decimal }, records));
+            }
+        }
+        Err(source.error(0, "no header was found; it must name the columns `customer` and `prefix`"))
+    }
+}
+
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
+    let reader = ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes());
+    reader.into_records().map(|record| {
+        let record = record.expect("UTF-8 in memory with any number of fields is always valid CSV");
+        // The reader's position is before the line ends that it skipped to reach the record.
+        let after_previous = record.position().map_or(0, |position| position.byte() as usize);
+        let skipped = text.as_bytes()[after_previous..].iter().take_while(|byte| b"\r\n".contains(byte));
+        (after_previous + skipped.count(), record)
+    })
+}
+
+/// An unknown column is refused: a misspelt limit would otherwise silently take its default.
+fn columns(headings: &StringRecord) -> Result<Vec<Column>, String> {
+    let mut columns = Vec::new();
+    for heading in headings {
+        let column = Column::named(heading).ok_or_else(|| {
+            format!(
+                "unknown column {heading:?}; expected customer, prefix, action, alert_only, blackhole, notes, \
+                 or {}. To have a column ignored, start its heading with #",
+                LimitName::choices()
+            )
+        })?;
+        if !matches!(column, Column::Remark | Column::Blank) && columns.contains(&column) {
+            return Err(format!("the column {heading:?} appears twice"));
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}

@@ -1,0 +1,121 @@
+//! The customer file: CSV, as typed or as a spreadsheet saved it.
+
+mod header;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use csv::StringRecord;
+use floodwall_model::{Action, Customers, Row};
+
+use self::header::{Column, Header};
+use crate::rate::{self, UNLIMITED, Unit};
+use crate::{Error, LimitTable, Source, parse_network};
+
+/// Reading stops after this many bad rows.
+const MOST_PROBLEMS: usize = 10;
+const LONGEST_NAME: usize = 256;
+
+/// Reads a customer file. A limit that is absent or empty takes its value from `defaults`.
+pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Customers, Error> {
+    let (header, records) = Header::find(source)?;
+    let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
+    for (offset, record) in records.filter(|(_, record)| !is_filler(record, &header)) {
+        let row =
+            parse_row(&record, &header, *defaults).and_then(|row| match offsets.insert(row.prefix, offset) {
+                Some(first) => Err(format!("{} is already on line {}", row.prefix, source.line(first))),
+                None => Ok(row),
+            });
+        match row {
+            Ok(row) => rows.push(row),
+            Err(cause) => problems.push((source.line(offset), cause)),
+        }
+        if problems.len() == MOST_PROBLEMS {
+            break;
+        }
+    }
+    if !problems.is_empty() {
+        return Err(Error::on_lines(&source.path, problems));
+    }
+    if rows.is_empty() {
+        return Err(Error::in_file(&source.path, "there are no customers below the header"));
+    }
+    Ok(rows.into())
+}
+
+/// A blank row, a comment, or the header again. A row that names a prefix is never a comment, because a
+/// customer's name may start with `#`.
+fn is_filler(record: &StringRecord, header: &Header) -> bool {
+    let cells = || record.iter().map(str::trim);
+    let comment = record.as_slice().trim_start().starts_with('#')
+        && !cells().skip(1).any(|cell| parse_network(cell).is_ok());
+    comment || cells().all(str::is_empty) || *record == header.headings
+}
+
+fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> Result<Row, String> {
+    let (mut customer, mut prefix) = (None, None);
+    let (mut action, mut alert_only, mut blackhole) = (Action::Drop, false, false);
+    for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
+        let read = match header.columns.get(index).unwrap_or(&Column::Blank) {
+            Column::Customer => parse_name(cell).map(|name| customer = Some(name)),
+            Column::Prefix => parse_network(cell).map(|network| prefix = Some(network)),
+            Column::Limit(name) => {
+                rate::parse(cell, name.unit, header.decimal).map(|to| limits.set(*name, to))
+            }
+            Column::Action => parse_action(cell, header.decimal).map(|to| action = to),
+            Column::AlertOnly => parse_flag(cell).map(|to| alert_only = to),
+            Column::Blackhole => parse_flag(cell).map(|to| blackhole = to),
+            Column::Remark => Ok(()),
+            Column::Blank => {
+                let hint = "a value that holds the separator needs quotes";
+                return Err(format!("{cell:?} is in column {}, which has no heading; {hint}", index + 1));
+            }
+        };
+        read.map_err(|cause| format!("{}: {cause}", header.headings[index].trim()))?;
+    }
+    Ok(Row {
+        customer: customer.ok_or("the customer is empty")?,
+        prefix: prefix.ok_or("the prefix is empty")?,
+        limits: limits.limits(),
+        action,
+        alert_only,
+        blackhole,
+    })
+}
+
+fn parse_name(cell: &str) -> Result<String, String> {
+    if cell.contains(char::is_control) {
+        Err("the name holds a line break or another control character; is a quote left open?".into())
+    } else if cell.chars().count() > LONGEST_NAME {
+        Err(format!("the name is longer than {LONGEST_NAME} characters"))
+    } else {
+        Ok(cell.into())
+    }
+}
+
+/// Reads `drop`, or `rate-limit` and a rate in bits a second.
+pub fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
+    const RATE_LIMIT: &str = "rate-limit";
+    let unknown =
+        || format!("{text:?} is not an action; write drop, or rate-limit and a rate: rate-limit 100M");
+    if text.eq_ignore_ascii_case("drop") {
+        return Ok(Action::Drop);
+    }
+    let (word, rate) = text.split_at_checked(RATE_LIMIT.len()).ok_or_else(unknown)?;
+    if !word.replace(['_', ' '], "-").eq_ignore_ascii_case(RATE_LIMIT) {
+        return Err(unknown());
+    }
+    match rate::parse(rate.trim_start_matches([' ', ':', '=']), Unit::Bits, decimal)? {
+        UNLIMITED => Err(unknown()),
+        bps => Ok(Action::RateLimit { bps }),
+    }
+}
+
+fn parse_flag(cell: &str) -> Result<bool, String> {
+    match cell.to_ascii_lowercase().as_str() {
+        "yes" | "y" | "true" | "1" | "on" => Ok(true),
+        "no" | "n" | "false" | "0" | "off" => Ok(false),
+        _ => Err(format!("{cell:?} is neither yes nor no")),
+    }
+}

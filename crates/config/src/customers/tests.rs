@@ -1,0 +1,78 @@
+use floodwall_model::{Class, ClassLimit, Limit, Protocol};
+
+use super::*;
+
+const PLAIN: &str =
+    "customer,prefix,host_pps,host_bps\nacme,198.18.0.0/16,300000,2.5G\nacme,2001:db8::/40,,\n";
+
+fn read(bytes: impl AsRef<[u8]>) -> Result<Customers, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("customers.csv");
+    std::fs::write(&path, bytes).unwrap();
+    Source::read(&path)
+        .and_then(|source| parse_customers(&source, &LimitTable::default()))
+        .map_err(|error| error.to_string().replace(path.to_str().unwrap(), "FILE"))
+}
+
+#[test]
+fn empty_and_absent_limits_take_the_defaults() {
+    let customers = read(PLAIN).unwrap();
+    let defaults = LimitTable::default().limits();
+    assert_eq!(customers.rows()[0].limits.host, Limit { pps: 300_000, bps: 2_500_000_000 });
+    assert_eq!(customers.rows()[0].limits.subnet, defaults.subnet);
+    assert_eq!(customers.rows()[1].limits, defaults);
+}
+
+#[test]
+fn a_file_saved_by_a_spreadsheet_reads_the_same() {
+    let saved = "\u{feff}Customers, January;;;;\r\n;;;;\r\nPrefix; Customer ;Host PPS;HOST-BPS;\r\n\
+                 198.18.0.0/16;\"acme\";300.000;2,5 Gbps;\r\n;;;;\r\n\r\n2001:DB8::/40; acme\r\n";
+    assert_eq!(read(saved), Ok(read(PLAIN).unwrap()));
+    let utf16 = format!("\u{feff}{}", PLAIN.replace(',', "\t"));
+    assert_eq!(read(utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>()), read(PLAIN));
+}
+
+#[test]
+fn optional_columns_set_class_limits_and_policy() {
+    let text = "customer,prefix,udp_bps,syn_pps,action,alert_only,blackhole,notes\n\
+                #1 Hosting,198.18.0.7,1G,50k,rate-limit 100M,TRUE,yes,call first\n# a comment, with a comma\n";
+    let customers = read(text).unwrap();
+    let [row] = customers.rows() else { panic!("{customers:?}") };
+    let udp =
+        ClassLimit { classes: Protocol::Udp.classes(), limit: Limit { pps: UNLIMITED, bps: 1_000_000_000 } };
+    let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 50_000, bps: UNLIMITED } };
+    assert_eq!(row.limits.by_class, [udp, syn]);
+    assert_eq!(
+        (row.action, row.alert_only, row.blackhole),
+        (Action::RateLimit { bps: 100_000_000 }, true, true)
+    );
+    assert_eq!((row.customer.as_str(), row.prefix.to_string().as_str()), ("#1 Hosting", "198.18.0.7/32"));
+}
+
+#[test]
+fn every_bad_row_is_named_by_its_line_whatever_the_line_ends() {
+    let text =
+        "customer,prefix,host_pps\n\na,10.0.0.1/8\nb,10.1.0.0/16\n\nc,10.1.0.0/16\nd,10.2.0.0/16,1,000\n";
+    for line_end in ["\n", "\r\n", "\r"] {
+        let error = read(text.replace('\n', line_end)).unwrap_err();
+        let lines: Vec<_> = error.lines().collect();
+        assert_eq!(lines[0], "FILE: line 3: prefix: 10.0.0.1/8 has host bits set; did you mean 10.0.0.0/8?");
+        assert_eq!(lines[1], "FILE: line 6: 10.1.0.0/16 is already on line 4");
+        assert!(lines[2].starts_with("FILE: line 7: \"000\" is in column 4"), "{error}");
+    }
+}
+
+#[test]
+fn a_file_that_could_be_misread_is_refused() {
+    for (bytes, cause) in [
+        (&b"customer,prefix,host_ppps\na,10.0.0.0/8,5\n"[..], "line 1: unknown column \"host_ppps\""),
+        (b"customer,prefix,Prefix\n", "line 1: the column \"Prefix\" appears twice"),
+        (b"a,10.0.0.0/8\n", "line 1: no header"),
+        (b"customer,prefix\n", "no customers"),
+        (b"customer,prefix\n\"a,10.0.0.0/8\nb,11.0.0.0/8\n", "line 2: customer: the name holds a line break"),
+        (b"customer,prefix\na,10.0.0.0/8\nM\xfcller,11.0.0.0/8\n", "line 3: this is not UTF-8"),
+    ] {
+        let error = read(bytes).unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+}

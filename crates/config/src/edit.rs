@@ -1,0 +1,176 @@
+//! Writes a cluster's folder, and changes its nodes while keeping the operator's comments.
+//!
+//! Every change is validated as a whole before anything is written, and `floodwall.toml` is replaced last
+//! and in one step, so a refused or interrupted change leaves the cluster's configuration as it was.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use floodwall_model::Role;
+use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
+
+use crate::secrets::Secrets;
+use crate::{
+    CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Placement, Source, THIS_HOST, parse_customers,
+};
+
+const TEMPLATE: &str = include_str!("template.toml");
+const CUSTOMERS_FILE: &str = "customers.csv";
+
+impl Config {
+    /// Writes a new cluster's configuration and secrets. Each machine's ports count up from `base_port`.
+    pub fn create(dir: &Path, customers: &Source, layout: &Layout, base_port: u16) -> Result<Self, Error> {
+        let path = dir.join(CONFIG_FILE);
+        if path.exists() {
+            return Err(Error::in_file(&path, "a cluster is configured here, and would be overwritten"));
+        }
+        parse_customers(customers, &LimitTable::default())?;
+        let tables = Tables::default()
+            .describe(&layout.nodes, base_port)
+            .map_err(|cause| Error::in_file(&path, cause))?;
+        let mut document: DocumentMut = format!("{TEMPLATE}{tables}").parse().expect("the template is TOML");
+        document["exporters"]["allowed"] =
+            value(Array::from_iter(layout.exporters.iter().map(ToString::to_string)));
+        let config = Self::parse(Source { path, text: document.to_string() })?;
+        fs::create_dir_all(dir).map_err(|error| Error::in_file(dir, error))?;
+        replace_file(&dir.join(CUSTOMERS_FILE), &customers.text)?;
+        config.secrets().generate()?;
+        config.secrets().issue(config.nodes())?;
+        config.save()
+    }
+
+    /// Adds nodes. The new ones come last in [`Config::nodes`].
+    pub fn add(&self, nodes: &[Placement]) -> Result<Self, Error> {
+        let taken = Tables {
+            names: self.nodes().map(|node| node.name.clone()).chain(self.secrets().holders()).collect(),
+            ports: self.nodes().flat_map(|node| node.ports().map(|port| (node.host.clone(), port))).collect(),
+        };
+        let base_port = taken.ports.iter().map(|(_, port)| *port).min().unwrap_or(1);
+        let tables =
+            taken.describe(nodes, base_port).map_err(|cause| Error::in_file(&self.source.path, cause))?;
+        let config = self.with_text(format!("{}{tables}", self.source.text))?;
+        config.secrets().issue(config.nodes().skip(self.nodes().count()))?;
+        config.save()
+    }
+
+    /// Removes collectors and enforcers.
+    pub fn retire(&self, names: &[String]) -> Result<Self, Error> {
+        for name in names {
+            if let role @ (Role::Aggregator | Role::Controller) = self.node(name)?.role {
+                let cause =
+                    format!("{name} cannot be retired: every {role} is part of a quorum; move it instead");
+                return Err(Error::in_file(&self.source.path, cause));
+            }
+        }
+        self.edit_nodes(|tables| tables.retain(|table| !names.iter().any(|name| has(table, "name", name))))?
+            .save()
+    }
+
+    /// Moves every node of one machine to another. They keep their names and get new keys.
+    pub fn replace_host(&self, old: &str, new: &Machine) -> Result<Self, Error> {
+        if self.nodes().all(|node| node.host != old) {
+            return Err(Error::in_file(&self.source.path, format!("no node is on {old}")));
+        }
+        let config = self.edit_nodes(|tables| {
+            for table in tables.iter_mut().filter(|table| has(table, "host", old)) {
+                table.remove("listen");
+                set_machine(table, new);
+            }
+        })?;
+        let moved = self.nodes().zip(config.nodes()).filter(|(before, _)| before.host == old);
+        config.secrets().issue(moved.map(|(_, after)| after))?;
+        config.save()
+    }
+
+    /// Writes `hosts/HOST` for each machine: a folder with only what that machine's nodes need.
+    pub fn write_bundles(&self) -> Result<PathBuf, Error> {
+        let bundles = self.dir.join("hosts");
+        for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
+            let bundle = bundles.join(host);
+            let mut document = self.document();
+            fs::create_dir_all(&bundle).map_err(|error| Error::in_file(&bundle, error))?;
+            for node in self.nodes().filter(|node| node.host == *host) {
+                self.secrets().share(node, &Secrets::of(&bundle))?;
+                if node.role == Role::Controller {
+                    replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text)?;
+                    document["customers"] = value(CUSTOMERS_FILE);
+                }
+            }
+            replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"))?;
+            replace_file(&bundle.join(CONFIG_FILE), &document.to_string())?;
+        }
+        Ok(bundles)
+    }
+
+    fn document(&self) -> DocumentMut {
+        self.source.text.parse().expect("the text was parsed as TOML when it was loaded")
+    }
+
+    fn edit_nodes(&self, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<Self, Error> {
+        let mut document = self.document();
+        let tables = document["node"].as_array_of_tables_mut();
+        edit(tables.ok_or_else(|| Error::in_file(&self.source.path, "write the nodes as [[node]] tables"))?);
+        self.with_text(document.to_string())
+    }
+
+    fn with_text(&self, text: String) -> Result<Self, Error> {
+        Self::parse(Source { path: self.source.path.clone(), text })
+    }
+
+    fn save(self) -> Result<Self, Error> {
+        replace_file(&self.source.path, &self.source.text).map(|()| self)
+    }
+}
+
+/// Writes `[[node]]` tables with names and ports that are not yet taken.
+#[derive(Default)]
+struct Tables {
+    names: BTreeSet<String>,
+    ports: BTreeSet<(String, u16)>,
+}
+
+impl Tables {
+    fn describe(mut self, nodes: &[Placement], base_port: u16) -> Result<String, String> {
+        nodes.iter().map(|node| Ok(format!("\n[[node]]\n{}", self.table(node, base_port)?))).collect()
+    }
+
+    fn table(&mut self, node: &Placement, base_port: u16) -> Result<Table, String> {
+        let mut table = Table::new();
+        let stem = node.shard.map_or(node.role.to_string(), |shard| format!("{}-{shard}", node.role));
+        let name = (0..u32::MAX).map(|n| format!("{stem}-{n}")).find(|name| self.names.insert(name.clone()));
+        table["name"] = value(name.ok_or("every name is taken")?);
+        table["role"] = value(node.role.to_string());
+        table["shard"] = node.shard.map_or(Item::None, |shard| value(i64::from(shard)));
+        set_machine(&mut table, &node.machine);
+        let host = &node.machine.host;
+        let flows = (node.role == Role::Collector).then_some("flows_port");
+        for key in ["http_port", "peer_port"].into_iter().chain(flows) {
+            let last = self.ports.range((host.clone(), 0)..=(host.clone(), u16::MAX)).next_back();
+            let port = last.map_or(Some(base_port), |(_, port)| port.checked_add(1));
+            let port =
+                port.ok_or_else(|| format!("the ports of {host}, counted from {base_port}, pass 65535"))?;
+            self.ports.insert((host.clone(), port));
+            table[key] = value(i64::from(port));
+        }
+        Ok(table)
+    }
+}
+
+fn set_machine(table: &mut Table, machine: &Machine) {
+    table["host"] = value(&machine.host);
+    if let Some(site) = &machine.site {
+        table["site"] = value(site);
+    }
+}
+
+fn has(table: &Table, key: &str, text: &str) -> bool {
+    table.get(key).and_then(Item::as_str) == Some(text)
+}
+
+fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, text)
+        .and_then(|()| fs::rename(&draft, path))
+        .map_err(|error| Error::in_file(path, error))
+}

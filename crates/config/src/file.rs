@@ -1,0 +1,66 @@
+//! The contents of `floodwall.toml`.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use floodwall_model::Policy;
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, de};
+use toml::Spanned;
+
+use crate::network::networks;
+use crate::{LimitTable, Node};
+
+/// The version of this format.
+pub(crate) const VERSION: u32 = 1;
+
+/// `floodwall.toml`. `template.toml` explains each key.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    pub(crate) version: Spanned<u32>,
+    pub(crate) customers: PathBuf,
+    #[serde(default)]
+    pub limits: LimitTable,
+    #[serde(default = "Policy::default", with = "PolicyTable")]
+    pub policy: Policy,
+    #[serde(default, deserialize_with = "exporters")]
+    pub exporters: floodwall_exporters::Settings,
+    #[serde(rename = "node")]
+    pub(crate) nodes: Vec<Spanned<Node>>,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Policy", default = "Policy::default", deny_unknown_fields)]
+struct PolicyTable {
+    #[serde(deserialize_with = "networks")]
+    never_block: Vec<IpNet>,
+    #[serde(deserialize_with = "networks")]
+    trusted: Vec<IpNet>,
+    alert_only: bool,
+    #[serde(deserialize_with = "above_zero")]
+    budget: u32,
+    #[serde(deserialize_with = "prefix_length::<32, _>")]
+    widest_v4: u8,
+    #[serde(deserialize_with = "prefix_length::<128, _>")]
+    widest_v6: u8,
+    #[serde(deserialize_with = "above_zero")]
+    retention_days: u32,
+}
+
+fn exporters<'de, D: Deserializer<'de>>(deserializer: D) -> Result<floodwall_exporters::Settings, D::Error> {
+    let settings = floodwall_exporters::Settings::deserialize(deserializer)?;
+    settings.validate().map_err(de::Error::custom)?;
+    Ok(settings)
+}
+
+fn above_zero<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    NonZeroU32::deserialize(deserializer).map(NonZeroU32::get)
+}
+
+fn prefix_length<'de, const BITS: u8, D: Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+    match u8::deserialize(deserializer)? {
+        length if length <= BITS => Ok(length),
+        length => Err(de::Error::custom(format!("{length} is not a prefix length from 0 to {BITS}"))),
+    }
+}

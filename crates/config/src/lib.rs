@@ -1,0 +1,151 @@
+//! A cluster's folder.
+//!
+//! ```text
+//! floodwall.toml    limits, policy, settings and nodes
+//! customers.csv     a row for each prefix
+//! secrets/          the certificate authority, the nodes' keys and the API tokens
+//! data/NODE/        what a node stores; it can be lost
+//! hosts/HOST/       with several machines: the folder to copy to each
+//! ```
+
+mod customers;
+mod edit;
+mod error;
+mod file;
+mod inventory;
+mod limits;
+mod network;
+mod node;
+pub mod rate;
+mod secrets;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use floodwall_model::{Member, Plan, Role};
+
+pub use customers::{parse_action, parse_customers};
+pub use error::Error;
+pub use file::File;
+pub use inventory::{Layout, Machine, Placement, Sizes, place};
+pub use limits::{LimitTable, named_limits};
+pub use network::parse_network;
+pub use node::Node;
+pub use secrets::Secrets;
+pub use source::Source;
+
+/// The name of the configuration file in a cluster's folder.
+pub const CONFIG_FILE: &str = "floodwall.toml";
+/// In a host's bundle, the file that names the host.
+const THIS_HOST: &str = "this-host";
+
+/// A validated `floodwall.toml`, and the folder that holds it.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub file: File,
+    dir: PathBuf,
+    source: Source,
+}
+
+impl Config {
+    /// Reads `DIR/floodwall.toml`. The customer file is read only by [`Config::plan`].
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        Self::parse(Source::read(&dir.join(CONFIG_FILE))?)
+    }
+
+    pub fn parse(source: Source) -> Result<Self, Error> {
+        let file: File = source.toml()?;
+        if *file.version.get_ref() != file::VERSION {
+            let cause = format!("this program reads version {} of the configuration", file::VERSION);
+            return Err(source.error(file.version.span().start, cause));
+        }
+        node::check_all(&file.nodes, &source)?;
+        let mut dir =
+            std::path::absolute(&source.path).map_err(|error| Error::in_file(&source.path, error))?;
+        dir.pop();
+        Ok(Self { file, dir, source })
+    }
+
+    /// The cluster's folder, as an absolute path.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn source(&self) -> &Source {
+        &self.source
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.file.nodes.iter().map(toml::Spanned::get_ref)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node, Error> {
+        let unknown = || Error::in_file(&self.source.path, format!("no node is named {name:?}"));
+        self.nodes().find(|node| node.name == name).ok_or_else(unknown)
+    }
+
+    /// The nodes whose secrets this folder holds: one host's in a bundle, otherwise all.
+    pub fn local_nodes(&self) -> Result<Vec<&Node>, Error> {
+        let path = self.dir.join(THIS_HOST);
+        let host = path.exists().then(|| Source::read(&path)).transpose()?;
+        Ok(self
+            .nodes()
+            .filter(|node| host.as_ref().is_none_or(|host| host.text.trim() == node.host))
+            .collect())
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.nodes().map(Node::member).collect()
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.dir.join("data").join(name)
+    }
+
+    pub fn secrets(&self) -> Secrets {
+        Secrets::of(&self.dir)
+    }
+
+    pub fn customers_source(&self) -> Result<Source, Error> {
+        Source::read(&self.dir.join(&self.file.customers))
+    }
+
+    /// The plan that the files describe. The controllers give it its version and its first window.
+    pub fn plan(&self) -> Result<Plan, Error> {
+        self.plan_with(&self.customers_source()?)
+    }
+
+    /// The same, with the customers of another file.
+    pub fn plan_with(&self, customers: &Source) -> Result<Plan, Error> {
+        Ok(Plan {
+            version: 0,
+            from: 0,
+            customers: parse_customers(customers, &self.file.limits)?,
+            shards: self.shards(),
+            members: self.members(),
+            policy: self.file.policy.clone(),
+        })
+    }
+
+    pub fn shards(&self) -> u16 {
+        self.nodes().filter_map(|node| node.shard).max().map_or(0, |last| last + 1)
+    }
+
+    /// Says which quorums would lose their majority with one site, in a cluster that has several.
+    pub fn site_risks(&self) -> Vec<String> {
+        let mut quorums: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for node in self.nodes().filter(|node| matches!(node.role, Role::Controller | Role::Aggregator)) {
+            quorums.entry(node.shard).or_default().push(node.site.as_deref());
+        }
+        let risks = quorums.into_iter().filter_map(|(shard, sites)| {
+            let site = inventory::majority_site(sites.into_iter())?;
+            let quorum = shard.map_or("the controllers".into(), |shard| format!("shard {shard}'s replicas"));
+            let several = self.nodes().any(|node| node.site.as_deref() != Some(site));
+            several.then(|| format!("site {site} holds a majority of {quorum}"))
+        });
+        risks.collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! The named limits, which are both columns of the customer file and keys of `[limits]`.
+
+use std::fmt;
+
+use floodwall_model::{Class, ClassLimit, ClassSet, Limit, Limits, Protocol};
+use serde::Deserialize;
+use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
+
+use crate::rate::{self, UNLIMITED, Unit};
+
+/// What a limit can be set on: three levels, then the protocols in their usual order, then SYNs.
+const SUBJECTS: [&str; 10] = ["host", "subnet", "prefix", "tcp", "udp", "icmp", "gre", "esp", "other", "syn"];
+const LEVELS: usize = 3;
+
+/// One limit's name, such as `host_pps`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LimitName {
+    subject: usize,
+    pub(crate) unit: Unit,
+}
+
+impl LimitName {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let (subject, unit) = name.split_once('_')?;
+        Some(Self {
+            subject: SUBJECTS.iter().position(|known| *known == subject)?,
+            unit: [Unit::Packets, Unit::Bits].into_iter().find(|known| known.name() == unit)?,
+        })
+    }
+
+    /// All the names, for an error message.
+    pub(crate) fn choices() -> String {
+        format!("one of {} followed by _pps or _bps", SUBJECTS.join(", "))
+    }
+}
+
+/// A value for every named limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitTable([Limit; SUBJECTS.len()]);
+
+impl Default for LimitTable {
+    fn default() -> Self {
+        let mut limits = [Limit { pps: UNLIMITED, bps: UNLIMITED }; SUBJECTS.len()];
+        limits[0] = Limit { pps: 200_000, bps: 2_000_000_000 };
+        limits[1] = Limit { pps: 1_000_000, bps: 10_000_000_000 };
+        limits[2] = Limit { pps: 20_000_000, bps: 200_000_000_000 };
+        Self(limits)
+    }
+}
+
+impl LimitTable {
+    pub(crate) fn set(&mut self, name: LimitName, rate: u64) {
+        let limit = &mut self.0[name.subject];
+        match name.unit {
+            Unit::Packets => limit.pps = rate,
+            Unit::Bits => limit.bps = rate,
+        }
+    }
+
+    pub(crate) fn limits(&self) -> Limits {
+        let by_class = (self.0[LEVELS..].iter().enumerate())
+            .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
+            .map(|(index, limit)| ClassLimit { classes: classes(index), limit: *limit })
+            .collect();
+        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class }
+    }
+}
+
+fn classes(index: usize) -> ClassSet {
+    Protocol::ALL.get(index).map_or(Class::Syn.into(), |protocol| protocol.classes())
+}
+
+/// Each of a row's limits with the first half of its name: `host`, `subnet`, `udp` and so on.
+pub fn named_limits(limits: &Limits) -> impl Iterator<Item = (&'static str, Limit)> {
+    let by_class = limits.by_class.iter().filter_map(|by| {
+        let index = (0..SUBJECTS.len() - LEVELS).find(|index| classes(*index) == by.classes)?;
+        Some((SUBJECTS[LEVELS + index], by.limit))
+    });
+    SUBJECTS.into_iter().zip([limits.host, limits.subnet, limits.prefix]).chain(by_class)
+}
+
+// Written by hand so that a bad key or value is reported at its own line.
+impl<'de> Deserialize<'de> for LimitTable {
+    fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for LimitTable {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a table of limits")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(name) = map.next_key::<LimitName>()? {
+            self.set(name, map.next_value_seed(name)?);
+        }
+        Ok(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for LimitName {
+    fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        let unknown = || de::Error::custom(format!("unknown limit `{name}`, expected {}", Self::choices()));
+        Self::parse(&name).ok_or_else(unknown)
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for LimitName {
+    type Value = u64;
+
+    fn deserialize<D: de::Deserializer<'de>>(self, deserializer: D) -> Result<u64, D::Error> {
+        let text = match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(text) => text,
+            other => other.to_string(),
+        };
+        rate::parse(text.trim(), self.unit, '.').map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,136 @@
+//! The `secrets` folder: the certificate authority, each node's key, and the API tokens.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use floodwall_model::Role;
+use floodwall_node::certs::{self, Authority, Credentials};
+use floodwall_node::http::Tokens;
+
+use crate::{Error, Node};
+
+const AUTHORITY_CERT: &str = "authority.crt";
+const AUTHORITY_KEY: &str = "authority.secret";
+const OPERATOR_TOKEN: &str = "operator.token";
+const READ_ONLY_TOKEN: &str = "read-only.token";
+/// Only in the bundles of enforcers' hosts. The operator's comes first.
+const TOKEN_DIGESTS: &str = "token-digests";
+
+/// A cluster's or a host's secrets, which only their owner can read.
+#[derive(Clone, Debug)]
+pub struct Secrets(PathBuf);
+
+impl Secrets {
+    pub(crate) fn of(dir: &Path) -> Self {
+        Self(dir.join("secrets"))
+    }
+
+    /// The token that may do everything.
+    pub fn operator_token(&self) -> Result<String, Error> {
+        self.token(OPERATOR_TOKEN)
+    }
+
+    /// The token that may only look.
+    pub fn read_only_token(&self) -> Result<String, Error> {
+        self.token(READ_ONLY_TOKEN)
+    }
+
+    /// What an HTTP server checks tokens against.
+    pub fn tokens(&self) -> Result<Tokens, Error> {
+        let digests = self.digests()?;
+        let mut digests = digests.lines().map(String::from);
+        Ok(Tokens::from_digests(digests.next().unwrap_or_default(), digests.collect()))
+    }
+
+    /// The certificate that signed every node's.
+    pub fn authority_pem(&self) -> Result<String, Error> {
+        self.read(AUTHORITY_CERT)
+    }
+
+    pub fn credentials(&self, node: &Node) -> Result<Credentials, Error> {
+        let [cert, key] = files_of(&node.name);
+        Ok(Credentials {
+            authority_pem: self.authority_pem()?,
+            cert_pem: self.read(&cert)?,
+            key_pem: self.read(&key)?,
+        })
+    }
+
+    /// Makes a new authority and new tokens.
+    pub(crate) fn generate(&self) -> Result<(), Error> {
+        let authority = Authority::generate().map_err(|error| Error::in_file(&self.0, error))?;
+        self.write(AUTHORITY_CERT, &authority.cert_pem())?;
+        self.write(AUTHORITY_KEY, &authority.key_pem())?;
+        self.write(OPERATOR_TOKEN, &certs::new_token())?;
+        self.write(READ_ONLY_TOKEN, &certs::new_token())
+    }
+
+    /// Gives each node a new key and certificate.
+    pub(crate) fn issue<'a>(&self, nodes: impl IntoIterator<Item = &'a Node>) -> Result<(), Error> {
+        let refuse = |error| Error::in_file(&self.0.join(AUTHORITY_KEY), error);
+        let authority =
+            Authority::from_pem(&self.authority_pem()?, &self.read(AUTHORITY_KEY)?).map_err(refuse)?;
+        for node in nodes {
+            let issued =
+                authority.issue(&node.name, node.role, std::slice::from_ref(&node.host)).map_err(refuse)?;
+            let [cert, key] = files_of(&node.name);
+            self.write(&cert, &issued.cert_pem)?;
+            self.write(&key, &issued.key_pem)?;
+        }
+        Ok(())
+    }
+
+    /// Copies what one node needs: its own key, and for a controller the tokens. An enforcer can check
+    /// tokens but not learn them, so a breached edge cannot command the controllers.
+    pub(crate) fn share(&self, node: &Node, to: &Self) -> Result<(), Error> {
+        let [cert, key] = files_of(&node.name);
+        let mut names = vec![AUTHORITY_CERT, &cert, &key];
+        match node.role {
+            Role::Controller => names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]),
+            Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
+            Role::Collector | Role::Aggregator => {}
+        }
+        names.into_iter().try_for_each(|name| to.write(name, &self.read(name)?))
+    }
+
+    /// The nodes that were ever given a key. A retired node's name is not reused, as its key still works.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = String> {
+        let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        files.filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".key")?.into()))
+    }
+
+    fn digests(&self) -> Result<String, Error> {
+        if self.0.join(TOKEN_DIGESTS).exists() {
+            return self.read(TOKEN_DIGESTS);
+        }
+        Ok([self.operator_token()?, self.read_only_token()?]
+            .map(|token| certs::token_digest(&token))
+            .join("\n"))
+    }
+
+    fn token(&self, name: &str) -> Result<String, Error> {
+        match self.read(name)?.trim() {
+            "" => Err(Error::in_file(&self.0.join(name), "the token is empty")),
+            token => Ok(token.into()),
+        }
+    }
+
+    fn read(&self, name: &str) -> Result<String, Error> {
+        let path = self.0.join(name);
+        fs::read_to_string(&path).map_err(|error| Error::in_file(&path, error))
+    }
+
+    fn write(&self, name: &str, text: &str) -> Result<(), Error> {
+        let path = self.0.join(name);
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.0))
+            .and_then(|()| OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
+            .and_then(|mut file| file.write_all(text.as_bytes()))
+            .map_err(|error| Error::in_file(&path, error))
+    }
+}
+
+fn files_of(node: &str) -> [String; 2] {
+    [format!("{node}.pem"), format!("{node}.key")]
+}

@@ -1,0 +1,101 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use floodwall_model::Policy;
+use tempfile::TempDir;
+
+use super::*;
+
+const SIZES: Sizes = Sizes { controllers: 3, shards: 2, collectors: 2, enforcers: 1 };
+
+fn customers() -> Source {
+    Source { path: "customers.csv".into(), text: "customer,prefix\nacme,198.18.0.0/16\n".into() }
+}
+
+fn create(layout: &Layout) -> (TempDir, Config) {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config::create(folder.path(), &customers(), layout, 7000).unwrap();
+    (folder, config)
+}
+
+fn files(folder: &Path) -> Vec<String> {
+    let mut names: Vec<_> =
+        fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn a_new_cluster_has_the_built_in_defaults_and_private_secrets() {
+    let (folder, _) = create(&SIZES.on_loopback());
+    let config = Config::load(folder.path()).unwrap();
+    let plan = config.plan().unwrap();
+    assert_eq!((plan.shards, plan.members.len()), (2, 12));
+    assert_eq!((plan.policy, config.file.limits), (Policy::default(), LimitTable::default()));
+    assert_eq!(plan.members[0].http, "http://127.0.0.1:7000");
+    for file in fs::read_dir(folder.path().join("secrets")).unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    assert!(Config::create(folder.path(), &customers(), &SIZES.on_loopback(), 7000).is_err());
+}
+
+#[test]
+fn each_mistake_is_reported_at_its_line() {
+    let (_folder, config) = create(&SIZES.on_loopback());
+    // A fault in a node as a whole is reported at its `[[node]]` line, so many lines up.
+    for (right, wrong, lines_up, cause) in [
+        ("budget = 3000", "bugdet = 3000", 0, "unknown field `bugdet`"),
+        ("budget = 3000", "budget = 0", 0, "nonzero"),
+        ("host_bps = \"2G\"", "host_bps = \"2X\"", 0, "not a rate"),
+        ("host_bps = \"2G\"", "host_bs = \"2G\"", 0, "unknown limit `host_bs`"),
+        ("never_block = []", "never_block = [\"10.0.0.1/8\"]", 0, "host bits"),
+        ("widest_v4 = 0", "widest_v4 = 33", 0, "prefix length"),
+        ("version = 1", "version = 2", 0, "reads version 1"),
+        ("name = \"controller-1\"", "name = \"controller-0\"", 1, "another node has this name"),
+        ("name = \"controller-1\"", "name = \"../up\"", 1, "lower-case letters"),
+        ("http_port = 7002", "http_port = 7000", 4, "taken by controller-0"),
+    ] {
+        let line = config.source.line(config.source.text.find(right).unwrap()) - lines_up;
+        let source = Source { path: CONFIG_FILE.into(), text: config.source.text.replacen(right, wrong, 1) };
+        let error = Config::parse(source).unwrap_err().to_string();
+        assert!(
+            error.starts_with(&format!("{CONFIG_FILE}: line {line}: ")) && error.contains(cause),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn a_retired_name_is_not_reused_and_a_refused_change_writes_nothing() {
+    let (folder, config) = create(&SIZES.on_loopback());
+    let collector = Placement { role: Role::Collector, shard: None, machine: Machine::loopback() };
+    let config = config.retire(&["collector-1".into()]).unwrap().add(&[collector]).unwrap();
+    let added = config.nodes().last().unwrap();
+    assert_eq!(added.name, "collector-2");
+    assert!(config.secrets().credentials(added).is_ok());
+    assert!(config.retire(&["collector-0".into(), "collector-2".into()]).is_err());
+    assert!(config.retire(&["controller-0".into()]).is_err());
+    assert_eq!(Config::load(folder.path()).unwrap().source.text, config.source.text);
+    assert!(config.source.text.contains("# The most rules in force at once."));
+}
+
+#[test]
+fn a_bundle_holds_only_its_own_hosts_secrets_and_follows_a_replacement() {
+    let mut layout = SIZES.on_loopback();
+    for (index, node) in layout.nodes.iter_mut().enumerate() {
+        node.machine = Machine { host: format!("192.0.2.{index}"), site: Some(format!("site{}", index % 3)) };
+    }
+    let (_folder, config) = create(&layout);
+    let config =
+        config.replace_host("192.0.2.9", &Machine { host: "2001:db8::9".into(), site: None }).unwrap();
+    let bundle = config.write_bundles().unwrap().join("2001:db8::9");
+    assert_eq!(files(&bundle), ["floodwall.toml", "secrets", "this-host"]);
+    assert_eq!(files(&bundle.join("secrets")), ["authority.crt", "collector-0.key", "collector-0.pem"]);
+    let bundle = Config::load(&bundle).unwrap();
+    assert_eq!(
+        bundle.local_nodes().unwrap().iter().map(|node| &node.name).collect::<Vec<_>>(),
+        ["collector-0"]
+    );
+    assert_eq!(bundle.node("collector-0").unwrap().member().http, "https://[2001:db8::9]:7000");
+    assert_eq!(bundle.site_risks(), [""; 0]);
+}

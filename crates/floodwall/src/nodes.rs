@@ -1,0 +1,58 @@
+//! `floodwall nodes`: lists the configured nodes and their addresses.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use floodwall_config::Config;
+use floodwall_model::{Role, ShardId};
+use serde::Serialize;
+
+use crate::output::{self, Table};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The cluster's folder
+    dir: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Entry<'a> {
+    name: &'a str,
+    role: Role,
+    http: String,
+    data_dir: PathBuf,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    flows: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shard: Option<ShardId>,
+    host: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    site: Option<&'a str>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let config = Config::load(&args.dir)?;
+    let entries = config.nodes().map(|node| Entry {
+        name: &node.name,
+        role: node.role,
+        http: node.member().http,
+        data_dir: config.data_dir(&node.name),
+        flows: node.flows(),
+        shard: node.shard,
+        host: &node.host,
+        site: node.site.as_deref(),
+    });
+    if args.json {
+        return output::json(&entries.collect::<Vec<_>>());
+    }
+    let mut table = Table::new(&["NAME", "ROLE", "SHARD", "SITE", "HTTP", "FLOWS"]);
+    for node in entries {
+        let (shard, site, flows) =
+            (output::or_dash(node.shard), output::or_dash(node.site), output::or_dash(node.flows));
+        table.row([node.name.into(), node.role.to_string(), shard, site, node.http, flows]);
+    }
+    table.print()
+}

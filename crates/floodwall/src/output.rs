@@ -1,0 +1,47 @@
+//! Tables for people, and JSON for scripts.
+
+use std::fmt::Display;
+use std::io::{self, Write, stdout};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use comfy_table::presets::NOTHING;
+use serde::Serialize;
+
+pub(crate) fn json(value: &impl Serialize) -> Result<()> {
+    Ok(writeln!(stdout(), "{}", serde_json::to_string_pretty(value)?)?)
+}
+
+pub(crate) struct Table(comfy_table::Table);
+
+impl Table {
+    pub(crate) fn new(headings: &[&str]) -> Self {
+        let mut table = comfy_table::Table::new();
+        table.load_preset(NOTHING).set_header(headings);
+        table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+        Self(table)
+    }
+
+    /// Control characters are replaced, so that no text can command the terminal.
+    pub(crate) fn row(&mut self, cells: impl IntoIterator<Item = String>) {
+        self.0.add_row(cells.into_iter().map(|cell| cell.replace(char::is_control, " ")).collect::<Vec<_>>());
+    }
+
+    pub(crate) fn print(&self) -> Result<()> {
+        Ok(writeln!(stdout(), "{}", self.0.trim_fmt())?)
+    }
+}
+
+pub(crate) fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Reports a failure. A reader that closed the pipe, as `head` does, has all that it wanted.
+pub(crate) fn exit_code(outcome: Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}

@@ -1,0 +1,169 @@
+//! `floodwall up`: runs a cluster's nodes, or one host's share of them, as child processes.
+//!
+//! It is a launcher and no supervisor: a node that ends stays down until someone starts it with
+//! `floodwall run`. Each child asks the kernel to kill it when this process dies, so none outlives it.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use floodwall_config::{Config, Node};
+use floodwall_model::Role;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::client;
+use crate::run::{PARENT, die_with_parent};
+
+const POLL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+/// How long nodes get to stop before they are killed.
+const GRACE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The cluster's folder, or this host's bundle
+    dir: PathBuf,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    die_with_parent()?;
+    let config = Config::load(&args.dir)?;
+    let nodes = config.local_nodes()?;
+    if nodes.iter().any(|node| node.role == Role::Controller) {
+        config.plan()?;
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut children = Children { running: Vec::new(), logs: config.dir().join("logs") };
+        let outcome = tokio::select! {
+            biased;
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            failure = launch(&config, &nodes, &mut children) => failure,
+        };
+        children.stop().await;
+        outcome
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Returns only if the cluster fails to start.
+async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Result<()> {
+    let mut child_ended = signal(SignalKind::child())?;
+    for node in nodes {
+        children.spawn(config, &node.name)?;
+    }
+    println!("Started {} nodes, with their logs in {}", nodes.len(), children.logs.display());
+    let mut serving = std::pin::pin!(wait_until_serving(config, nodes));
+    loop {
+        tokio::select! {
+            biased;
+            _ = child_ended.recv() => children.refuse_ended()?,
+            outcome = &mut serving => break outcome?,
+        }
+    }
+    match nodes.iter().find(|node| node.role == Role::Controller) {
+        Some(controller) => println!("ready: the dashboard and API are at {}", controller.member().http),
+        None => println!("ready"),
+    }
+    loop {
+        child_ended.recv().await;
+        for (name, status) in children.reap() {
+            // Whoever read our output may have gone, and that is no reason to stop the other nodes.
+            let notice = format!("{name} ended ({status}); `floodwall run` starts it again\n");
+            _ = std::io::Write::write_all(&mut std::io::stdout(), notice.as_bytes());
+        }
+    }
+}
+
+async fn wait_until_serving(config: &Config, nodes: &[&Node]) -> Result<()> {
+    let agent = client::agent(config, PROBE_TIMEOUT)?;
+    let mut reminded = Instant::now();
+    for node in nodes {
+        loop {
+            let request = agent.get(format!("{}/healthz", node.member().http));
+            if tokio::task::spawn_blocking(|| request.call())
+                .await?
+                .is_ok_and(|answer| answer.status() == 200)
+            {
+                break;
+            }
+            if reminded.elapsed() > REMIND_EVERY {
+                println!("Waiting for {}", node.name);
+                reminded = Instant::now();
+            }
+            sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
+
+struct Children {
+    running: Vec<(String, Child)>,
+    logs: PathBuf,
+}
+
+impl Children {
+    fn spawn(&mut self, config: &Config, name: &str) -> Result<()> {
+        let path = self.log(name);
+        let log = fs::create_dir_all(&self.logs)
+            .and_then(|()| File::options().create(true).append(true).open(&path))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("run").arg(config.dir()).arg(name).env(PARENT, std::process::id().to_string());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.running.push((name.into(), command.spawn().with_context(|| format!("cannot start {name}"))?));
+        Ok(())
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.logs.join(format!("{name}.log"))
+    }
+
+    fn reap(&mut self) -> Vec<(String, std::process::ExitStatus)> {
+        let mut ended = Vec::new();
+        self.running.retain_mut(|(name, child)| {
+            let status = child.try_wait().ok().flatten();
+            ended.extend(status.map(|status| (name.clone(), status)));
+            status.is_none()
+        });
+        ended
+    }
+
+    fn refuse_ended(&mut self) -> Result<()> {
+        let Some((name, status)) = self.reap().into_iter().next() else { return Ok(()) };
+        let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
+        let last_words =
+            log.rfind("error: ").map_or_else(|| log.lines().last().unwrap_or(""), |at| &log[at..]);
+        bail!(
+            "{name} ended while starting ({status}): {}",
+            last_words.trim_start_matches("error: ").trim_end()
+        )
+    }
+
+    async fn stop(&mut self) {
+        for (_, child) in &self.running {
+            // A paused node cannot act on a signal until it is continued.
+            for signal in [Signal::SIGTERM, Signal::SIGCONT] {
+                _ = kill(Pid::from_raw(child.id() as i32), signal);
+            }
+        }
+        let deadline = Instant::now() + GRACE;
+        while !self.running.is_empty() && Instant::now() < deadline {
+            sleep(POLL).await;
+            self.reap();
+        }
+        for (_, child) in &mut self.running {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Free ports and real clusters for tests. Anything that goes wrong here panics.
+
+mod cluster;
+mod ports;
+
+use std::time::{Duration, Instant};
+
+pub use cluster::{Cluster, Node, Spec};
+pub use ports::Ports;
+
+/// Long enough for a starved machine. Tests wait for conditions and assert nothing about speed.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Polls until `probe` gives a value.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = probe() {
+            return value;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
