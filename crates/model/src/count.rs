@@ -78,6 +78,12 @@ pub struct Volume {
 impl Volume {
     pub const ZERO: Self = Self { packets: 0, bytes: 0 };
 
+    /// Whether neither unit is above the same unit of `bound`.
+    #[inline]
+    pub fn within(self, bound: Self) -> bool {
+        self.packets <= bound.packets && self.bytes <= bound.bytes
+    }
+
     /// Combines two volumes unit by unit.
     #[inline]
     pub fn zip(self, other: Self, f: impl Fn(u64, u64) -> u64) -> Self {

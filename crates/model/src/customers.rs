@@ -60,6 +60,15 @@ pub fn subnet_of(address: IpAddr) -> IpNet {
     IpNet::new_assert(address, if address.is_ipv4() { 24 } else { 48 }).trunc()
 }
 
+/// A number that differs for every /24 and /48.
+#[inline]
+pub fn subnet_key(address: IpAddr) -> u64 {
+    match address {
+        IpAddr::V4(address) => u64::from(address.to_bits() >> 8),
+        IpAddr::V6(address) => (address.to_bits() >> 80) as u64 | 1 << 48,
+    }
+}
+
 /// The customer file, indexed for the longest match.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Row>", into = "Vec<Row>")]

@@ -12,7 +12,7 @@ mod time;
 
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
-pub use customers::{Customers, Row, RowId, subnet_of};
+pub use customers::{Customers, Row, RowId, subnet_key, subnet_of};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
 pub use limits::{ClassLimit, Level, Limit, Limits};
 pub use missing::{Missing, MissingKind};

@@ -48,3 +48,10 @@ pub struct Limits {
     /// Optional limits for each host, beside `host`.
     pub by_class: Vec<ClassLimit>,
 }
+
+impl Limits {
+    /// The lowest limit on any of a host's traffic, unit by unit.
+    pub fn tightest_for_host(&self) -> Limit {
+        self.by_class.iter().map(|by_class| by_class.limit).fold(self.host, Limit::tighter)
+    }
+}

@@ -1,8 +1,35 @@
-//! A piece of a sketch as it travels.
+//! A piece of a sketch as it travels, and its encoding.
+//!
+//! Entries come in runs that share slices and an address family, mostly in order of address. Each starts
+//! with a byte: a form in the high half and a class in the low half. The address follows as the gap from the
+//! last one (IPv6: from the last /48, then the next 16 bits and the low 64).
+//! Most traffic is whole samples at one of a few sampling rates, so the short forms name a rate's
+//! slot and give the amounts before scaling.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch};
+use floodwall_model::{Count, Epoch, SLICES};
 use serde::{Deserialize, Serialize};
+
+use crate::varint::{put, take};
+use crate::{Entry, Kind, Slices, Tally};
+
+const RATE_SLOTS: usize = 4;
+/// Forms 0 to 3: one record of one sample. Bytes follow.
+const SINGLE: u8 = 0;
+/// Forms 4 to 7: as many records as samples. Samples and bytes follow.
+const SAMPLES: u8 = 4;
+/// Forms 8 to 11: records, samples and bytes follow.
+const FLOWS: u8 = 8;
+/// Records, samples, packets and bytes follow in full.
+const GENERAL: u8 = 12;
+/// The same, from a trusted source.
+const TRUSTED: u8 = 13;
+/// Not an entry: the next rate slot's rate follows.
+const RATE: u8 = 14;
+/// Not an entry: a run starts, IPv6 if the low half is 1. Its first and last slice follow.
+const RUN: u8 = 15;
 
 /// What one collector adds to one window of one shard. Blocks add up in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,4 +42,202 @@ pub struct Block {
     /// How much this block raises the most that any one host can have in the unlisted counters.
     pub floor: Count,
     pub entries: Bytes,
+}
+
+/// A block's entries are cut short, make no sense, or do not add up to its total.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a sketch block is malformed")]
+pub struct MalformedBlock;
+
+impl Block {
+    /// Replaces the contents of `entries` with this block's.
+    pub fn decode_into(&self, entries: &mut Vec<Entry>) -> Result<(), MalformedBlock> {
+        entries.clear();
+        let total = decode(&self.entries, entries);
+        if total == Some(self.total) { Ok(()) } else { Err(MalformedBlock) }
+    }
+}
+
+fn decode(mut input: &[u8], entries: &mut Vec<Entry>) -> Option<Count> {
+    let input = &mut input;
+    let (mut rates, mut known_rates) = ([0; RATE_SLOTS], 0);
+    let (mut slices, mut ipv6, mut position) = (Slices::WHOLE, false, 0u64);
+    let mut total = Count::ZERO;
+    while let Some(&head) = input.split_off_first() {
+        let form = head >> 4;
+        if form == RATE {
+            *rates.get_mut(known_rates)? = take(input)?;
+            known_rates += 1;
+            continue;
+        } else if form == RUN {
+            let (first, last) = (*input.split_off_first()?, *input.split_off_first()?);
+            (first <= last && usize::from(last) < SLICES).then_some(())?;
+            (slices, ipv6, position) = (Slices { first, last }, head & 1 == 1, 0);
+            continue;
+        }
+        let step = take(input)?;
+        let address = if ipv6 {
+            position = position.wrapping_add(step >> 1) % (1 << 48);
+            let low = u128::from(take(input)? as u16) << 64 | u128::from(take(input)?);
+            IpAddr::V6(Ipv6Addr::from_bits(u128::from(position) << 80 | low))
+        } else {
+            position = position.wrapping_add(step >> 1);
+            IpAddr::V4(Ipv4Addr::from_bits(position as u32))
+        };
+        let tally = if form < GENERAL {
+            let rate: u64 = rates[usize::from(form) % RATE_SLOTS];
+            let records = if form < SAMPLES { 1 } else { take(input)? };
+            let samples = if form < FLOWS { records } else { take(input)? };
+            let (packets, bytes) = (samples.checked_mul(rate)?, take(input)?.checked_mul(rate)?);
+            Tally { count: Count { records, packets, bytes }, samples }
+        } else {
+            let (records, samples) = (take(input)?, take(input)?);
+            Tally { count: Count { records, packets: take(input)?, bytes: take(input)? }, samples }
+        };
+        total += tally.count;
+        let kind = Kind::from_index(usize::from(head & 15) | usize::from(form == TRUSTED) << 4);
+        entries.push(Entry { address, listed: step & 1 == 0, kind, slices, tally });
+    }
+    Some(total)
+}
+
+/// Encodes one block at a time.
+#[derive(Default)]
+pub(crate) struct BlockWriter {
+    bytes: Vec<u8>,
+    total: Count,
+    rates: Vec<u64>,
+    run: Option<(Slices, bool)>,
+    position: u64,
+    /// Whether an unlisted entry was written.
+    pub(crate) needs_floor: bool,
+}
+
+impl BlockWriter {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, entry: &Entry) {
+        let run = (entry.slices, entry.address.is_ipv6());
+        if self.run != Some(run) {
+            self.bytes.extend([RUN << 4 | u8::from(run.1), run.0.first, run.0.last]);
+            (self.run, self.position) = (Some(run), 0);
+        }
+        let Tally { count, samples } = entry.tally;
+        let slot = if entry.kind.trusted() { None } else { self.rate_slot(entry.tally) };
+        let form = match slot {
+            Some(slot) if count.records != samples => FLOWS + slot,
+            Some(slot) if samples != 1 => SAMPLES + slot,
+            Some(slot) => SINGLE + slot,
+            None => GENERAL + u8::from(entry.kind.trusted()),
+        };
+        self.bytes.push(form << 4 | entry.kind.class() as u8);
+        self.push_address(entry);
+        if form >= SAMPLES {
+            put(&mut self.bytes, count.records);
+        }
+        if form >= FLOWS {
+            put(&mut self.bytes, samples);
+        }
+        match slot {
+            Some(slot) => put(&mut self.bytes, count.bytes / self.rates[usize::from(slot)]),
+            None => [count.packets, count.bytes].into_iter().for_each(|amount| put(&mut self.bytes, amount)),
+        }
+        self.total += count;
+        self.needs_floor |= !entry.listed;
+    }
+
+    #[inline]
+    fn push_address(&mut self, entry: &Entry) {
+        let unlisted = u64::from(!entry.listed);
+        match entry.address {
+            IpAddr::V4(address) => {
+                let gap = address.to_bits().wrapping_sub(self.position as u32);
+                put(&mut self.bytes, u64::from(gap) << 1 | unlisted);
+                self.position = address.to_bits().into();
+            }
+            IpAddr::V6(address) => {
+                let (site, network) = ((address.to_bits() >> 80) as u64, address.segments()[3]);
+                put(&mut self.bytes, (site.wrapping_sub(self.position) % (1 << 48)) << 1 | unlisted);
+                put(&mut self.bytes, network.into());
+                put(&mut self.bytes, address.to_bits() as u64);
+                self.position = site;
+            }
+        }
+    }
+
+    /// The slot of a rate that scales the tally's samples and divides its bytes, if there is or can be one.
+    #[inline]
+    fn rate_slot(&mut self, Tally { count, samples }: Tally) -> Option<u8> {
+        let fits = |rate: &u64| {
+            rate.checked_mul(samples) == Some(count.packets) && count.bytes.is_multiple_of(*rate)
+        };
+        if let Some(slot) = self.rates.iter().position(fits) {
+            return Some(slot as u8);
+        }
+        // Only a lone record shows a true rate: a sum over several rates would waste the slot.
+        if self.rates.len() == RATE_SLOTS || (count.records != 1 && !self.rates.is_empty()) {
+            return None;
+        }
+        let rate = count.packets.checked_div(samples).filter(|rate| *rate != 0).filter(fits)?;
+        self.bytes.push(RATE << 4);
+        put(&mut self.bytes, rate);
+        self.rates.push(rate);
+        Some(self.rates.len() as u8 - 1)
+    }
+
+    /// Ends the block and keeps the buffer for the next.
+    pub(crate) fn finish(&mut self, epoch: Epoch, plan: u64, floor: Count) -> Block {
+        let block =
+            Block { epoch, plan, total: self.total, floor, entries: Bytes::copy_from_slice(&self.bytes) };
+        self.bytes.clear();
+        self.rates.clear();
+        (self.total, self.run, self.needs_floor) = (Count::ZERO, None, false);
+        block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn entry() -> impl Strategy<Value = Entry> {
+        let amount = || prop_oneof![0..3u64, (0..4u64).prop_map(|n| n * 1000), any::<u64>()];
+        let tally =
+            (amount(), amount(), amount(), amount()).prop_map(|(records, packets, bytes, samples)| Tally {
+                count: Count { records, packets, bytes },
+                samples,
+            });
+        (any::<IpAddr>(), any::<bool>(), 0..Kind::COUNT, 0..2u8, tally).prop_map(
+            |(address, listed, kind, first, tally)| Entry {
+                address,
+                listed,
+                kind: Kind::from_index(kind),
+                slices: Slices { first, last: 19 },
+                tally,
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn any_entries_come_back_as_written(entries in prop::collection::vec(entry(), 0..40)) {
+            let mut writer = BlockWriter::default();
+            entries.iter().for_each(|entry| writer.push(entry));
+            let mut decoded = Vec::new();
+            prop_assert_eq!(writer.finish(0, 0, Count::ZERO).decode_into(&mut decoded), Ok(()));
+            prop_assert_eq!(decoded, entries);
+        }
+
+        #[test]
+        fn arbitrary_bytes_never_pass_for_a_total(bytes in any::<Vec<u8>>()) {
+            let total = Count { records: 123_456_789, packets: 987_654_321, bytes: 1 };
+            let block = Block { epoch: 0, plan: 0, total, floor: Count::ZERO, entries: bytes.into() };
+            prop_assert_eq!(block.decode_into(&mut Vec::new()), Err(MalformedBlock));
+        }
+    }
 }

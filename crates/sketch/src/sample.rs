@@ -1,0 +1,72 @@
+//! A flow record as the sketch sees it, and how a long one is spread over seconds.
+
+use std::net::IpAddr;
+
+use floodwall_model::{Class, Count, Epoch, Time};
+
+use crate::{Slices, Tally};
+
+/// A flow record or packet sample, in true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sample {
+    pub dst: IpAddr,
+    pub class: Class,
+    /// Its source is on the trusted list.
+    pub trusted: bool,
+    /// The caller caps the span: the work grows with each second in it.
+    pub start: Time,
+    pub end: Time,
+    /// As exported, before scaling.
+    pub packets: u64,
+    /// As exported, before scaling.
+    pub bytes: u64,
+    pub rate: u32,
+}
+
+impl Sample {
+    /// Calls `piece` with each second's share. The shares add up exactly, and the last holds the record.
+    #[inline]
+    pub(crate) fn spread(&self, mut piece: impl FnMut(Epoch, Slices, Tally)) {
+        let scale = |amount: u64| amount.saturating_mul(self.rate.into());
+        let (packets, bytes) = (scale(self.packets), scale(self.bytes));
+        let (start, end) = (self.start.min(self.end), self.end);
+        if start.epoch() == end.epoch() {
+            let tally = Tally { count: Count { records: 1, packets, bytes }, samples: self.packets };
+            return piece(end.epoch(), Slices { first: start.slice(), last: end.slice() }, tally);
+        }
+        let before = |amount: u64, moment: Time| {
+            (u128::from(amount) * moment.ms_since(start) as u128 / end.ms_since(start) as u128) as u64
+        };
+        for epoch in start.epoch()..=end.epoch() {
+            let (from, to) = (start.max(Time::start_of(epoch)), end.min(Time::start_of(epoch + 1)));
+            let share = |amount| before(amount, to) - before(amount, from);
+            let count = Count {
+                records: (epoch == end.epoch()).into(),
+                packets: share(packets),
+                bytes: share(bytes),
+            };
+            let slices = Slices { first: from.slice(), last: to.plus_ms(-1).max(from).slice() };
+            piece(epoch, slices, Tally { count, samples: share(self.packets) });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_flow_is_spread_in_proportion_and_its_record_counts_last() {
+        let dst = IpAddr::from([10, 0, 0, 1]);
+        let (start, end) = (Time(1500), Time(4500));
+        let sample =
+            Sample { dst, class: Class::Udp, trusted: false, start, end, packets: 10, bytes: 7, rate: 10 };
+        let mut pieces = Vec::new();
+        sample.spread(|epoch, slices, Tally { count, .. }| {
+            pieces.push((epoch, slices.first, slices.last, count.records, count.packets, count.bytes));
+        });
+        let expected =
+            [(1, 10, 19, 0, 16, 11), (2, 0, 19, 0, 34, 24), (3, 0, 19, 0, 33, 23), (4, 0, 9, 1, 17, 12)];
+        assert_eq!(pieces, expected);
+    }
+}

@@ -1,0 +1,224 @@
+//! Questions put to a summary. Every answer is the upper end of its interval.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_model::{Count, Protocol, subnet_of};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use super::cell::count;
+use super::{Cell, Summary};
+use crate::BOUND;
+
+/// What a breakdown's rows are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum By {
+    Customer,
+    Prefix,
+    Subnet,
+    Host,
+    Protocol,
+}
+
+/// The traffic that a breakdown covers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    All,
+    Customer(String),
+    Network(IpNet),
+}
+
+/// The most that any one host, and any one subnet, of a row received, unit by unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peak {
+    pub host: Count,
+    pub subnet: Count,
+    pub prefix: Count,
+}
+
+impl Summary {
+    /// The rows that have traffic, the most packets first. By host, those are the listed hosts, which
+    /// include every heavy hitter.
+    pub fn breakdown(&self, by: By, protocol: Option<Protocol>, scope: &Scope) -> Vec<(String, Count)> {
+        let parts = self.parts(scope);
+        let counts = |(cell, part)| self.part_count(cell, part, protocol).0;
+        let mut rows = match by {
+            By::Customer => grouped(parts.map(|part| (&*part.0.customer, counts(part)))),
+            By::Prefix => grouped(parts.map(|part| (part.0.prefix(), counts(part)))),
+            By::Subnet => self.subnets(parts, protocol),
+            By::Host => {
+                let listed = parts.flat_map(|(cell, part)| cell.listed_in(part)).filter_map(|line| line.host);
+                let mut hosts: Vec<IpAddr> = listed.collect();
+                hosts.sort();
+                hosts.dedup();
+                grouped(hosts.into_iter().map(|host| (host, self.bounds(host.into(), protocol).0)))
+            }
+            By::Protocol => {
+                let parts: Vec<_> = parts.collect();
+                let total =
+                    |each| parts.iter().map(|(cell, part)| self.part_count(cell, *part, Some(each)).0).sum();
+                let wanted =
+                    Protocol::ALL.into_iter().filter(|each| protocol.is_none_or(|only| only == *each));
+                grouped(wanted.map(|each| (each, total(each))))
+            }
+        };
+        rows.sort_by_key(|(_, count)| Reverse(count.packets));
+        rows
+    }
+
+    /// The traffic to the customers' addresses in `target`.
+    ///
+    /// There is always an answer for a host, a subnet, a row and anything wider. For another part of a subnet
+    /// there is none if its unlisted hosts leave more doubt than the bound allows.
+    pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
+        let (upper, doubt) = self.bounds(target.trunc(), protocol);
+        doubt.within(self.allowed()).then_some(upper)
+    }
+
+    /// Each row's customer, prefix and exact count for each of `Protocol::ALL`.
+    pub fn rows(&self) -> impl Iterator<Item = (&str, IpNet, [Count; 6])> {
+        let mut rows = BTreeMap::<_, [Count; 6]>::new();
+        for cell in &self.cells {
+            let row = rows.entry((cell.prefix(), &*cell.customer)).or_default();
+            cell.lines.iter().for_each(|line| row[line.kind.class().protocol() as usize] += line.tally.count);
+        }
+        rows.into_iter().map(|((prefix, customer), counts)| (customer, prefix, counts))
+    }
+
+    /// Each row's prefix with its busiest host and subnet.
+    pub fn peaks(&self) -> impl Iterator<Item = (IpNet, Peak)> {
+        let mut rows = BTreeMap::<_, Peak>::new();
+        for cell in &self.cells {
+            let (peak, whole) = (rows.entry(cell.prefix()).or_default(), cell.count(None));
+            let unlisted = (self.floor + cell.floor).zip(count(cell.unlisted(), None), u64::min);
+            let listed = cell.hosts().map(|(host, _)| self.part_count(cell, host.into(), None).0);
+            peak.host = listed.chain([unlisted]).fold(peak.host, |most, host| most.zip(host, u64::max));
+            peak.subnet = peak.subnet.zip(if cell.is_spray() { cell.floor } else { whole }, u64::max);
+            peak.prefix += whole;
+        }
+        rows.into_iter()
+    }
+
+    fn allowed(&self) -> Count {
+        self.total.map(|amount| amount / BOUND)
+    }
+
+    /// A spray's light subnets show as one row under their prefix, and add their floor to the others.
+    fn subnets<'a>(
+        &'a self,
+        parts: impl Iterator<Item = (&'a Cell, IpNet)>,
+        protocol: Option<Protocol>,
+    ) -> Vec<(String, Count)> {
+        let key = |cell: &Cell| if cell.is_spray() { cell.subnet } else { subnet_of(cell.subnet.addr()) };
+        let mut rows = sums(parts.map(|(cell, part)| (key(cell), self.part_count(cell, part, protocol).0)));
+        if self.cells.iter().any(Cell::is_spray) {
+            for (subnet, count) in &mut rows {
+                *count += self.around(*subnet).map(|spray| self.part_count(spray, *subnet, protocol).0).sum();
+            }
+        }
+        grouped(rows.into_iter())
+    }
+
+    /// The upper end for `target`, and how far the truth may be below it.
+    fn bounds(&self, target: IpNet, protocol: Option<Protocol>) -> (Count, Count) {
+        let parts = self.overlapping(target).map(|(cell, part)| self.part_count(cell, part, protocol));
+        let (upper, doubt) =
+            parts.fold((Count::ZERO, Count::ZERO), |sum, part| (sum.0 + part.0, sum.1 + part.1));
+        if target.prefix_len() < target.max_prefix_len() {
+            return (upper, doubt);
+        }
+        // Floors of cells that do not own the host may have been added, but no host hides more than the bound.
+        let capped = doubt.zip(self.allowed(), u64::min);
+        (upper.zip(doubt, u64::saturating_sub) + capped, capped)
+    }
+
+    /// The cells in a scope, each with the part of it that is.
+    fn parts<'a>(&'a self, scope: &'a Scope) -> Box<dyn Iterator<Item = (&'a Cell, IpNet)> + 'a> {
+        let all = self.cells.iter().map(|cell| (cell, cell.subnet));
+        match scope {
+            Scope::All => Box::new(all),
+            Scope::Customer(name) => Box::new(all.filter(move |(cell, _)| *cell.customer == **name)),
+            Scope::Network(target) => Box::new(self.overlapping(target.trunc())),
+        }
+    }
+
+    fn overlapping(&self, target: IpNet) -> impl Iterator<Item = (&Cell, IpNet)> {
+        let mut inside =
+            self.cells_from(target).take_while(move |cell| target.contains(&cell.subnet)).peekable();
+        // Under one plan the narrowest cell that holds the target owns all of it that narrower ones do not.
+        let mut owned = self.plan.is_some() && inside.peek().is_some_and(|cell| cell.subnet == target);
+        let around = self.around(target).filter(move |cell| {
+            let counts = !owned || cell.is_spray();
+            owned = self.plan.is_some();
+            counts
+        });
+        inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))
+    }
+
+    /// The cells that are wider than `target` and hold it, the narrowest first.
+    fn around(&self, target: IpNet) -> impl Iterator<Item = &Cell> {
+        // Only a row of over 65,536 subnets has a spray's cell, so most lengths need no search.
+        let subnet_len = subnet_of(target.addr()).prefix_len();
+        let mut end = self.cells.partition_point(|cell| cell.subnet < target);
+        let mut wider = target.supernet();
+        std::iter::from_fn(move || {
+            loop {
+                let (net, before) = (wider?, self.cells[..end].last()?);
+                if before.subnet == net {
+                    end -= 1;
+                    return Some(before);
+                } else if before.subnet < net {
+                    wider = net.supernet();
+                } else if net.prefix_len() < subnet_len && net.prefix_len() + 16 >= subnet_len {
+                    wider = IpNet::new(net.addr(), subnet_len - 17).ok().as_ref().map(IpNet::trunc);
+                } else {
+                    end = self.cells[..end].partition_point(|cell| cell.subnet <= net);
+                }
+            }
+        })
+    }
+
+    fn cells_from(&self, first: IpNet) -> impl Iterator<Item = &Cell> {
+        self.cells[self.cells.partition_point(|cell| cell.subnet < first)..].iter()
+    }
+
+    /// The upper end for one part of a cell, and how far the truth may be below it.
+    fn part_count(&self, cell: &Cell, part: IpNet, protocol: Option<Protocol>) -> (Count, Count) {
+        if part == cell.subnet {
+            return (cell.count(protocol), Count::ZERO);
+        }
+        let listed = cell.listed_in(part);
+        let unit_len =
+            if cell.is_spray() { subnet_of(part.addr()).prefix_len() } else { part.max_prefix_len() };
+        let units = 2u64.saturating_pow(unit_len.saturating_sub(part.prefix_len()).into());
+        let floor = match (cell.is_spray(), units == 1 && cell.listed_whole && !listed.is_empty()) {
+            (true, _) => cell.floor,
+            (false, true) => self.floor,
+            (false, false) => self.floor + cell.floor,
+        };
+        let doubt =
+            floor.map(|amount| amount.saturating_mul(units)).zip(count(cell.unlisted(), protocol), u64::min);
+        (count(listed, protocol) + doubt, doubt)
+    }
+}
+
+fn sums<K: Ord>(counts: impl Iterator<Item = (K, Count)>) -> Vec<(K, Count)> {
+    let mut rows: Vec<_> = counts.collect();
+    rows.sort_by(|a, b| a.0.cmp(&b.0));
+    rows.dedup_by(|later, earlier| {
+        let same = later.0 == earlier.0;
+        if same {
+            earlier.1 += later.1;
+        }
+        same
+    });
+    rows
+}
+
+fn grouped<K: Ord + ToString>(counts: impl Iterator<Item = (K, Count)>) -> Vec<(String, Count)> {
+    let rows = sums(counts).into_iter().filter(|(_, count)| *count != Count::ZERO);
+    rows.map(|(key, count)| (key.to_string(), count)).collect()
+}

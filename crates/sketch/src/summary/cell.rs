@@ -1,0 +1,129 @@
+//! One row's traffic in one subnet.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use floodwall_model::{Count, Protocol, subnet_of};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Kind, Tally};
+
+/// One kind of traffic to a listed host, or to the cell's unlisted ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    pub host: Option<IpAddr>,
+    pub kind: Kind,
+    pub tally: Tally,
+}
+
+/// The addresses that one row owns in one /24 or /48.
+///
+/// A cell wider than that holds the light subnets of a spray, and its floor bounds each of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cell {
+    pub customer: Arc<str>,
+    /// The subnet, or the row's prefix if that is narrower.
+    pub subnet: IpNet,
+    pub(super) prefix_len: u8,
+    /// The most that any one host has in the unlisted lines.
+    pub floor: Count,
+    /// The hosts that are listed have nothing in the unlisted lines.
+    pub listed_whole: bool,
+    /// In order of host and kind, so the unlisted come first.
+    pub lines: Vec<Line>,
+}
+
+impl Cell {
+    pub fn new(customer: Arc<str>, prefix: IpNet, subnet: IpNet) -> Self {
+        let prefix_len = prefix.prefix_len();
+        Self { customer, subnet, prefix_len, floor: Count::ZERO, listed_whole: true, lines: Vec::new() }
+    }
+
+    /// The row's prefix.
+    pub fn prefix(&self) -> IpNet {
+        IpNet::new_assert(self.subnet.addr(), self.prefix_len).trunc()
+    }
+
+    pub(super) fn key(&self) -> (IpNet, u8, &str) {
+        (self.subnet, self.prefix_len, &self.customer)
+    }
+
+    pub(super) fn is_spray(&self) -> bool {
+        self.subnet.prefix_len() < subnet_of(self.subnet.addr()).prefix_len()
+    }
+
+    pub(super) fn count(&self, protocol: Option<Protocol>) -> Count {
+        count(&self.lines, protocol)
+    }
+
+    pub(super) fn unlisted(&self) -> &[Line] {
+        &self.lines[..self.lines.partition_point(|line| line.host.is_none())]
+    }
+
+    /// The lines of the listed hosts inside `target`.
+    pub(super) fn listed_in(&self, target: IpNet) -> &[Line] {
+        let from = self.lines.partition_point(|line| line.host < Some(target.network()));
+        &self.lines[from..self.lines.partition_point(|line| line.host <= Some(target.broadcast()))]
+    }
+
+    /// Each listed host with its lines.
+    pub(super) fn hosts(&self) -> impl Iterator<Item = (IpAddr, &[Line])> {
+        self.lines.chunk_by(|a, b| a.host == b.host).filter_map(|lines| Some((lines[0].host?, lines)))
+    }
+
+    /// Takes in a floor that held for a whole summary.
+    pub(super) fn raised_by(mut self, floor: Count) -> Self {
+        let rise = floor.zip(count(self.unlisted(), None), u64::min);
+        self.floor += rise;
+        self.listed_whole &= rise == Count::ZERO;
+        self
+    }
+
+    /// Adds the same cell of another second, or a later part of the same second.
+    pub(super) fn merge(&mut self, other: &mut Self) {
+        self.floor += other.floor;
+        self.listed_whole = self.floor == Count::ZERO;
+        self.lines.append(&mut other.lines);
+        self.sum_equal_lines();
+    }
+
+    /// Moves the hosts within `allowed` off the list.
+    pub(super) fn unlist_within(&mut self, allowed: Count) {
+        let mut most = Count::ZERO;
+        for lines in self.lines.chunk_by_mut(|a, b| a.host == b.host).filter(|lines| lines[0].host.is_some())
+        {
+            let host = count(lines, None);
+            if host.within(allowed) {
+                most = most.zip(host, u64::max);
+                lines.iter_mut().for_each(|line| line.host = None);
+            }
+        }
+        self.floor += most;
+        self.sum_equal_lines();
+    }
+
+    /// Counts a light subnet in this spray's cell.
+    pub(super) fn swallow(&mut self, subnet: Self) {
+        self.floor = self.floor.zip(subnet.count(None), u64::max);
+        self.listed_whole = false;
+        self.lines.extend(subnet.lines.into_iter().map(|line| Line { host: None, ..line }));
+        self.sum_equal_lines();
+    }
+
+    fn sum_equal_lines(&mut self) {
+        self.lines.sort_by_key(|line| (line.host, line.kind));
+        self.lines.dedup_by(|later, earlier| {
+            let same = (later.host, later.kind) == (earlier.host, earlier.kind);
+            if same {
+                earlier.tally += later.tally;
+            }
+            same
+        });
+    }
+}
+
+pub(super) fn count(lines: &[Line], protocol: Option<Protocol>) -> Count {
+    let wanted = |line: &&Line| protocol.is_none_or(|protocol| line.kind.class().protocol() == protocol);
+    lines.iter().filter(wanted).map(|line| line.tally.count).sum()
+}

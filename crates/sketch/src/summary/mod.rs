@@ -1,0 +1,118 @@
+//! A window or a minute after merging: what is kept of it, sent to controllers, and saved.
+
+mod answer;
+mod cell;
+mod frozen;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_model::Count;
+
+pub use answer::{By, Peak, Scope};
+pub use cell::{Cell, Line};
+pub use frozen::{Frozen, MalformedSummary};
+
+use crate::MINUTE_BOUND;
+
+/// The most subnets of one row that are kept apart: all those of an IPv6 /32 or an IPv4 /8. In a wider spray
+/// the light ones are counted together.
+const ROW_SUBNETS: usize = 1 << 16;
+
+/// Exact counts for every subnet, and bounds for every host.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// The plan under which all of it was counted, if there is just one.
+    plan: Option<u64>,
+    total: Count,
+    /// The most that the collectors left unlisted of any host, on top of its cell's floor.
+    floor: Count,
+    /// In order of `Cell::key`.
+    cells: Vec<Cell>,
+}
+
+impl Summary {
+    /// One shard's window. `floor` is the sum of its blocks' floors.
+    pub fn new(plan: u64, floor: Count, cells: Vec<Cell>) -> Self {
+        Self::merged(Some(plan), floor, cells)
+    }
+
+    /// Adds up the summaries of different shards or seconds.
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+        let (mut plans, mut cells) = (Vec::new(), Vec::<Cell>::new());
+        let mut merge_at = 1 << 18;
+        for part in parts.into_iter().filter(|part| !part.cells.is_empty()) {
+            plans.push(part.plan);
+            cells.extend(part.cells.iter().cloned().map(|cell| cell.raised_by(part.floor)));
+            if cells.len() > merge_at {
+                merge_equals(&mut cells);
+                merge_at = merge_at.max(2 * cells.len());
+            }
+        }
+        plans.dedup();
+        Self::merged(if let [plan] = plans[..] { plan } else { None }, Count::ZERO, cells)
+    }
+
+    fn merged(plan: Option<u64>, floor: Count, mut cells: Vec<Cell>) -> Self {
+        merge_equals(&mut cells);
+        Self { plan, total: cells.iter().map(|cell| cell.count(None)).sum(), floor, cells }
+    }
+
+    /// Drops from the list the hosts that are too light to matter in a minute.
+    pub fn for_archive(mut self) -> Self {
+        let allowed = self.total.map(|amount| amount / MINUTE_BOUND);
+        self.cells.iter_mut().for_each(|cell| cell.unlist_within(allowed));
+        self.with_sprays_folded(allowed)
+    }
+
+    /// In each row with too many subnets, counts those within `allowed` together.
+    pub fn with_sprays_folded(mut self, allowed: Count) -> Self {
+        if self.cells.len() <= ROW_SUBNETS {
+            return self;
+        }
+        let mut subnets = BTreeMap::<_, usize>::new();
+        self.cells.iter().for_each(|cell| *subnets.entry(cell.prefix()).or_default() += 1);
+        let mut sprays = BTreeMap::<(_, Arc<str>), Cell>::new();
+        let light = |cell: &mut Cell| {
+            subnets[&cell.prefix()] > ROW_SUBNETS && !cell.is_spray() && cell.count(None).within(allowed)
+        };
+        for cell in self.cells.extract_if(.., light) {
+            let spray = sprays.entry((cell.prefix(), cell.customer.clone()));
+            spray
+                .or_insert_with(|| Cell::new(cell.customer.clone(), cell.prefix(), cell.prefix()))
+                .swallow(cell);
+        }
+        self.cells.extend(sprays.into_values());
+        merge_equals(&mut self.cells);
+        self
+    }
+
+    /// All protocols together. It is exact.
+    pub fn total(&self) -> Count {
+        self.total
+    }
+
+    pub fn into_cells(self) -> Vec<Cell> {
+        self.cells
+    }
+
+    pub fn encode(&self) -> Bytes {
+        Frozen::new(self).bytes().clone()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MalformedSummary> {
+        frozen::decode(bytes)
+    }
+}
+
+fn merge_equals(cells: &mut Vec<Cell>) {
+    cells.sort_by(|a, b| a.key().cmp(&b.key()));
+    cells.dedup_by(|later, earlier| {
+        let same = later.key() == earlier.key();
+        if same {
+            earlier.merge(later);
+        }
+        same
+    });
+}

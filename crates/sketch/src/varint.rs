@@ -1,0 +1,46 @@
+//! Integers of one to nine bytes whose first byte tells the length, in unary in its low bits.
+//!
+//! Lengths in a block vary at random, so a decoder that branches on each byte, as LEB128's does, mostly
+//! waits on mispredictions. This one has no branch that depends on the length.
+
+#[inline]
+pub(crate) fn put(out: &mut Vec<u8>, value: u64) {
+    if value >> 56 != 0 {
+        out.push(0);
+        return out.extend_from_slice(&value.to_le_bytes());
+    }
+    let extra = (value | 1).ilog2() as usize / 7;
+    let end = out.len() + extra + 1;
+    out.extend_from_slice(&((value << 1 | 1) << extra).to_le_bytes());
+    out.truncate(end);
+}
+
+#[inline]
+pub(crate) fn take(input: &mut &[u8]) -> Option<u64> {
+    let word = u64::from_le_bytes(match input.first_chunk() {
+        Some(word) => *word,
+        None => std::array::from_fn(|at| input.get(at).copied().unwrap_or(0)),
+    });
+    if word as u8 == 0 {
+        let (value, rest) = input.get(1..)?.split_first_chunk()?;
+        *input = rest;
+        return Some(u64::from_le_bytes(*value));
+    }
+    let length = word.trailing_zeros() + 1;
+    *input = input.get(length as usize..)?;
+    Some(word >> length & ((1 << (7 * length)) - 1))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_length_comes_back_and_a_cut_one_does_not() {
+        for value in (0..64).flat_map(|bit| [(1 << bit) - 1, 1 << bit]).chain([u64::MAX]) {
+            let mut bytes = Vec::new();
+            super::put(&mut bytes, value);
+            let mut input = &bytes[..];
+            assert_eq!((super::take(&mut input), input.len()), (Some(value), 0));
+            assert_eq!(super::take(&mut &bytes[..bytes.len() - 1]), None);
+        }
+    }
+}
