@@ -1,11 +1,12 @@
 //! The event loop of a collector, an aggregator or an enforcer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Plans, Role};
+use floodwall_model::{NodeName, Plans, Role};
 use floodwall_wire::Message;
+use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::FromController;
 
 use crate::plans::{Fetcher, Membership};
@@ -54,6 +55,9 @@ pub struct Uplink {
     fetcher: Fetcher,
     membership: Membership,
     mirrors: Mirrors,
+    /// How far each controller has said that its disk has come. Never stored: an old copy would be a
+    /// false witness.
+    witnessed: BTreeMap<NodeName, Mark>,
     /// `None` only within [`Self::start`].
     plans: Option<Plans>,
     ready: VecDeque<Input>,
@@ -70,6 +74,7 @@ impl Uplink {
             follower: Follower::default(),
             membership: Membership::default(),
             mirrors: Mirrors::default(),
+            witnessed: BTreeMap::new(),
             plans: None,
             ready: VecDeque::new(),
             env,
@@ -162,8 +167,18 @@ impl Uplink {
                     self.ready.extend(self.mirrors.newest().cloned().map(Input::Rules));
                 }
             }
+            Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
         }
+    }
+
+    fn witness(&mut self, controller: NodeName, Note { id, mark }: Note) {
+        if let Some(mark) = mark {
+            let held = self.witnessed.entry(controller.clone()).or_default();
+            *held = held.join(mark);
+        }
+        let mark = self.witnessed.get(&controller).copied();
+        self.env.net.send(&controller, &Message::Testimony(Testimony { id, mark }));
     }
 
     fn handle_link(&mut self, from: &Peer, message: FromController) {

@@ -1,0 +1,131 @@
+//! A member's durable state, and its form in redb.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use floodwall_model::NodeName;
+use floodwall_wire::consensus::Mark;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use serde::{Deserialize, Serialize};
+
+use crate::Charter;
+use crate::types::{Entry, LogId, SnapshotMeta, Vote, ballot, encode, position};
+
+pub(crate) const NAME: &str = "raft";
+/// Covers the commands and snapshots inside, too.
+pub(crate) const FORMAT: u32 = 1;
+
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+/// The latest [`Change`] of each kind that replaces a value.
+const LATEST: TableDefinition<&str, &[u8]> = TableDefinition::new("latest");
+
+/// One step of the durable state. Repeating a run of them changes nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Charter(Charter),
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+    /// Removes the entries up to and including this one.
+    Purge(LogId),
+    Snapshot(SnapshotMeta, Bytes),
+    /// The marks that this member holds for other controllers.
+    Noted(BTreeMap<NodeName, Mark>),
+}
+
+/// Everything in the database. Snapshots keep the log short enough to hold in memory.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub(crate) charter: Option<Charter>,
+    pub(crate) vote: Option<Vote>,
+    pub(crate) log: BTreeMap<u64, Entry>,
+    pub(crate) purged: Option<LogId>,
+    pub(crate) snapshot: Option<(SnapshotMeta, Bytes)>,
+    pub(crate) noted: BTreeMap<NodeName, Mark>,
+}
+
+impl Contents {
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Charter(charter) => self.charter = Some(charter),
+            Change::Vote(vote) => self.vote = Some(vote),
+            Change::Append(entries) => {
+                self.log.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
+            }
+            Change::Truncate(from) => drop(self.log.split_off(&from)),
+            Change::Purge(through) => {
+                self.log = self.log.split_off(&(through.index + 1));
+                self.purged = Some(through);
+            }
+            Change::Snapshot(meta, state) => self.snapshot = Some((meta, state)),
+            Change::Noted(noted) => self.noted = noted,
+        }
+    }
+
+    pub(crate) fn last_log_id(&self) -> Option<LogId> {
+        self.log.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    pub(crate) fn snapshot_id(&self) -> Option<LogId> {
+        self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark {
+            ballot: self.vote.map(|vote| ballot(&vote.leader_id)).unwrap_or_default(),
+            log: position(self.last_log_id().max(self.snapshot_id()).as_ref()),
+        }
+    }
+}
+
+pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
+    let corrupt = |error: postcard::Error| redb::Error::Corrupted(error.to_string());
+    let mut contents = Contents::default();
+    let transaction = database.begin_read()?;
+    let latest = match transaction.open_table(LATEST) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(contents),
+        table => table?,
+    };
+    for row in latest.iter()? {
+        contents.apply(postcard::from_bytes(row?.1.value()).map_err(corrupt)?);
+    }
+    for row in transaction.open_table(LOG)?.iter()? {
+        let (index, entry) = row?;
+        contents.log.insert(index.value(), postcard::from_bytes(entry.value()).map_err(corrupt)?);
+    }
+    Ok(contents)
+}
+
+/// Writes the changes in one synced transaction.
+pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    {
+        let mut log = transaction.open_table(LOG)?;
+        let mut latest = transaction.open_table(LATEST)?;
+        for change in changes {
+            let key = match change {
+                Change::Append(entries) => {
+                    for entry in entries {
+                        log.insert(entry.log_id.index, &*encode(entry))?;
+                    }
+                    continue;
+                }
+                Change::Truncate(from) => {
+                    log.retain_in(*from.., |_, _| false)?;
+                    continue;
+                }
+                Change::Purge(through) => {
+                    log.retain_in(..=through.index, |_, _| false)?;
+                    "purged"
+                }
+                Change::Charter(_) => "charter",
+                Change::Vote(_) => "vote",
+                Change::Snapshot(..) => "snapshot",
+                Change::Noted(_) => "noted",
+            };
+            latest.insert(key, &*encode(change))?;
+        }
+    }
+    Ok(transaction.commit()?)
+}

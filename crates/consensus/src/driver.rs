@@ -1,0 +1,318 @@
+//! A member's life: it asks until it has a floor, takes its seat, catches up, and then follows Raft.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::NodeName;
+use floodwall_node::DiskError;
+use floodwall_wire::consensus::{Mark, Position};
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{AppendError, VoteRequest};
+use openraft::{EntryPayload, Membership, Raft, ServerState};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::database::{Change, Contents};
+use crate::link::{Packet, Request, Response};
+use crate::machine::{Applier, Snapshot};
+use crate::member::Seat;
+use crate::network::Network;
+use crate::rejoin::{Account, Admission, CAMPAIGN, Rejoin, Source};
+use crate::store::Writer;
+use crate::types::{self, Entry, LeaderId, LogId, Types, Vote, position};
+use crate::{Consensus, Leadership, Machine, witness};
+
+/// Requests from other controllers that are served at once, and the longest that one may take.
+const SERVED_AT_ONCE: usize = 1024;
+const SERVE_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(50);
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// Why a member stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("{0} is not one of the controllers that this cluster was first started with")]
+    Stranger(NodeName),
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+}
+
+fn fatal(error: impl std::error::Error) -> Stopped {
+    Stopped::Raft(error.to_string())
+}
+
+pub(crate) async fn run<M: Machine>(
+    member: Consensus<M>,
+    writer: Writer,
+    mut requests: mpsc::Receiver<(NodeName, u64, Request)>,
+) -> Stopped {
+    let member = Vacate(member);
+    let member = &member.0;
+    let serve = stream::poll_fn(|context| requests.poll_recv(context)).for_each_concurrent(
+        SERVED_AT_ONCE,
+        |(from, id, request)| async move {
+            if let Ok(response) = timeout(SERVE_TIMEOUT, member.serve(from.clone(), request)).await {
+                member.0.link.send(&from, &Packet::Response(id, response));
+            }
+        },
+    );
+    tokio::select! {
+        biased;
+        Err(stopped) = member.live() => stopped,
+        () = serve => unreachable!("the member holds the queue of requests open"),
+        () = writer.run(|mark| member.attest(mark)) => unreachable!("the member holds the store open"),
+    }
+}
+
+/// Stops Raft's tasks when the driver is dropped, though handles may live on.
+struct Vacate<M: Machine>(Consensus<M>);
+
+impl<M: Machine> Drop for Vacate<M> {
+    fn drop(&mut self) {
+        self.0.0.seat.send_replace(None);
+    }
+}
+
+enum Answer {
+    Account { account: Account, leads: bool },
+    Testimony(Mark),
+}
+
+/// The questions that a starting member has out, one to a node, and the answers so far.
+struct Inquiry<'a> {
+    rejoin: Rejoin,
+    began: Instant,
+    asked: BTreeSet<NodeName>,
+    answers: FuturesUnordered<BoxFuture<'a, (NodeName, Option<Answer>)>>,
+}
+
+impl<M: Machine> Consensus<M> {
+    async fn live(&self) -> Result<Infallible, Stopped> {
+        let mut inquiry = Inquiry {
+            rejoin: Rejoin::new(self.0.me.clone(), self.account()),
+            began: Instant::now(),
+            asked: BTreeSet::new(),
+            answers: FuturesUnordered::new(),
+        };
+        let mut complain_at = inquiry.began + COMPLAIN_EVERY;
+        let admission = loop {
+            if let Some(admission) = inquiry.rejoin.poll_admission() {
+                break admission;
+            }
+            self.inquire(&mut inquiry).await;
+            if Instant::now() >= complain_at {
+                complain_at = Instant::now() + COMPLAIN_EVERY;
+                tracing::warn!(
+                    waiting_for = inquiry.rejoin.unheard().join(", "),
+                    "not voting yet: nothing proves that this disk is current, and some controllers are \
+                     silent or have files that name other members"
+                );
+            }
+        };
+        tracing::info!(source = ?admission.source, floor = ?admission.floor, "rejoining the controllers");
+        let seat = self.take_seat(admission).await?;
+        let catch_up = async {
+            self.reach_floor(inquiry).await;
+            seat.raft.runtime_config().elect(true);
+            while self.barrier().await.is_err() {}
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            stopped = self.follow(&seat) => Err(stopped),
+            never = catch_up => never,
+        }
+    }
+
+    /// Asks each node that has no question out, and takes in one answer or failure.
+    async fn inquire<'a>(&'a self, inquiry: &mut Inquiry<'a>) {
+        let charter = inquiry.rejoin.charter();
+        let may_ask_leader = inquiry.began.elapsed() >= 2 * CAMPAIGN && self.seat().is_none();
+        for node in charter.others(&self.0.me).chain(charter.witnesses()) {
+            let again = inquiry.began.elapsed() >= ASK_EVERY;
+            if inquiry.asked.insert(node.clone()) {
+                let (node, is_controller) = (node.clone(), charter.id_of(node).is_some());
+                let ask = async move {
+                    let answer = self.ask(&node, is_controller, may_ask_leader).await;
+                    (node, answer)
+                };
+                let pause = if again { ASK_EVERY } else { Duration::from_millis(1) };
+                inquiry.answers.push(sleep(pause).then(|()| ask).boxed());
+            }
+        }
+        let Some((node, answer)) = inquiry.answers.next().await else { return sleep(ASK_EVERY).await };
+        inquiry.asked.remove(&node);
+        match answer {
+            Some(Answer::Account { account, leads }) => inquiry.rejoin.handle_account(node, account, leads),
+            Some(Answer::Testimony(mark)) => inquiry.rejoin.handle_testimony(node, mark),
+            None => {}
+        }
+    }
+
+    async fn ask(&self, node: &NodeName, is_controller: bool, may_ask_leader: bool) -> Option<Answer> {
+        let link = &self.0.link;
+        if !is_controller {
+            return link.note(node, None, ASK_TIMEOUT).await?.map(Answer::Testimony);
+        }
+        if may_ask_leader
+            && let Some(Response::Confirmed { account, .. }) =
+                link.call(node, Request::Confirm, ASK_TIMEOUT).await
+        {
+            return Some(Answer::Account { account, leads: true });
+        }
+        match link.call(node, Request::Account, ASK_TIMEOUT).await? {
+            Response::Account(account) => Some(Answer::Account { account, leads: false }),
+            _ => None,
+        }
+    }
+
+    async fn take_seat(&self, admission: Admission) -> Result<Arc<Seat<M>>, Stopped> {
+        let shared = &self.0;
+        let charter = admission.charter.clone();
+        let id = charter.id_of(&shared.me).ok_or_else(|| Stopped::Stranger(shared.me.clone()))?;
+        shared.floor.send_replace(Some((admission.floor, admission.source)));
+        // Written and witnessed even if nothing changes: the last life may have ended between the two.
+        shared.store.write(|contents| opening_changes(contents, admission)).await.map_err(fatal)?;
+
+        let applier = Applier::new(shared.state.clone(), shared.store.clone(), shared.disk.clone());
+        let network = Network::new(shared.link.clone(), charter.clone());
+        let (config, applier) = (Arc::new(types::config()), applier.await.map_err(fatal)?);
+        let raft = Raft::new(id, config, network, shared.store.clone(), applier).await.map_err(fatal)?;
+        let seat = Arc::new(Seat { raft, charter });
+        shared.seat.send_replace(Some(seat.clone()));
+        Ok(seat)
+    }
+
+    /// Returns when the log has reached the floor.
+    ///
+    /// The floor can name an entry that its only holder then loses in a crash, and nobody could be elected.
+    /// So the others are asked again meanwhile: each full set of answers is a floor in its own right.
+    async fn reach_floor<'a>(&'a self, mut inquiry: Inquiry<'a>) {
+        while !self.has_reached_floor() {
+            self.inquire(&mut inquiry).await;
+            if let Some(Admission { source: Source::Everyone, floor: later, .. }) =
+                inquiry.rejoin.poll_admission()
+            {
+                self.0.floor.send_modify(|floor| {
+                    *floor = floor.map(|(first, _)| {
+                        (Mark { log: first.log.min(later.log), ..first }, Source::Everyone)
+                    });
+                });
+            }
+        }
+        // From here on its own log speaks for it, even if a leader cuts off an uncommitted end.
+        self.0.floor.send_modify(|floor| {
+            *floor = floor.map(|(floor, _)| (Mark { log: Position::default(), ..floor }, Source::Everyone));
+        });
+    }
+
+    fn has_reached_floor(&self) -> bool {
+        self.0.floor.borrow().is_some_and(|(floor, _)| self.0.store.contents().mark().log >= floor.log)
+    }
+
+    /// Whether a member may consider a candidate at all. Raft's own conditions come on top.
+    ///
+    /// One that has heard from everyone need not catch up first, or a cluster that restarts with logs of
+    /// different lengths could never elect the longest.
+    fn may_vote(&self, request: &VoteRequest<Types>) -> bool {
+        self.0.floor.borrow().is_some_and(|(floor, source)| {
+            source != Source::Leader && position(request.last_log_id.as_ref()) >= floor.log
+        })
+    }
+
+    /// Publishes changes of leadership until Raft stops.
+    async fn follow(&self, seat: &Seat<M>) -> Stopped {
+        let mut metrics = seat.raft.metrics();
+        loop {
+            let leadership = {
+                let now = metrics.borrow_watched();
+                if let Err(error) = &now.running_state {
+                    return fatal(error);
+                }
+                let applied_own_entry = now.last_applied.is_some_and(|id| id.leader_id == now.vote.leader_id);
+                (now.state == ServerState::Leader && applied_own_entry)
+                    .then_some(Leadership(now.vote.leader_id))
+            };
+            self.0.standing.send_if_modified(|standing| {
+                standing.caught_up |= leadership.is_some();
+                std::mem::replace(&mut standing.leadership, leadership) != leadership
+            });
+            if let Err(error) = metrics.changed().await {
+                return fatal(error);
+            }
+        }
+    }
+
+    async fn attest(&self, synced: Mark) {
+        let floor = self.0.floor.borrow().map(|(floor, _)| floor).unwrap_or_default();
+        let mark = self.0.owed.borrow().unwrap_or_default().join(floor).join(synced);
+        self.0.owed.send_replace(Some(mark));
+        witness::attest(&self.0.link, &self.account().charter, &self.0.me, mark).await;
+    }
+
+    pub(crate) async fn serve(&self, from: NodeName, request: Request) -> Response {
+        let response = match (request, self.seat()) {
+            (Request::Account, _) => Some(Response::Account(self.account())),
+            (Request::Note(mark), _) => self.0.store.note(from, mark).await.ok().map(|()| Response::Noted),
+            (_, None) => None,
+            (Request::Append(request), Some(seat)) => {
+                let result = seat.raft.append_entries(request).await.ok();
+                if matches!(result, Some(Ok(_) | Err(AppendError::Conflict { .. }))) {
+                    self.0.contact.send_replace(Some((from, Instant::now())));
+                }
+                result.map(|result| match result {
+                    Ok(matching) => Response::Appended(matching),
+                    Err(AppendError::Conflict { log_id, hint }) => {
+                        Response::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                    }
+                    Err(AppendError::HigherVote(vote)) => Response::Outvoted(vote),
+                })
+            }
+            (Request::PreVote(request) | Request::Vote(request), _) if !self.may_vote(&request) => None,
+            (Request::PreVote(request), Some(seat)) => {
+                seat.raft.pre_vote(request).await.ok().map(Response::Voted)
+            }
+            (Request::Vote(request), Some(seat)) => seat.raft.vote(request).await.ok().map(Response::Voted),
+            (Request::Snapshot(vote, meta, snapshot), Some(seat)) => {
+                let installed = seat.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;
+                installed.ok().map(|response| Response::Installed(response.vote))
+            }
+            (Request::Confirm, Some(seat)) => Some(self.confirm(&seat).await),
+            (Request::Propose(command), Some(_)) => {
+                let Some(leadership) = self.0.standing.borrow().leadership else { return Response::Refused };
+                Some(self.commit(leadership, command).await)
+            }
+        };
+        response.unwrap_or(Response::Refused)
+    }
+}
+
+/// What a member writes before Raft reads its disk.
+fn opening_changes(contents: &Contents, admission: Admission) -> Vec<Change> {
+    let Admission { floor, charter, mut noted, .. } = admission;
+    let mut changes = Vec::new();
+    if contents.last_log_id().is_none() {
+        // Every member writes the same first entry, so none has to be chosen to found the cluster.
+        let voters: BTreeSet<u64> = (0..charter.voters.len() as u64).collect();
+        changes.push(Change::Append(vec![Entry {
+            log_id: LogId::new(LeaderId { term: 0, node_id: 0 }, 0),
+            payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
+        }]));
+    }
+    if contents.vote.is_none() || contents.mark().ballot < floor.ballot {
+        changes.push(Change::Vote(Vote::new(floor.ballot.term, floor.ballot.candidate)));
+    }
+    for (other, mark) in &contents.noted {
+        noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
+    }
+    changes.extend([Change::Noted(noted), Change::Charter(charter)]);
+    changes
+}

@@ -1,0 +1,101 @@
+//! What controllers ask of each other and of their witnesses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwall_model::NodeName;
+use floodwall_node::{Frame, Net};
+use floodwall_wire::Message;
+use floodwall_wire::consensus::{Mark, Note};
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use serde::{Deserialize, Serialize};
+
+use crate::Calls;
+use crate::rejoin::Account;
+use crate::types::{LogId, SnapshotMeta, Types, Vote, encode};
+
+/// Larger packets take the bulk lane, so that heartbeats pass them.
+const BULK_BYTES: usize = 64 << 10;
+/// A call's timeout grows by a second for each of these that it carries.
+const SLOWEST_BYTES_A_SECOND: usize = 250_000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Packet {
+    Request(u64, Request),
+    Response(u64, Response),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(Vote, SnapshotMeta, Bytes),
+    /// To the leader: commit this command.
+    Propose(Bytes),
+    /// To the leader: confirm with a majority that you still lead.
+    Confirm,
+    /// Say what you hold. Answered even by a member that has not rejoined.
+    Account,
+    /// Witness this mark of mine.
+    Note(Mark),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Appended(Option<LogId>),
+    /// The entries do not follow on from the log, which has these ids instead.
+    Conflict(LogId, Option<Vec<LogId>>),
+    Outvoted(Vote),
+    Voted(VoteResponse<Types>),
+    Installed(Vote),
+    Committed(Bytes),
+    /// Everything that was committed before the request is at or below `index`.
+    Confirmed {
+        index: u64,
+        account: Account,
+    },
+    Account(Account),
+    Noted,
+    /// The request had no effect: the member does not lead, or has not rejoined.
+    Refused,
+    /// The request may or may not take effect.
+    Interrupted,
+}
+
+pub(crate) struct Link {
+    pub(crate) net: Net,
+    pub(crate) controllers: Calls<Response>,
+    pub(crate) witnesses: Calls<Option<Mark>>,
+}
+
+impl Link {
+    pub(crate) async fn call(&self, to: &NodeName, request: Request, timeout: Duration) -> Option<Response> {
+        let bytes = match &request {
+            Request::Append(append) => append.entries.iter().map(crate::store::command_bytes).sum(),
+            Request::Snapshot(_, _, bytes) | Request::Propose(bytes) => bytes.len(),
+            _ => 0,
+        };
+        let timeout = timeout + Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
+        self.controllers.call(to, timeout, |id| self.send(to, &Packet::Request(id, request))).await
+    }
+
+    pub(crate) fn send(&self, to: &str, packet: &Packet) -> bool {
+        let frame = Frame::new(&Message::Consensus(encode(packet)));
+        if frame.0.len() > BULK_BYTES {
+            self.net.send_bulk(to, &frame)
+        } else {
+            self.net.send_frame(to, &frame)
+        }
+    }
+
+    /// Gives a witness a mark, if there is one, and returns what the witness then holds.
+    pub(crate) async fn note(
+        &self,
+        to: &NodeName,
+        mark: Option<Mark>,
+        timeout: Duration,
+    ) -> Option<Option<Mark>> {
+        self.witnesses.call(to, timeout, |id| self.net.send(to, &Message::Note(Note { id, mark }))).await
+    }
+}

@@ -1,0 +1,124 @@
+//! The replicated state. It lives in memory; the last snapshot and the log rebuild it after a restart.
+
+use std::io;
+
+use bytes::Bytes;
+use floodwall_node::Disk;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::database::{Change, Contents};
+use crate::store::Store;
+use crate::types::{LogId, SnapshotMeta, Types, encode};
+
+/// State that every member computes alike from the same commands.
+pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send + Sync;
+    type Outcome: Serialize + DeserializeOwned + Send;
+
+    /// Must depend on nothing but `self` and the command.
+    fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+}
+
+pub(crate) type Snapshot = SnapshotOf<Types, Bytes>;
+
+pub(crate) struct Applier<M> {
+    state: watch::Sender<M>,
+    /// How far `state` has come.
+    applied: SnapshotMeta,
+    store: Store,
+    disk: Disk,
+}
+
+impl<M: Machine> Applier<M> {
+    /// Starts from the stored snapshot, if there is one.
+    pub(crate) async fn new(state: watch::Sender<M>, store: Store, disk: Disk) -> io::Result<Self> {
+        let snapshot = store.contents().snapshot.clone();
+        let mut applier = Self { state, applied: SnapshotMeta::default(), store, disk };
+        if let Some((meta, bytes)) = snapshot {
+            applier.restore(meta, bytes).await?;
+        }
+        Ok(applier)
+    }
+
+    async fn restore(&mut self, meta: SnapshotMeta, bytes: Bytes) -> io::Result<()> {
+        let state = self.disk.offload(move || postcard::from_bytes(&bytes)).await;
+        self.state.send_replace(state.map_err(io::Error::other)?);
+        self.applied = meta;
+        Ok(())
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut outcome = None;
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => {
+                    let command = postcard::from_bytes(&command.0).map_err(io::Error::other)?;
+                    self.state.send_modify(|state| outcome = Some(encode(&state.apply(command))));
+                }
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            self.applied.last_log_id = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    /// A copy that stands still while the original goes on.
+    async fn get_snapshot_builder(&mut self) -> Self {
+        Self {
+            state: watch::Sender::new(self.state.borrow().clone()),
+            applied: self.applied.clone(),
+            store: self.store.clone(),
+            disk: self.disk.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
+        self.restore(meta.clone(), bytes.clone()).await?;
+        self.store.write(|contents| unless_older(contents, meta, &bytes)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.store.contents().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for Applier<M> {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let state = self.state.clone();
+        let bytes = self.disk.offload(move || encode(&*state.borrow())).await;
+        self.store.write(|contents| unless_older(contents, &self.applied, &bytes)).await?;
+        Ok(Snapshot { meta: self.applied.clone(), snapshot: bytes })
+    }
+}
+
+/// The leader's snapshot can arrive while an older one is being built here.
+fn unless_older(contents: &Contents, meta: &SnapshotMeta, bytes: &Bytes) -> Vec<Change> {
+    let newer = meta.last_log_id >= contents.snapshot_id();
+    newer.then(|| Change::Snapshot(meta.clone(), bytes.clone())).into_iter().collect()
+}

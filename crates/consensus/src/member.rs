@@ -1,0 +1,272 @@
+//! A member as its controller sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwall_model::{NodeName, Role};
+use floodwall_node::{Disk, DiskError, Env, Event};
+use floodwall_wire::Message;
+use floodwall_wire::consensus::{Mark, Note};
+use futures_util::StreamExt;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::WriteOption;
+use openraft::{Raft, ReadPolicy};
+use rand::Rng;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::driver::{self, Stopped};
+use crate::link::{Link, Packet, Request, Response};
+use crate::machine::Applier;
+use crate::rejoin::{Account, Source};
+use crate::store::Store;
+use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, Types, encode};
+use crate::{Calls, Charter, Machine};
+
+/// How long a read or a proposal waits for a leader: enough for one failover.
+const PATIENCE: Duration = Duration::from_millis(2500);
+const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// Requests from other controllers that wait to be served. Further ones time out.
+const WAITING_REQUESTS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    #[error("this controller has not caught up since it started")]
+    Rejoining,
+    #[error("this controller cannot reach a leader that has a majority")]
+    NoLeader,
+    #[error("the leader was lost before it answered, so the change may or may not take effect")]
+    Interrupted,
+}
+
+/// One unbroken stretch of this member's leading. Commands decided under it are refused once it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leadership(pub(crate) LeaderId);
+
+impl Leadership {
+    pub fn term(self) -> u64 {
+        self.0.term
+    }
+}
+
+/// How far a member has come since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// Its state has held all that was committed at some moment since it started.
+    pub caught_up: bool,
+    /// It leads, and has applied all that earlier leaders committed.
+    pub leadership: Option<Leadership>,
+}
+
+/// A member that has been admitted.
+pub(crate) struct Seat<M: Machine> {
+    pub(crate) raft: Raft<Types, Applier<M>>,
+    pub(crate) charter: Charter,
+}
+
+pub(crate) struct Shared<M: Machine> {
+    pub(crate) me: NodeName,
+    pub(crate) disk: Disk,
+    pub(crate) link: Arc<Link>,
+    pub(crate) store: Store,
+    /// The charter that this member's files propose.
+    pub(crate) proposed: Charter,
+    pub(crate) state: watch::Sender<M>,
+    pub(crate) standing: watch::Sender<Standing>,
+    pub(crate) floor: watch::Sender<Option<(Mark, Source)>>,
+    pub(crate) seat: watch::Sender<Option<Arc<Seat<M>>>>,
+    /// The join of the marks that have been synced, or were inherited as a floor. `None` until admitted.
+    pub(crate) owed: watch::Sender<Option<Mark>>,
+    /// The leader that last sent entries or a heartbeat, and when.
+    pub(crate) contact: watch::Sender<Option<(NodeName, Instant)>>,
+    requests: mpsc::Sender<(NodeName, u64, Request)>,
+}
+
+/// A handle on this controller's member of the Raft group.
+#[derive(Clone)]
+pub struct Consensus<M: Machine>(pub(crate) Arc<Shared<M>>);
+
+impl<M: Machine> Consensus<M> {
+    /// Reads the log. The member runs for as long as the returned future is polled.
+    ///
+    /// `proposed` is used only if no controller has run before.
+    pub async fn open(
+        env: &mut Env,
+        proposed: Charter,
+    ) -> Result<(Self, impl Future<Output = Stopped> + Send + use<M>), DiskError> {
+        let (store, writer) = Store::open(env.disk.clone()).await?;
+        let (requests, waiting) = mpsc::channel(WAITING_REQUESTS);
+        let link = Link {
+            net: env.net.clone(),
+            controllers: Calls::new(env.rng.random()),
+            witnesses: Calls::new(env.rng.random()),
+        };
+        let member = Self(Arc::new(Shared {
+            me: env.me.name.clone(),
+            disk: env.disk.clone(),
+            link: Arc::new(link),
+            store,
+            proposed,
+            state: watch::Sender::default(),
+            standing: watch::Sender::default(),
+            floor: watch::Sender::default(),
+            seat: watch::Sender::default(),
+            owed: watch::Sender::default(),
+            contact: watch::Sender::default(),
+            requests,
+        }));
+        let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
+        Ok((member, run))
+    }
+
+    /// Takes what concerns consensus from a network event. It never waits.
+    pub fn handle_event(&self, event: &Event) {
+        let link = &self.0.link;
+        match event {
+            Event::Up(peer) if peer.role == Role::Aggregator => {
+                // It may have restarted, and can testify again once it has a current mark.
+                if let mark @ Some(_) = *self.0.owed.borrow() {
+                    link.net.send(&peer.name, &Message::Note(Note { id: 0, mark }));
+                }
+            }
+            Event::Down(peer) => {
+                link.controllers.handle_down(&peer.name);
+                link.witnesses.handle_down(&peer.name);
+            }
+            Event::Message(peer, Message::Testimony(testimony)) => {
+                link.witnesses.handle_answer(&peer.name, testimony.id, testimony.mark);
+            }
+            Event::Message(peer, Message::Consensus(bytes)) => match postcard::from_bytes(bytes) {
+                Ok(Packet::Request(id, request)) => {
+                    drop(self.0.requests.try_send((peer.name.clone(), id, request)))
+                }
+                Ok(Packet::Response(id, response)) => {
+                    link.controllers.handle_answer(&peer.name, id, response)
+                }
+                Err(error) => tracing::warn!(from = %peer.name, %error, "malformed consensus packet"),
+            },
+            Event::Up(_) | Event::Message(..) => {}
+        }
+    }
+
+    /// The committed state as far as this member has applied it. It may be old; see [`Self::barrier`].
+    pub fn state(&self) -> watch::Receiver<M> {
+        self.0.state.subscribe()
+    }
+
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.0.standing.subscribe()
+    }
+
+    /// The cluster's charter, once this member has been admitted.
+    pub fn charter(&self) -> Option<Charter> {
+        self.seat().map(|seat| seat.charter.clone())
+    }
+
+    /// The leader, if it has lately been heard from or, being this member, has lately heard a majority.
+    pub fn leader(&self) -> Option<NodeName> {
+        let seat = self.seat()?;
+        if seat.raft.is_leader() {
+            let acknowledged = seat.raft.metrics().borrow_watched().last_quorum_acked?;
+            return (openraft::Instant::elapsed(&*acknowledged) < LEADER_SILENCE).then(|| self.0.me.clone());
+        }
+        let (leader, at) = self.0.contact.borrow().clone()?;
+        (at.elapsed() < LEADER_SILENCE && self.0.link.net.backlog(&leader).is_some()).then_some(leader)
+    }
+
+    /// Returns once [`Self::state`] holds all that was committed before the call.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        let catch_up = async {
+            let (seat, index) = loop {
+                if let Some(Response::Confirmed { index, .. }) =
+                    self.ask_leader(Request::Confirm, CONFIRM_TIMEOUT).await
+                    && let Some(seat) = self.seat()
+                {
+                    break (seat, index);
+                }
+                sleep(RETRY_AFTER).await;
+            };
+            seat.raft.wait(None).applied_index_at_least(Some(index), "read").await.is_ok()
+        };
+        if timeout(PATIENCE, catch_up).await != Ok(true) {
+            return Err(if self.0.standing.borrow().caught_up {
+                Unavailable::NoLeader
+            } else {
+                Unavailable::Rejoining
+            });
+        }
+        self.0.standing.send_if_modified(|standing| !std::mem::replace(&mut standing.caught_up, true));
+        Ok(())
+    }
+
+    /// Commits a command through whichever member leads. It takes effect at most once.
+    pub async fn propose(&self, command: &M::Command) -> Result<M::Outcome, Unavailable> {
+        // Without this a cut-off leader would log a command that its caller is told has failed.
+        self.barrier().await?;
+        match self.ask_leader(Request::Propose(encode(command)), COMMIT_TIMEOUT).await {
+            Some(response) => outcome::<M>(response),
+            None => Err(Unavailable::Interrupted),
+        }
+    }
+
+    /// Commits a command that was decided under `leadership`, unless that has ended.
+    pub async fn propose_as(
+        &self,
+        leadership: Leadership,
+        command: &M::Command,
+    ) -> Result<M::Outcome, Unavailable> {
+        outcome::<M>(self.commit(leadership, encode(command)).await)
+    }
+
+    async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {
+        match self.leader() {
+            None => Some(Response::Refused),
+            Some(leader) if leader == self.0.me => timeout(patience, self.serve(leader, request)).await.ok(),
+            Some(leader) => self.0.link.call(&leader, request, patience).await,
+        }
+    }
+
+    pub(crate) async fn commit(&self, leadership: Leadership, command: Bytes) -> Response {
+        let Some(seat) = self.seat() else { return Response::Refused };
+        let only_as = WriteOption::expect_leader(leadership.0);
+        let Ok(mut results) = seat.raft.client_write_many([Encoded(command)], only_as).await else {
+            return Response::Interrupted;
+        };
+        match results.next().await {
+            Some(Ok(Ok(written))) => written.response.map_or(Response::Interrupted, Response::Committed),
+            _ => Response::Interrupted,
+        }
+    }
+
+    pub(crate) async fn confirm(&self, seat: &Seat<M>) -> Response {
+        match seat.raft.get_read_log_id(ReadPolicy::ReadIndex).await {
+            Ok((read, _)) => Response::Confirmed { index: read.index(), account: self.account() },
+            Err(_) => Response::Refused,
+        }
+    }
+
+    pub(crate) fn seat(&self) -> Option<Arc<Seat<M>>> {
+        self.0.seat.borrow().clone()
+    }
+
+    pub(crate) fn account(&self) -> Account {
+        let contents = self.0.store.contents();
+        Account {
+            charter: contents.charter.as_ref().unwrap_or(&self.0.proposed).clone(),
+            chartered: contents.charter.is_some(),
+            mark: contents.mark(),
+            noted: contents.noted.clone(),
+        }
+    }
+}
+
+fn outcome<M: Machine>(response: Response) -> Result<M::Outcome, Unavailable> {
+    match response {
+        Response::Committed(outcome) => postcard::from_bytes(&outcome).map_err(|_| Unavailable::Interrupted),
+        Response::Refused => Err(Unavailable::NoLeader),
+        _ => Err(Unavailable::Interrupted),
+    }
+}
