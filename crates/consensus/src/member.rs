@@ -203,22 +203,25 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Commits a command through whichever member leads. It takes effect at most once.
-    pub async fn propose(&self, command: &M::Command) -> Result<M::Outcome, Unavailable> {
-        // Without this a cut-off leader would log a command that its caller is told has failed.
+    ///
+    /// The command is made only when a leader has just been confirmed. A cut-off leader would otherwise
+    /// log it, and commit it when the others return, long after its caller was told that it had failed.
+    pub async fn propose(&self, command: impl FnOnce() -> M::Command) -> Result<M::Outcome, Unavailable> {
         self.barrier().await?;
-        match self.ask_leader(Request::Propose(encode(command)), COMMIT_TIMEOUT).await {
-            Some(response) => outcome::<M>(response),
-            None => Err(Unavailable::Interrupted),
-        }
+        let response = self.ask_leader(Request::Propose(encode(&command())), COMMIT_TIMEOUT).await;
+        outcome::<M>(response.unwrap_or(Response::Interrupted))
     }
 
-    /// Commits a command that was decided under `leadership`, unless that has ended.
+    /// The same for a command that was decided under `leadership`. It fails if that has ended.
     pub async fn propose_as(
         &self,
         leadership: Leadership,
-        command: &M::Command,
+        command: impl FnOnce() -> M::Command,
     ) -> Result<M::Outcome, Unavailable> {
-        outcome::<M>(self.commit(leadership, encode(command)).await)
+        match timeout(CONFIRM_TIMEOUT, self.serve(self.0.me.clone(), Request::Confirm)).await {
+            Ok(Response::Confirmed { .. }) => outcome::<M>(self.commit(leadership, encode(&command())).await),
+            _ => Err(Unavailable::NoLeader),
+        }
     }
 
     async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {

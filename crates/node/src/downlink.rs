@@ -42,6 +42,11 @@ impl Roster {
         self.0.lock().unwrap().get(name).cloned()
     }
 
+    /// The highest version of a plan that any node has said it holds, or zero.
+    pub fn newest_plan(&self) -> u64 {
+        self.0.lock().unwrap().values().filter_map(|node| node.plan).max().unwrap_or(0)
+    }
+
     fn handle_up(&self, name: &NodeName, since: Time) {
         let node =
             NodeHealth { up: true, since, ready: false, plan: None, clock_error_ms: 0, detail: "{}".into() };

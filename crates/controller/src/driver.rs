@@ -1,0 +1,211 @@
+//! The controller's event loop.
+//!
+//! Every controller feeds its decider with all evidence and hands out all that is committed, leader or
+//! not. Leading adds one thing: proposing the decider's commands. Nothing reaches an edge's committed set
+//! but from the log, so a deposed leader can send only what its successors have too.
+
+use std::time::Duration;
+
+use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
+use floodwall_model::Plans;
+use floodwall_node::{Downlink, Event, RuleSet};
+use floodwall_wire::Message;
+use futures_util::FutureExt;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::metrics::{Detail, Metrics};
+use crate::state::{Change, Proposal, State};
+use crate::{Files, Handle, files};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A plan that is due later than this dates from before a step in true time, and is not waited for.
+const IMMINENT_SECONDS: i64 = 10;
+/// The most events that are taken in before the controller acts on them.
+const BATCH: usize = 256;
+
+pub(crate) async fn run(
+    handle: Handle,
+    downlink: Downlink,
+    member: impl Future<Output = Stopped> + Send + 'static,
+    files: Files,
+) -> Stopped {
+    // In a task of its own, so that heartbeats take turns with evidence. It ends when the set is dropped.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(member);
+    let mut driver = Driver::new(handle.clone(), downlink);
+    let mut ticker = handle.0.clock.ticker(TICK);
+    let mut report = std::pin::pin!(files::report(&handle, files).fuse());
+    loop {
+        let may_act = tokio::select! {
+            biased;
+            Some(stopped) = tasks.join_next() => {
+                return stopped.unwrap_or_else(|panic| Stopped::Raft(panic.to_string()));
+            }
+            () = &mut report => driver.handle_started(),
+            Ok(()) = driver.state.changed() => driver.publish(),
+            Ok(()) = driver.standing.changed() => driver.handle_standing(),
+            Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
+            _ = ticker.tick() => driver.handle_tick(),
+            event = driver.downlink.next() => driver.handle_events(event),
+        };
+        if may_act {
+            driver.act();
+        }
+    }
+}
+
+/// Each `handle_*` method says whether there may now be something to decide.
+struct Driver {
+    handle: Handle,
+    downlink: Downlink,
+    metrics: Metrics,
+    state: watch::Receiver<State>,
+    standing: watch::Receiver<Standing>,
+    leadership: Option<Leadership>,
+    /// The one batch of commands on its way through Raft. What comes up meanwhile makes the next.
+    committing: JoinSet<Result<Duration, Unavailable>>,
+    /// Set once the state is current: the version of the rule set that was last handed out.
+    published: Option<u64>,
+    /// The highest version of the rule set that an edge has reported.
+    edge_version: u64,
+}
+
+impl Driver {
+    fn new(handle: Handle, downlink: Downlink) -> Self {
+        Self {
+            metrics: Metrics::new(&downlink.env.monitor),
+            state: handle.0.consensus.state(),
+            standing: handle.0.consensus.standing(),
+            leadership: None,
+            committing: JoinSet::new(),
+            published: None,
+            edge_version: 0,
+            handle,
+            downlink,
+        }
+    }
+
+    fn handle_started(&mut self) -> bool {
+        tracing::info!("caught up");
+        self.published = Some(0);
+        self.publish();
+        self.handle_tick()
+    }
+
+    /// Hands out whatever is new in the committed state.
+    fn publish(&mut self) -> bool {
+        let state = self.state.borrow_and_update();
+        let (Some(published), Some(plans)) = (&mut self.published, &state.plans) else { return false };
+        let version = state.ledger.version();
+        if std::mem::replace(published, version) != version {
+            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter.clone()));
+            self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });
+        }
+        let newest = plans.newest();
+        if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
+            tracing::info!(version = newest.version, from = newest.from, "plan committed");
+            self.metrics.plan_version.set(newest.version as i64);
+            self.handle.0.plans.send_replace(Some(plans.clone()));
+            self.downlink.publish_plans(plans.clone());
+        }
+        self.metrics.rules.set(state.ledger.rules().len() as i64);
+        self.metrics.alerts.set(state.ledger.alerts().len() as i64);
+        true
+    }
+
+    fn handle_standing(&mut self) -> bool {
+        let leadership = self.standing.borrow_and_update().leadership;
+        if std::mem::replace(&mut self.leadership, leadership) != leadership {
+            self.committing.abort_all();
+            self.metrics.leads.set(leadership.is_some().into());
+            if let Some(leadership) = leadership {
+                self.metrics.elections_won.inc();
+                tracing::info!(term = leadership.term(), "leading the controllers");
+            }
+        }
+        true
+    }
+
+    fn handle_commit(&mut self, result: Result<Duration, Unavailable>) -> bool {
+        match result {
+            Ok(took) => self.metrics.commit_seconds.observe(took.as_secs_f64()),
+            Err(_) => drop(self.metrics.failed_commits.inc()),
+        }
+        true
+    }
+
+    fn handle_tick(&mut self) -> bool {
+        let (env, leader) = (&self.downlink.env, self.handle.leader());
+        self.metrics.has_leader.set(leader.is_some().into());
+        env.monitor.set_detail(&Detail { leader, caught_up: self.published.is_some() });
+        // Edited files have taken effect by the time that a restarted cluster says it is ready.
+        let now = env.clock.now().epoch();
+        let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
+        if self.handle.0.plans.borrow().as_ref().is_some_and(|plans| !is_imminent(plans)) {
+            env.monitor.set_ready(true);
+        }
+        self.published.is_some()
+            && self.handle.decide(|decider, context| decider.handle_tick(context)).is_some()
+    }
+
+    fn handle_events(&mut self, first: Event) -> bool {
+        let mut evidence = self.handle_event(first);
+        for _ in 1..BATCH {
+            let Some(event) = self.downlink.next().now_or_never() else { break };
+            evidence |= self.handle_event(event);
+        }
+        evidence
+    }
+
+    fn handle_event(&mut self, event: Event) -> bool {
+        let handle = &self.handle;
+        handle.0.consensus.handle_event(&event);
+        match event {
+            Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
+            Event::Message(peer, Message::Answer(answer)) => {
+                handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
+            }
+            _ if self.published.is_none() => {}
+            Event::Message(peer, Message::Evidence(evidence)) => {
+                handle.decide(|decider, context| decider.handle_evidence(&peer.name, evidence, context));
+                return true;
+            }
+            Event::Message(peer, Message::Edge(report)) => {
+                self.edge_version =
+                    self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
+                handle.decide(|decider, context| decider.handle_edge(&peer.name, &report, context));
+            }
+            Event::Up(_) | Event::Message(..) => {}
+        }
+        false
+    }
+
+    fn act(&mut self) {
+        if self.published.is_none() {
+            return;
+        }
+        if let Some(leadership) = self.leadership
+            && self.committing.is_empty()
+            && let Some(change) = self.poll_change()
+        {
+            let handle = self.handle.clone();
+            self.committing.spawn(async move {
+                let began = handle.0.clock.instant();
+                handle.0.consensus.propose_as(leadership, || Proposal { at: handle.now(), change }).await?;
+                Ok(handle.0.clock.instant() - began)
+            });
+        }
+    }
+
+    fn poll_change(&self) -> Option<Change> {
+        self.handle.decide(|decider, context| {
+            let plan = self.handle.0.roster.newest_plan();
+            if self.edge_version > context.ledger.version() || plan > context.plan.version {
+                return Some(Change::Overtake { rules: self.edge_version, plan });
+            }
+            let commands = decider.poll_commands(context);
+            (!commands.is_empty()).then_some(Change::Rules(commands))
+        })?
+    }
+}

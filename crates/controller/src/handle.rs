@@ -1,0 +1,148 @@
+//! A running controller as the HTTP API sees it.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use floodwall_consensus::{Calls, Consensus, Unavailable};
+use floodwall_model::{NodeName, Plan, Plans, Time};
+use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
+use floodwall_rules::{Command, Context, Decider, Refusal, Rule};
+use floodwall_wire::Message;
+use floodwall_wire::query::{Query, Reply, Request};
+use rand::Rng;
+use tokio::sync::watch;
+
+use crate::Reloaded;
+use crate::state::{Change, Draft, Outcome, Proposal, State};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Another controller may answer, or this one later.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The running cluster cannot move to the plan.
+    #[error("{0}")]
+    Plan(String),
+}
+
+pub(crate) struct Shared {
+    pub(crate) me: NodeName,
+    pub(crate) consensus: Consensus<State>,
+    pub(crate) clock: Clock,
+    pub(crate) disk: Disk,
+    pub(crate) net: Net,
+    pub(crate) roster: Roster,
+    pub(crate) queries: Calls<Reply>,
+    /// The plans that this controller has handed out.
+    pub(crate) plans: watch::Sender<Option<Plans>>,
+    state: watch::Receiver<State>,
+    decider: Mutex<Decider>,
+}
+
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+impl Handle {
+    pub(crate) fn new(downlink: &mut Downlink, consensus: Consensus<State>) -> Self {
+        let roster = downlink.roster();
+        let env = &mut downlink.env;
+        Self(Arc::new(Shared {
+            me: env.me.name.clone(),
+            state: consensus.state(),
+            consensus,
+            clock: env.clock.clone(),
+            disk: env.disk.clone(),
+            net: env.net.clone(),
+            roster,
+            queries: Calls::new(env.rng.random()),
+            plans: watch::Sender::default(),
+            decider: Mutex::default(),
+        }))
+    }
+
+    pub fn name(&self) -> &NodeName {
+        &self.0.me
+    }
+
+    /// True time.
+    pub fn now(&self) -> Time {
+        self.0.clock.now()
+    }
+
+    /// The committed plans. `None` until this controller has caught up.
+    pub fn plans(&self) -> Option<Plans> {
+        self.0.plans.borrow().clone()
+    }
+
+    /// The leader, if this controller is in touch with one.
+    pub fn leader(&self) -> Option<NodeName> {
+        self.0.consensus.leader()
+    }
+
+    /// The health of the nodes that this controller has heard from.
+    pub fn roster(&self) -> &Roster {
+        &self.0.roster
+    }
+
+    /// Whether a node is connected to this controller, or is this controller.
+    pub fn is_up(&self, node: &str) -> bool {
+        *self.0.me == *node || self.0.net.backlog(node).is_some()
+    }
+
+    /// Asks one replica. Dropping the future cancels the question.
+    pub async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
+        let send = |id| self.0.net.send(replica, &Message::Query(Query { id, request }));
+        let reply = self.0.queries.call(&replica.into(), timeout, send).await;
+        reply.unwrap_or_else(|| {
+            let why = if self.is_up(replica) { "did not answer in time" } else { "is not connected" };
+            Reply::Unavailable(format!("{replica} {why}"))
+        })
+    }
+
+    /// Reads rules, alerts or history that hold every change acknowledged before the call, on any
+    /// controller. Evidence waits while `read` runs, so it should only copy.
+    pub async fn read<T>(&self, read: impl FnOnce(&Decider, Context<'_>) -> T) -> Result<T, Error> {
+        self.0.consensus.barrier().await?;
+        Ok(self.decide(|decider, context| read(decider, context)).ok_or(Unavailable::Rejoining)?)
+    }
+
+    /// Commits a command through the leader. For a block or a withdrawal, returns the rule.
+    pub async fn command(&self, command: Command) -> Result<Option<Arc<Rule>>, Error> {
+        match self.propose(Change::Rules(vec![command])).await? {
+            Outcome::Rules(outcome) => Ok(outcome?),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    /// Commits a plan, which takes effect a few seconds later. Its version and first window are ignored.
+    pub async fn reload(&self, plan: Plan) -> Result<Reloaded, Error> {
+        let charter = self.0.consensus.charter().ok_or(Unavailable::Rejoining)?;
+        if let Some(why) = charter.objection(&plan) {
+            return Err(Error::Plan(why));
+        }
+        let now = self.now();
+        let draft = self.0.disk.offload(move || Draft::new(plan, now)).await;
+        match self.propose(Change::Reload(Box::new(draft))).await? {
+            Outcome::Reloaded(reloaded) => Ok(reloaded),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    pub(crate) async fn propose(&self, change: Change) -> Result<Outcome, Unavailable> {
+        self.0.consensus.propose(|| Proposal { at: self.now(), change }).await
+    }
+
+    /// Runs `step` on the decider and the state as it stands, unless there is no plan yet.
+    pub(crate) fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
+        let state = self.0.state.borrow();
+        let context = Context {
+            ledger: &state.ledger,
+            plan: state.plans.as_ref()?.newest(),
+            now: self.0.clock.now(),
+            instant: self.0.clock.instant(),
+        };
+        Some(step(&mut self.0.decider.lock().unwrap_or_else(PoisonError::into_inner), context))
+    }
+}

@@ -1,0 +1,30 @@
+//! The controller: evidence in, committed rules and plans out.
+//!
+//! The decisions are made in [`floodwall_rules`] and agreed in [`floodwall_consensus`]. This crate holds
+//! the replicated state that joins rules to plans, the loop that drives it, and the [`Handle`] through
+//! which the HTTP API reads and commands.
+
+mod driver;
+mod files;
+mod handle;
+mod metrics;
+mod state;
+
+use floodwall_consensus::{Charter, Consensus};
+pub use floodwall_consensus::{Stopped, Unavailable};
+use floodwall_node::{DiskError, Downlink, Env};
+
+pub use files::Files;
+pub use handle::{Error, Handle};
+pub use state::Reloaded;
+
+/// Opens a controller's log. The controller runs for as long as the returned future is polled.
+pub async fn start(
+    mut env: Env,
+    files: Files,
+) -> Result<(Handle, impl Future<Output = Stopped> + Send), DiskError> {
+    let (consensus, member) = Consensus::open(&mut env, Charter::of(&files.plan)).await?;
+    let mut downlink = Downlink::new(env);
+    let handle = Handle::new(&mut downlink, consensus);
+    Ok((handle.clone(), driver::run(handle, downlink, member, files)))
+}
