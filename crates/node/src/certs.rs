@@ -143,6 +143,7 @@ impl Credentials {
     }
 }
 
+#[expect(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

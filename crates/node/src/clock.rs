@@ -16,7 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 const HOLD_US: i64 = 20_000;
 
 /// The clock seam. All readings are microseconds.
-pub trait Oscillator: Send + Sync {
+pub(crate) trait Oscillator: Send + Sync {
     /// Never steps.
     fn monotonic(&self) -> i64;
     /// Unix time as the machine has it. It may be wrong by any amount, and may step.
@@ -40,7 +40,7 @@ struct Shared {
 
 impl Clock {
     /// Until it hears from the controllers, true time runs on from the wall clock.
-    pub fn new(oscillator: Arc<dyn Oscillator>) -> Self {
+    pub(crate) fn new(oscillator: Arc<dyn Oscillator>) -> Self {
         let offset_us = AtomicI64::new(oscillator.wall() - oscillator.monotonic());
         Self(Arc::new(Shared { oscillator, offset_us, floor_us: i64::MIN.into(), synced: false.into() }))
     }

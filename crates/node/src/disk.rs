@@ -14,10 +14,10 @@ const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
 const CACHE_BYTES: usize = 4 << 20;
 
 /// A piece of blocking work.
-pub type Job = Box<dyn FnOnce() + Send>;
+pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
 /// The disk seam.
-pub trait Storage: Send + Sync {
+pub(crate) trait Storage: Send + Sync {
     /// Opens a database, or creates it. Blocks.
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
@@ -38,7 +38,7 @@ pub enum DiskError {
 pub struct Disk(Arc<dyn Storage>);
 
 impl Disk {
-    pub fn new(storage: Arc<dyn Storage>) -> Self {
+    pub(crate) fn new(storage: Arc<dyn Storage>) -> Self {
         Self(storage)
     }
 

@@ -1,16 +1,19 @@
 //! What every node stands on.
 //!
 //! A role runs on an [`Env`], which holds its only ways to the outside: network, clock, disk and
-//! randomness.
+//! randomness. [`process`] makes one from sockets and files, and [`memory`] makes a cluster of them for tests
+//! and simulations. On top of it a controller runs a [`Downlink`], and every other node an [`Uplink`].
 
 pub mod certs;
 mod clock;
 mod disk;
 mod downlink;
 pub mod http;
+pub mod memory;
 mod monitor;
 mod net;
 mod plans;
+pub mod process;
 mod reporter;
 mod rules;
 mod time;
@@ -19,11 +22,11 @@ mod uplink;
 use floodwall_model::Member;
 use rand::rngs::StdRng;
 
-pub use clock::{Arrivals, Clock, Oscillator};
-pub use disk::{Disk, DiskError, Job, Offloaded, Storage};
+pub use clock::{Arrivals, Clock};
+pub use disk::{Disk, DiskError, Offloaded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
-pub use net::{Event, Frame, Inbox, Lane, Net, Peer, Transport};
+pub use net::{Event, Frame, Inbox, Net, Peer};
 pub use rules::RuleSet;
 pub use uplink::{Input, Uplink};
 

@@ -1,11 +1,16 @@
 //! What a node says about itself: readiness, metrics and the detail in its health report.
 
+use std::fmt;
 use std::sync::{Arc, Mutex};
 
 use prometheus_client::collector::Collector;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::{Metric, Registry};
 use serde::Serialize;
+
+use crate::Clock;
 
 /// A handle on a node's health and metrics.
 #[derive(Clone)]
@@ -27,6 +32,13 @@ impl Default for Monitor {
 }
 
 impl Monitor {
+    /// A monitor that also shows the state of the node's clock.
+    pub(crate) fn new(clock: &Clock) -> Self {
+        let monitor = Self::default();
+        monitor.register_collector(Box::new(ClockMetrics(clock.clone())));
+        monitor
+    }
+
     /// Says whether the node has caught up and serves. `/healthz` answers 200 only while it does.
     pub fn set_ready(&self, ready: bool) {
         self.0.ready.set(ready.into());
@@ -65,5 +77,35 @@ impl Monitor {
 
     pub(crate) fn detail(&self) -> Arc<str> {
         self.0.detail.lock().unwrap().clone()
+    }
+}
+
+struct ClockMetrics(Clock);
+
+impl fmt::Debug for ClockMetrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ClockMetrics")
+    }
+}
+
+impl Collector for ClockMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let error = self.0.wall_offset_us().saturating_sub(self.0.offset_us()) as f64 / 1e6;
+        for (name, help, value) in [
+            (
+                "clock_synced",
+                "Whether true time has been set from the controllers.",
+                self.0.is_synced().into(),
+            ),
+            ("clock_error_seconds", "How far the machine's clock is ahead of true time.", error),
+        ] {
+            ConstGauge::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
+        }
+        Ok(())
     }
 }

@@ -1,8 +1,14 @@
 //! The network as a role sees it: named peers, sends that never wait, and one inbox.
 //!
-//! Between a peer's [`Event::Up`] and its [`Event::Down`], the messages of each [`Lane`] arrive in order
+//! Between a peer's [`Event::Up`] and its [`Event::Down`], the messages of each of two lanes arrive in order
 //! and without gaps. Whatever was on its way when a connection ended is lost, so a role resends or
 //! resynchronizes on `Up`.
+
+mod connection;
+mod framing;
+mod mesh;
+mod metrics;
+mod outbox;
 
 use std::sync::Arc;
 
@@ -10,6 +16,8 @@ use bytes::Bytes;
 use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
 use tokio::sync::mpsc;
+
+pub(crate) use mesh::{Dial, Dialling, Mesh, Stream};
 
 /// The other end of a connection, as its certificate names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,34 +57,18 @@ impl Frame {
 
 /// One of a connection's two ordered streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+enum Lane {
     /// If its queue is full, the connection is closed, so that no gap goes unnoticed.
     Urgent,
     /// Moves only while the urgent lane is empty. If its queue is full, the message is refused.
     Bulk,
 }
 
-/// The network seam. No method waits.
-pub trait Transport: Send + Sync {
-    /// Queues a frame. False if the peer is not connected or the frame was refused.
-    fn send(&self, to: &str, frame: &Frame, lane: Lane) -> bool;
-    /// The bytes that wait for a peer in both lanes, or `None` if it is not connected.
-    fn backlog(&self, to: &str) -> Option<usize>;
-    /// The connected peers that have this role, by name.
-    fn connected(&self, role: Role) -> Vec<NodeName>;
-    /// From now on, keeps connections with these nodes and refuses others.
-    fn set_members(&self, members: &[Member]);
-}
-
 /// The sending side of a node's network.
 #[derive(Clone)]
-pub struct Net(Arc<dyn Transport>);
+pub struct Net(Arc<Mesh>);
 
 impl Net {
-    pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self(transport)
-    }
-
     /// False if the peer is not connected, or is too far behind and has now been disconnected.
     pub fn send(&self, to: &str, message: &Message) -> bool {
         self.send_frame(to, &Frame::new(message))
@@ -127,8 +119,8 @@ impl Inbox {
     /// While this many events wait, connections stop reading and their peers see a backlog.
     const CAPACITY: usize = 512;
 
-    /// An inbox, and the end that a transport feeds.
-    pub fn channel() -> (mpsc::Sender<Event>, Self) {
+    /// An inbox, and the end that the connections feed.
+    fn channel() -> (mpsc::Sender<Event>, Self) {
         let (sender, receiver) = mpsc::channel(Self::CAPACITY);
         (sender, Self(receiver))
     }
@@ -144,15 +136,5 @@ impl Inbox {
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
         self.0.try_recv().ok()
-    }
-}
-
-/// Whether `from` opens the connection to `to`. Of two nodes that talk, exactly one does.
-pub(crate) fn dials(from: &Member, to: &Member) -> bool {
-    match (from.role, to.role) {
-        (Role::Controller, Role::Controller) => from.name < to.name,
-        (Role::Aggregator, Role::Aggregator) => from.shard == to.shard && from.name < to.name,
-        (Role::Collector, Role::Aggregator) | (_, Role::Controller) => true,
-        _ => false,
     }
 }

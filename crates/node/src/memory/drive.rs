@@ -1,0 +1,134 @@
+//! A disk in memory, which can lose power, fill up, and be copied.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
+
+use crate::disk::{Job, Storage};
+
+const PAGE: usize = 4096;
+
+/// A sparse file whose copies share their pages.
+#[derive(Clone, Debug, Default)]
+struct Content {
+    length: u64,
+    pages: BTreeMap<u64, Arc<[u8; PAGE]>>,
+}
+
+/// What a disk has synced, file by file. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct DiskImage(BTreeMap<String, Content>);
+
+#[derive(Debug, Default)]
+pub(super) struct Drive {
+    pub(super) synced: DiskImage,
+    /// Rises with each crash. A process from an earlier one can change nothing.
+    pub(super) boot: u64,
+    pub(super) full: bool,
+    /// How long each offloaded job takes.
+    pub(super) latency: Duration,
+}
+
+/// A drive as one run of a node sees it.
+#[derive(Clone, Debug)]
+pub(super) struct Mount {
+    pub(super) drive: Arc<Mutex<Drive>>,
+    pub(super) boot: u64,
+}
+
+impl Storage for Mount {
+    fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError> {
+        let content = self.drive.lock().unwrap().synced.0.get(name).cloned().unwrap_or_default();
+        builder.create_with_backend(File {
+            mount: self.clone(),
+            name: name.to_owned(),
+            content: content.into(),
+        })
+    }
+
+    fn run(&self, job: Job) {
+        let mount = self.clone();
+        let latency = mount.drive.lock().unwrap().latency;
+        tokio::spawn(async move {
+            if !latency.is_zero() {
+                tokio::time::sleep(latency).await;
+            }
+            if mount.drive.lock().unwrap().boot == mount.boot {
+                job();
+            }
+        });
+    }
+}
+
+/// An open file. Its writes reach the drive only when it is synced.
+#[derive(Debug)]
+struct File {
+    mount: Mount,
+    name: String,
+    content: Mutex<Content>,
+}
+
+impl File {
+    fn check_space(&self) -> io::Result<()> {
+        if self.mount.drive.lock().unwrap().full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+/// The pieces of a range, each within a page: the page, the start in it, and the place in the range.
+fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, std::ops::Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let at = offset + done as u64;
+        let start = (at % PAGE as u64) as usize;
+        let range = done..length.min(done + PAGE - start);
+        done = range.end;
+        (!range.is_empty()).then_some((at / PAGE as u64, start, range))
+    })
+}
+
+impl StorageBackend for File {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.content.lock().unwrap().length)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        let content = self.content.lock().unwrap();
+        if offset + out.len() as u64 > content.length {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+        for (page, start, range) in pieces(offset, out.len()) {
+            let page = content.pages.get(&page).map_or(&[0; PAGE], |page| page);
+            out[range.clone()].copy_from_slice(&page[start..][..range.len()]);
+        }
+        Ok(())
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        let mut content = self.content.lock().unwrap();
+        content.length = length;
+        content.pages.split_off(&length.div_ceil(PAGE as u64));
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        let mut drive = self.mount.drive.lock().unwrap();
+        if drive.boot == self.mount.boot {
+            drive.synced.0.insert(self.name.clone(), self.content.lock().unwrap().clone());
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.check_space()?;
+        let mut content = self.content.lock().unwrap();
+        content.length = content.length.max(offset + data.len() as u64);
+        for (page, start, range) in pieces(offset, data.len()) {
+            let page = content.pages.entry(page).or_insert_with(|| Arc::new([0; PAGE]));
+            Arc::make_mut(page)[start..][..range.len()].copy_from_slice(&data[range]);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! One live connection: writing, reading, and noticing that the peer has gone silent.
+//!
+//! Silence is counted in ticks, not measured in time. A node that was itself paused sees one tick however
+//! long the pause, and so reads what its peers sent meanwhile before it judges them.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Mutex;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwall_model::Role;
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+
+use super::framing::{Assembler, KEEPALIVE, TooLong};
+use super::mesh::{Mesh, Stream, message_limit};
+use super::outbox::Outbox;
+use super::{Event, Frame, Peer};
+
+const TICK: Duration = Duration::from_millis(300);
+/// A keepalive goes after 600 to 900 ms of sending nothing. Pings and heartbeats come sooner, so only the
+/// connections between replicas usually need one.
+const KEEPALIVE_TICKS: u8 = 3;
+/// A peer is given up after 1.8 to 2.1 s of silence.
+const SILENT_TICKS: u8 = 7;
+/// A write buffer that has grown past this is freed once it is empty.
+const KEPT_BUFFER: usize = 8 << 10;
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum End {
+    #[error("it closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it was silent for two seconds")]
+    Silent,
+    #[error("it fell too far behind in reading")]
+    Behind,
+    #[error(transparent)]
+    TooLong(#[from] TooLong),
+    #[error("it sent a message that cannot be read: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("it sent a message that a {0} may not send to this node")]
+    Forbidden(Role),
+    #[error("it connected again")]
+    Replaced,
+    #[error("it is no longer a member")]
+    Retired,
+}
+
+impl End {
+    /// The metric's label.
+    pub(super) fn cause(&self) -> &'static str {
+        match self {
+            Self::Closed | Self::Io(_) => "closed",
+            Self::Silent => "silent",
+            Self::Behind => "behind",
+            Self::TooLong(_) | Self::Malformed(_) => "malformed",
+            Self::Forbidden(_) => "forbidden",
+            Self::Replaced => "replaced",
+            Self::Retired => "retired",
+        }
+    }
+}
+
+pub(super) struct Connection<'a> {
+    stream: Box<dyn Stream>,
+    outbox: &'a Mutex<Option<Outbox>>,
+    assembler: Assembler,
+    out: Vec<u8>,
+    written: usize,
+    unflushed: bool,
+    ticker: Interval,
+    ticks_since_write: u8,
+    ticks_since_read: u8,
+}
+
+impl<'a> Connection<'a> {
+    /// All of a node's connections tick together, counting from `origin`, so that it wakes once for them.
+    pub(super) fn new(
+        stream: Box<dyn Stream>,
+        peer: &Peer,
+        outbox: &'a Mutex<Option<Outbox>>,
+        origin: Instant,
+    ) -> Self {
+        let past = Duration::from_nanos((origin.elapsed().as_nanos() % TICK.as_nanos()) as u64);
+        let mut ticker = tokio::time::interval_at(Instant::now() + (TICK - past), TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        Self {
+            stream,
+            outbox,
+            assembler: Assembler::new(message_limit(peer.role)),
+            out: Vec::new(),
+            written: 0,
+            unflushed: false,
+            ticker,
+            ticks_since_write: 0,
+            ticks_since_read: 0,
+        }
+    }
+
+    /// Moves messages both ways until the connection ends.
+    pub(super) async fn run(&mut self, mesh: &Mesh, peer: &Peer) -> End {
+        loop {
+            if let Err(end) = self.deliver_one(mesh, peer).await {
+                return end;
+            }
+        }
+    }
+
+    async fn deliver_one(&mut self, mesh: &Mesh, peer: &Peer) -> Result<(), End> {
+        let bytes = poll_fn(|context| {
+            self.tend(context)?;
+            self.poll_read(context)
+        })
+        .await?;
+        mesh.metrics.received_messages.inc();
+        mesh.metrics.received_bytes.inc_by(bytes.len() as u64);
+        let message = Frame(bytes).decode()?;
+        if !message.allowed(peer.role, mesh.me.role) {
+            return Err(End::Forbidden(peer.role));
+        }
+        if let Err(TrySendError::Full(event)) = mesh.inbox.try_send(Event::Message(peer.clone(), message)) {
+            // The peer is not to blame for the silence while this node is not reading.
+            let write_meanwhile = poll_fn(|context| {
+                self.ticks_since_read = 0;
+                self.tend(context).err().map_or(Poll::Pending, Poll::Ready)
+            });
+            tokio::select! {
+                biased;
+                _ = mesh.inbox.send(event) => {}
+                end = write_meanwhile => return Err(end),
+            }
+        }
+        Ok(())
+    }
+
+    /// Does everything but read.
+    fn tend(&mut self, context: &mut Context<'_>) -> Result<(), End> {
+        while self.ticker.poll_tick(context).is_ready() {
+            self.ticks_since_write = self.ticks_since_write.saturating_add(1);
+            self.ticks_since_read += 1;
+            if self.ticks_since_read >= SILENT_TICKS {
+                return Err(End::Silent);
+            }
+        }
+        if self.with_outbox(|outbox| outbox.poll_overflowed(context.waker())) {
+            return Err(End::Behind);
+        }
+        match self.poll_write(context) {
+            Poll::Ready(Err(error)) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes until nothing is left or the stream is full.
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            while self.written < self.out.len() {
+                self.written +=
+                    ready!(Pin::new(&mut self.stream).poll_write(context, &self.out[self.written..]))?;
+                (self.unflushed, self.ticks_since_write) = (true, 0);
+            }
+            // Flushing first leaves the choice of lane as late as it can be.
+            if self.unflushed {
+                ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+                self.unflushed = false;
+            }
+            let mut out = std::mem::take(&mut self.out);
+            out.clear();
+            self.with_outbox(|outbox| outbox.fill(&mut out));
+            if out.is_empty() && self.ticks_since_write >= KEEPALIVE_TICKS {
+                out.extend(KEEPALIVE);
+            }
+            if !out.is_empty() || out.capacity() <= KEPT_BUFFER {
+                self.out = out;
+            }
+            self.written = 0;
+            if self.out.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, End>> {
+        loop {
+            let buffer = match ready!(Pin::new(&mut self.stream).poll_fill_buf(context)) {
+                Ok([]) => return Poll::Ready(Err(End::Closed)),
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                    return Poll::Ready(Err(End::Closed));
+                }
+                buffer => buffer?,
+            };
+            let mut rest = buffer;
+            let message = self.assembler.feed(&mut rest)?;
+            let used = buffer.len() - rest.len();
+            Pin::new(&mut self.stream).consume(used);
+            self.ticks_since_read = 0;
+            if let Some(message) = message {
+                return Poll::Ready(Ok(message));
+            }
+        }
+    }
+
+    fn with_outbox<T>(&self, action: impl FnOnce(&mut Outbox) -> T) -> T {
+        action(self.outbox.lock().unwrap().as_mut().expect("a connection has an outbox while it runs"))
+    }
+}

@@ -1,0 +1,290 @@
+//! A node's connections: who they are with, who dials, and making them again.
+//!
+//! Each peer has one task, which holds at most one connection at a time. That is why its `Up` and `Down`
+//! events alternate.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::Duration;
+
+use floodwall_model::{Member, NodeName, Role};
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::connection::{Connection, End};
+use super::framing::KEEPALIVE;
+use super::metrics::Metrics;
+use super::outbox::Outbox;
+use super::{Event, Frame, Inbox, Lane, Net, Peer};
+use crate::Monitor;
+
+/// The pause between attempts to connect doubles from the first of these to the second.
+const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
+/// The pause after reaching a node that would not have the connection. Each such attempt costs a handshake.
+const RETRY_REFUSED: Duration = Duration::from_millis(500);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// An authenticated byte stream to a peer.
+pub(crate) trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub(crate) type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
+
+/// The network seam, with [`Mesh::accept`] as its other end.
+pub(crate) trait Dial: Send + Sync {
+    /// Connects to `address`, and fails unless it is `peer` that answers.
+    fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a>;
+}
+
+/// The longest message that a role may send, and the most that it queues in a lane for one peer.
+pub(super) fn message_limit(role: Role) -> usize {
+    match role {
+        Role::Collector | Role::Enforcer => 16 << 20,
+        Role::Aggregator | Role::Controller => 256 << 20,
+    }
+}
+
+/// Whether `from` opens the connection to `to`. Of two nodes that talk, exactly one does.
+fn dials(from: &Member, to: &Member) -> bool {
+    match (from.role, to.role) {
+        (Role::Controller, Role::Controller) => from.name < to.name,
+        (Role::Aggregator, Role::Aggregator) => from.shard == to.shard && from.name < to.name,
+        (Role::Collector, Role::Aggregator) | (_, Role::Controller) => true,
+        _ => false,
+    }
+}
+
+pub(crate) struct Mesh {
+    pub(super) me: Member,
+    pub(super) inbox: mpsc::Sender<Event>,
+    pub(super) metrics: Metrics,
+    dial: Box<dyn Dial>,
+    origin: Instant,
+    /// The members that the node was started with.
+    configured: Vec<Member>,
+    /// Configured controllers that no plan has listed yet. A node whose plan is older than they are must
+    /// still be able to learn the newer one from them.
+    unlisted: Mutex<Vec<Member>>,
+    links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
+    /// `None` once stopped.
+    tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+/// A node that is, or has been, a peer.
+struct Link {
+    /// `None` while it is not a member.
+    member: watch::Sender<Option<Member>>,
+    accepted: mpsc::Sender<Box<dyn Stream>>,
+    /// `None` while it is not connected.
+    outbox: Mutex<Option<Outbox>>,
+}
+
+impl Mesh {
+    /// Starts connecting to those of `members` that this node dials.
+    pub(crate) fn start(
+        me: Member,
+        members: Vec<Member>,
+        dial: Box<dyn Dial>,
+        monitor: &Monitor,
+    ) -> (Arc<Self>, Net, Inbox) {
+        let (sender, inbox) = Inbox::channel();
+        let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
+        let mesh = Arc::new(Self {
+            me,
+            inbox: sender,
+            metrics: Metrics::register(monitor),
+            dial,
+            origin: Instant::now(),
+            configured: members,
+            unlisted: Mutex::new(controllers),
+            links: RwLock::default(),
+            tasks: Some(JoinSet::new()).into(),
+        });
+        mesh.admit(mesh.configured.iter());
+        (mesh.clone(), Net(mesh), inbox)
+    }
+
+    /// Closes every connection, for good.
+    pub(crate) fn stop(&self) {
+        self.tasks.lock().unwrap().take();
+        self.links.write().unwrap().clear();
+    }
+
+    /// Takes a connection that `peer` opened. It is dropped unless that is a member that dials this node.
+    pub(crate) fn accept(&self, peer: &Peer, stream: Box<dyn Stream>) {
+        let links = self.links.read().unwrap();
+        let expected = |member: &Member| member.role == peer.role && dials(member, &self.me);
+        match links.get(&peer.name).filter(|link| link.member.borrow().as_ref().is_some_and(expected)) {
+            Some(link) => drop(link.accepted.try_send(stream)),
+            None => drop(self.metrics.refused.inc()),
+        }
+    }
+
+    pub(super) fn send(&self, to: &str, frame: &Frame, lane: Lane) -> bool {
+        let queued = self.with_outbox(to, |outbox| outbox.push(lane, &frame.0)) == Some(true);
+        if queued {
+            self.metrics.sent_messages.inc();
+            self.metrics.sent_bytes.inc_by(frame.0.len() as u64);
+        }
+        queued
+    }
+
+    pub(super) fn backlog(&self, to: &str) -> Option<usize> {
+        self.with_outbox(to, |outbox| outbox.bytes())
+    }
+
+    pub(super) fn connected(&self, role: Role) -> Vec<NodeName> {
+        let wanted = |link: &Link| {
+            link.member.borrow().as_ref().is_some_and(|member| member.role == role)
+                && link.outbox.lock().unwrap().is_some()
+        };
+        self.links
+            .read()
+            .unwrap()
+            .iter()
+            .filter(|(_, link)| wanted(link))
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
+    pub(super) fn set_members(self: &Arc<Self>, members: &[Member]) {
+        let mut unlisted = self.unlisted.lock().unwrap();
+        unlisted.retain(|controller| members.iter().all(|member| member.name != controller.name));
+        self.admit(members.iter().chain(&*unlisted));
+    }
+
+    fn with_outbox<T>(&self, to: &str, action: impl FnOnce(&mut Outbox) -> T) -> Option<T> {
+        self.links.read().unwrap().get(to)?.outbox.lock().unwrap().as_mut().map(action)
+    }
+
+    fn admit<'a>(self: &Arc<Self>, members: impl Iterator<Item = &'a Member>) {
+        let talks = |member: &&Member| dials(&self.me, member) || dials(member, &self.me);
+        let peers: BTreeMap<_, _> = members.filter(talks).map(|member| (&member.name, member)).collect();
+        let Some(tasks) = &mut *self.tasks.lock().unwrap() else { return };
+        let mut links = self.links.write().unwrap();
+        for name in peers.keys() {
+            links.entry((*name).clone()).or_insert_with(|| {
+                let (accepted, incoming) = mpsc::channel(2);
+                let link = Arc::new(Link { member: watch::Sender::new(None), accepted, outbox: None.into() });
+                tasks.spawn(self.clone().tend(link.clone(), incoming));
+                link
+            });
+        }
+        for (name, link) in links.iter() {
+            let member = peers.get(name).copied().cloned();
+            link.member.send_if_modified(|known| std::mem::replace(known, member) != *known);
+        }
+    }
+
+    /// A peer's task.
+    async fn tend(self: Arc<Self>, link: Arc<Link>, mut incoming: mpsc::Receiver<Box<dyn Stream>>) {
+        let mut membership = link.member.subscribe();
+        let mut replacement = None;
+        loop {
+            let member = membership.borrow_and_update().clone();
+            let stream = tokio::select! {
+                biased;
+                _ = membership.changed() => continue,
+                Some(stream) = self.connect(member.as_ref(), replacement.take(), &mut incoming) => stream,
+            };
+            let Some(peer) = member.as_ref().map(Peer::from) else { continue };
+            self.open(&link, &peer).await;
+            let mut connection = Connection::new(stream, &peer, &link.outbox, self.origin);
+            // A new address leaves a working connection alone: the certificate says who it is with.
+            let retired =
+                |member: &Option<Member>| member.as_ref().is_none_or(|member| member.role != peer.role);
+            let end = tokio::select! {
+                biased;
+                _ = membership.wait_for(retired) => End::Retired,
+                Some(stream) = incoming.recv() => {
+                    replacement = Some(stream);
+                    End::Replaced
+                }
+                end = connection.run(&self, &peer) => end,
+            };
+            drop(connection);
+            self.close(&link, peer, &end).await;
+            if replacement.is_none() {
+                sleep(RETRY.0).await;
+            }
+        }
+    }
+
+    async fn open(&self, link: &Link, peer: &Peer) {
+        tracing::debug!(peer = &*peer.name, "connected");
+        *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
+        self.metrics.peers.inc();
+        let _ = self.inbox.send(Event::Up(peer.clone())).await;
+    }
+
+    async fn close(&self, link: &Link, peer: Peer, end: &End) {
+        tracing::info!(peer = &*peer.name, cause = %end, "disconnected");
+        *link.outbox.lock().unwrap() = None;
+        self.metrics.peers.dec();
+        self.metrics.disconnects.get_or_create(&[("cause", end.cause())]).inc();
+        let _ = self.inbox.send(Event::Down(peer)).await;
+    }
+
+    /// Waits for a connection with `member`, made from whichever side dials. The side that accepts greets
+    /// with a keepalive, because a TLS client finishes its handshake before it knows that it is welcome.
+    async fn connect(
+        &self,
+        member: Option<&Member>,
+        mut accepted: Option<Box<dyn Stream>>,
+        incoming: &mut mpsc::Receiver<Box<dyn Stream>>,
+    ) -> Option<Box<dyn Stream>> {
+        let member = member?;
+        if dials(&self.me, member) {
+            return Some(self.dial_until_welcome(member).await);
+        }
+        loop {
+            let mut stream = match accepted.take() {
+                Some(stream) => stream,
+                None => incoming.recv().await?,
+            };
+            if stream.write_all(&KEEPALIVE).await.is_ok() && stream.flush().await.is_ok() {
+                return Some(stream);
+            }
+        }
+    }
+
+    /// Tries the plan's address and the configured one in turn, since either may be the newer.
+    async fn dial_until_welcome(&self, member: &Member) -> Box<dyn Stream> {
+        let peer = Peer::from(member);
+        let configured = self.configured.iter().find(|configured| configured.name == member.name);
+        let mut addresses = [&member.peer, &configured.unwrap_or(member).peer];
+        let (mut pause, mut warned) = (RETRY.0, false);
+        loop {
+            let error = match timeout(DIAL_TIMEOUT, self.dial_once(&peer, addresses[0])).await {
+                Ok(Ok(stream)) => return stream,
+                Ok(Err(error)) => error,
+                Err(elapsed) => elapsed.into(),
+            };
+            let refused =
+                matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied);
+            // Peers that start together refuse each other for a moment, which is not worth a line.
+            if (refused || pause == RETRY.1) && !std::mem::replace(&mut warned, true) {
+                tracing::warn!(peer = &*peer.name, address = addresses[0], %error, "cannot connect; still trying");
+            }
+            sleep(if refused { RETRY_REFUSED } else { pause }).await;
+            pause = (pause * 2).min(RETRY.1);
+            addresses.reverse();
+        }
+    }
+
+    async fn dial_once(&self, peer: &Peer, address: &str) -> io::Result<Box<dyn Stream>> {
+        let mut stream = self.dial.dial(peer, address).await?;
+        match stream.read_exact(&mut KEEPALIVE.clone()).await {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                "it does not count this node as a member",
+            )),
+            greeting => greeting.map(|_| stream),
+        }
+    }
+}

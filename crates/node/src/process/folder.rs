@@ -1,0 +1,72 @@
+//! A node's data folder.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use redb::{Builder, Database, DatabaseError};
+
+use super::StartError;
+use crate::disk::{Job, Storage};
+
+/// A process that has just been killed holds its lock until the kernel has torn it down.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_RETRY: Duration = Duration::from_millis(20);
+
+/// A data folder that this process has to itself.
+pub(super) struct Folder {
+    path: PathBuf,
+    /// The folder itself, locked.
+    handle: File,
+}
+
+impl Folder {
+    /// Makes the folder if it is gone, and locks it.
+    pub(super) async fn lock(path: PathBuf) -> Result<Self, StartError> {
+        let failed = |source| StartError::Folder { path: path.clone(), source };
+        let handle = make(&path).map_err(failed)?;
+        let give_up = tokio::time::Instant::now() + LOCK_PATIENCE;
+        loop {
+            match handle.try_lock() {
+                Ok(()) => return Ok(Self { path, handle }),
+                Err(TryLockError::Error(error)) => return Err(failed(error)),
+                Err(_) if tokio::time::Instant::now() >= give_up => return Err(StartError::InUse(path)),
+                Err(_) => tokio::time::sleep(LOCK_RETRY).await,
+            }
+        }
+    }
+}
+
+/// Makes a folder and those above it, each synced into its parent so that a power cut cannot undo it.
+fn make(path: &Path) -> io::Result<File> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    for parent in path.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    File::open(path)
+}
+
+impl Storage for Folder {
+    /// A new database is made under another name. A crash while its header is written would otherwise leave
+    /// a file that redb refuses for ever.
+    fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError> {
+        let path = self.path.join(format!("{name}.redb"));
+        if path.try_exists()? {
+            return builder.create(path);
+        }
+        let draft = path.with_extension("new");
+        File::create(&draft)?;
+        let database = builder.create(&draft)?;
+        std::fs::rename(draft, path)?;
+        self.handle.sync_all()?;
+        Ok(database)
+    }
+
+    fn run(&self, job: Job) {
+        tokio::task::spawn_blocking(job);
+    }
+}

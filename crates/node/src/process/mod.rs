@@ -1,0 +1,124 @@
+//! A node as a process: its log, its runtime, and an [`Env`] of sockets, files and the machine's clocks.
+
+mod folder;
+mod oscillator;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{Member, NodeName, Role};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::certs::{CertError, Credentials};
+use crate::net::Mesh;
+use crate::{Clock, Disk, Env, Monitor, Peer};
+
+/// A controller's API and its rules get separate threads. Every other role runs on one.
+const CONTROLLER_THREADS: usize = 4;
+/// Threads for offloaded work. More work than this waits its turn.
+const BLOCKING_THREADS: usize = 16;
+/// How long writes that are under way get to finish when a node is told to stop.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
+const DEFAULT_LOG: &str = "info,openraft=error";
+
+/// What a process needs to become a node.
+pub struct Settings {
+    pub me: Member,
+    /// The members that the configuration names. They stand until the first plan comes.
+    pub members: Vec<Member>,
+    pub credentials: Credentials,
+    pub data_dir: PathBuf,
+    /// Where to listen for other nodes. Only aggregators and controllers do.
+    pub peer_listen: SocketAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use the data folder {}", path.display())]
+    Folder { path: PathBuf, source: io::Error },
+    #[error("another process is using the data folder {}; is this node running already?", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot listen for other nodes on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Credentials(#[from] CertError),
+    #[error("the certificate was not made for the {role} {name}")]
+    WrongCertificate { name: NodeName, role: Role },
+}
+
+/// Locks the data folder, and starts listening and connecting.
+pub async fn start(settings: Settings) -> Result<Env, StartError> {
+    let Settings { me, members, credentials, data_dir, peer_listen } = settings;
+    if credentials.holder()? != Some(Peer::from(&me)) {
+        return Err(StartError::WrongCertificate { name: me.name, role: me.role });
+    }
+    let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir).await?));
+    let (dialler, acceptor) = (tls::Dialler::new(&credentials)?, tls::acceptor(&credentials)?);
+    let listener = matches!(me.role, Role::Aggregator | Role::Controller).then(|| tls::listen(peer_listen));
+    let listener =
+        listener.transpose().map_err(|source| StartError::Listen { address: peer_listen, source })?;
+
+    let clock = Clock::new(oscillator::Machine::start(&me.name));
+    let monitor = Monitor::new(&clock);
+    let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
+    let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
+    if let Some(listener) = listener {
+        tokio::spawn(tls::accept(listener, acceptor, mesh));
+    }
+    Ok(Env { me, controllers, net, inbox, clock, disk, rng: StdRng::from_os_rng(), monitor })
+}
+
+/// Runs a node until it fails, or until SIGTERM or SIGINT, which drop it and close its databases.
+pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Result<(), E>>) -> Result<(), E> {
+    // The usual soft limit of 1,024 descriptors is fewer than a large cluster's connections.
+    let hard = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard }).map_err(io::Error::from)?;
+
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if role == Role::Controller {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(CONTROLLER_THREADS);
+    }
+    let runtime = builder.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            biased;
+            outcome = node => return outcome,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        Ok(())
+    });
+    runtime.shutdown_timeout(STOP_PATIENCE);
+    outcome
+}
+
+/// Logs to standard error. `FLOODWALL_LOG` sets the levels, as in `warn,floodwall_node=debug`, and
+/// `FLOODWALL_LOG_FORMAT=json` makes each line a JSON object.
+pub fn init_logging() {
+    let asked = std::env::var("FLOODWALL_LOG").ok().map(|levels| levels.parse::<Targets>());
+    let levels = match &asked {
+        Some(Ok(levels)) => levels.clone(),
+        _ => DEFAULT_LOG.parse().expect("the default levels parse"),
+    };
+    // A closed standard error is no reason for a node to stop, which reporting it there would make it do.
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let json = std::env::var("FLOODWALL_LOG_FORMAT").is_ok_and(|format| format == "json");
+    let lines = if json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
+    tracing_subscriber::registry().with(lines).with(levels).init();
+    if let Some(Err(error)) = asked {
+        tracing::warn!(%error, "FLOODWALL_LOG is not a list of levels, so the default applies");
+    }
+}

@@ -1,0 +1,64 @@
+//! The machine's clocks.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::clock::Oscillator;
+
+/// For tests: names a folder in which a file called after a node holds the milliseconds by which that node's
+/// wall clock is to be wrong.
+const SKEW_VARIABLE: &str = "FLOODWALL_CLOCK_SKEW_DIR";
+const SKEW_POLL: Duration = Duration::from_millis(100);
+
+pub(super) struct Machine {
+    origin: Instant,
+    skew_us: AtomicI64,
+}
+
+impl Machine {
+    pub(super) fn start(node: &str) -> Arc<Self> {
+        let machine = Arc::new(Self { origin: Instant::now(), skew_us: AtomicI64::new(0) });
+        if let Some(folder) = std::env::var_os(SKEW_VARIABLE) {
+            let file = PathBuf::from(folder).join(node);
+            machine.read_skew(&file);
+            let machine = machine.clone();
+            tokio::spawn(async move {
+                loop {
+                    tokio::time::sleep(SKEW_POLL).await;
+                    machine.read_skew(&file);
+                }
+            });
+        }
+        machine
+    }
+
+    /// No file means no skew. A file that is half written changes nothing.
+    fn read_skew(&self, file: &Path) {
+        if let Ok(ms) = std::fs::read_to_string(file).map_or(Ok(0), |text| text.trim().parse::<i64>()) {
+            self.skew_us.store(ms.saturating_mul(1000), Relaxed);
+        }
+    }
+}
+
+impl Oscillator for Machine {
+    fn monotonic(&self) -> i64 {
+        self.origin.elapsed().as_micros() as i64
+    }
+
+    fn wall(&self) -> i64 {
+        let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        (unix.as_micros() as i64).saturating_add(self.skew_us.load(Relaxed))
+    }
+
+    /// rustix asks the kernel without the C library, so this matches the kernel's stamps even where something
+    /// such as libfaketime has changed what the process is told.
+    fn kernel_wall(&self) -> i64 {
+        let time = clock_gettime(ClockId::Realtime);
+        time.tv_sec * 1_000_000 + time.tv_nsec / 1000
+    }
+}

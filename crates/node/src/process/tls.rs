@@ -1,0 +1,112 @@
+//! Connections between nodes: TCP under mutual TLS.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::rustls::CommonState;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Peer;
+use crate::certs::{self, CertError, Credentials};
+use crate::net::{Dial, Dialling, Mesh, Stream};
+
+/// The kernel would wait a second before it resent a lost SYN, and then longer each time.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// While this many handshakes are under way, new connections wait in the kernel's backlog.
+const MAX_HANDSHAKES: usize = 1024;
+const BACKLOG: u32 = 4096;
+/// The kernel holds no more unsent bytes than this, so an urgent message waits behind little bulk.
+const UNSENT_BYTES: u32 = 64 << 10;
+/// rustls alone would ask the kernel for 4 KiB at a time.
+const READ_BUFFER: usize = 16 << 10;
+
+/// Peers agree on the wire format's version as their application protocol, or the handshake fails.
+fn protocol() -> Vec<u8> {
+    format!("floodwall/{}", floodwall_wire::VERSION).into_bytes()
+}
+
+pub(super) struct Dialler(TlsConnector);
+
+impl Dialler {
+    pub(super) fn new(credentials: &Credentials) -> Result<Self, CertError> {
+        let mut config = credentials.peer_client()?;
+        config.alpn_protocols = vec![protocol()];
+        Ok(Self(Arc::new(config).into()))
+    }
+}
+
+impl Dial for Dialler {
+    fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a> {
+        Box::pin(async move {
+            let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+            let name = ServerName::try_from(certs::SERVER_NAME).expect("the server name is a DNS name");
+            let stream = self.0.connect(name, tune(tcp)?).await?;
+            let found = identify(stream.get_ref().1)?;
+            if found != *peer {
+                return Err(invalid(format!("the {} {} answers there", found.role, found.name)));
+            }
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+}
+
+pub(super) fn acceptor(credentials: &Credentials) -> Result<TlsAcceptor, CertError> {
+    let mut config = credentials.peer_server()?;
+    config.alpn_protocols = vec![protocol()];
+    Ok(Arc::new(config).into())
+}
+
+pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Hands every connection that proves who it is to the mesh.
+pub(super) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mesh: Arc<Mesh>) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        // axum's accept waits and tries again when the process is out of file descriptors.
+        let (tcp, from) = axum::serve::Listener::accept(&mut listener).await;
+        let (acceptor, mesh) = (acceptor.clone(), mesh.clone());
+        tokio::spawn(async move {
+            if let Err(error) = handshake(tcp, &acceptor, &mesh).await {
+                tracing::debug!(%from, %error, "a handshake failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Mesh) -> io::Result<()> {
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(tune(tcp)?)).await??;
+    mesh.accept(&identify(stream.get_ref().1)?, Box::new(stream));
+    Ok(())
+}
+
+fn tune(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    tcp.set_nodelay(true)?;
+    socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    Ok(BufReader::with_capacity(READ_BUFFER, tcp))
+}
+
+fn identify(session: &CommonState) -> io::Result<Peer> {
+    if session.alpn_protocol() != Some(&protocol()) {
+        return Err(invalid("it stated no wire version".into()));
+    }
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    certificate.and_then(certs::holder).ok_or_else(|| invalid("its certificate names no node".into()))
+}
+
+fn invalid(problem: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem)
+}
