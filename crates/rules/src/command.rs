@@ -30,6 +30,9 @@ pub enum Command {
     Pause(bool),
     /// The hooks have had every event up to this sequence number.
     Delivered(u64),
+    /// Raises the rule set's version above this one, which edges still have from controllers that lost
+    /// their disks.
+    Outrank(u64),
 }
 
 /// An operator's own rule.

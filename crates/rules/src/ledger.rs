@@ -69,6 +69,7 @@ impl Ledger {
                 self.version = version::after_restriction(self.version);
             }
             Command::Delivered(through) => self.journal.delivered(*through),
+            Command::Outrank(other) => self.version = self.version.max(version::after_restriction(*other)),
         }
         Ok(None)
     }

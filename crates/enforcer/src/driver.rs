@@ -1,0 +1,187 @@
+//! The enforcer's event loop.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use floodwall_model::{Instant, Role, Time};
+use floodwall_node::{Env, Input, Offloaded, RuleSet, Uplink};
+use floodwall_wire::Message;
+use serde_json::json;
+use tokio::sync::watch;
+
+use crate::installed::Installed;
+use crate::metrics::Metrics;
+use crate::store::{Saved, Store, StoreError};
+use crate::wanted::{Authority, Order, Wanted};
+use crate::{Handle, Settings};
+
+/// Installations are reported no more often than this, or a burst of rules at hundreds of edges would keep
+/// the controllers from their evidence.
+const REPORT_GAP: Duration = Duration::from_millis(100);
+/// A new set is saved this much later, once the rush to install it is over.
+const SAVE_DELAY: Duration = Duration::from_millis(200);
+/// And no more often than this.
+const SAVE_GAP: Duration = Duration::from_secs(1);
+
+/// Opens the enforcer's disk. The future is the node; it never returns.
+pub async fn start(env: Env, settings: Settings) -> Result<(Handle, impl Future<Output = Infallible>), StoreError> {
+    let (store, saved) = Store::open(&env.disk).await?;
+    let mut installed = Installed::default();
+    let saved = saved.map(|saved| {
+        for (filter, installed_at) in &saved.filters {
+            if let Some((filter, at)) = settings.as_held(&Arc::new(filter.clone())).zip(*installed_at) {
+                installed.insert(filter, at);
+            }
+        }
+        let filters = saved.filters.into_iter().map(|(filter, _)| (filter.rule_id.clone(), filter));
+        Arc::new(RuleSet { version: saved.version, filters: filters.collect() })
+    });
+    let handle = Handle {
+        installed: Arc::new(Mutex::new(installed)),
+        clock: env.clock.clone(),
+        metrics: Metrics::register(&env.monitor),
+        has_counters: settings.has_counters(),
+    };
+    Ok((handle.clone(), run(env, settings, handle, store, saved)))
+}
+
+async fn run(env: Env, settings: Settings, handle: Handle, store: Store, saved: Option<Arc<RuleSet>>) -> Infallible {
+    let uplink = Uplink::start(env).await;
+    let (orders, for_edge) = watch::channel(None);
+    let (done, news) = watch::channel(());
+    let driver = Driver {
+        saved_version: saved.as_ref().map(|saved| saved.version),
+        wanted: Wanted::new(uplink.plans().newest().clone(), saved),
+        uplink,
+        handle: handle.clone(),
+        orders,
+        store,
+        saving: None,
+        save_at: None,
+        saved_at: Instant::default(),
+        reported: (Instant::default(), Time::default()),
+    };
+    tokio::select! {
+        biased;
+        never = driver.run(news) => never,
+        never = settings.keep(for_edge, handle, done) => never,
+    }
+}
+
+struct Driver {
+    uplink: Uplink,
+    wanted: Wanted,
+    handle: Handle,
+    orders: watch::Sender<Option<Order>>,
+    store: Store,
+    saving: Option<Offloaded<Result<(), StoreError>>>,
+    saved_version: Option<u64>,
+    save_at: Option<Instant>,
+    saved_at: Instant,
+    reported: (Instant, Time),
+}
+
+impl Driver {
+    /// `news` changes whenever the edge has carried out an order, or failed to.
+    async fn run(mut self, mut news: watch::Receiver<()>) -> Infallible {
+        let clock = self.handle.clock.clone();
+        loop {
+            while let Some(input) = self.uplink.try_next() {
+                self.handle_input(input);
+            }
+            let wake_at = self.act(clock.instant(), clock.now());
+            let saved = async { Some(self.saving.as_mut()?.await) };
+            tokio::select! {
+                biased;
+                input = self.uplink.next() => self.handle_input(input),
+                Ok(()) = news.changed() => {}
+                Some(result) = saved => self.handle_saved(result),
+                () = clock.sleep_until(wake_at) => {}
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let clock = &self.handle.clock;
+        match input {
+            Input::Plans(plans) => self.wanted.handle_plan(plans.newest().clone()),
+            Input::Message(_, Message::Provisional(provisional)) => {
+                self.follow_rules();
+                let clock = &self.handle.clock;
+                self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
+            }
+            Input::Up(_) => self.report(clock.instant(), clock.now()),
+            Input::Rules(_) | Input::Down(_) | Input::Message(..) => {}
+        }
+    }
+
+    /// Of several sets that arrived together, only the newest is looked at.
+    fn follow_rules(&mut self) {
+        let controllers = self.uplink.plans().newest().with_role(Role::Controller);
+        let is_current = self.wanted.authority() == Authority::Current || 2 * self.uplink.rule_sources() > controllers.count();
+        if let Some(set) = self.uplink.rules() {
+            self.wanted.handle_rules(set, if is_current { Authority::Current } else { Authority::Heard });
+        }
+    }
+
+    /// Does what is due, and returns when to look again.
+    fn act(&mut self, instant: Instant, now: Time) -> Instant {
+        self.follow_rules();
+        self.wanted.handle_tick(instant);
+        if let Some(order) = self.wanted.poll_order() {
+            self.orders.send_replace(Some(order));
+        }
+        let has_news = self.handle.installed().has_news();
+        let news_due = self.reported.0 + REPORT_GAP;
+        if now.epoch() != self.reported.1.epoch() || (has_news && instant >= news_due) {
+            self.report(instant, now);
+        }
+        self.save(instant);
+
+        let next_second = instant + Duration::from_millis(Time::start_of(now.epoch() + 1).ms_since(now) as u64);
+        let news_due = (has_news && instant < news_due).then_some(news_due);
+        [news_due, self.save_at].into_iter().flatten().fold(next_second, Instant::min)
+    }
+
+    fn report(&mut self, instant: Instant, now: Time) {
+        self.reported = (instant, now);
+        let (env, metrics, refused) = (&self.uplink.env, &self.handle.metrics, self.wanted.refused());
+        let mut installed = self.handle.installed();
+        let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
+        let trouble = installed.failure.clone().or(refusal);
+
+        metrics.filters.set(installed.entries.len() as i64);
+        metrics.provisional.set(self.wanted.provisional_count() as i64);
+        metrics.refused.set(refused.len() as i64);
+        metrics.failing.set(installed.failure.is_some().into());
+        let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version.is_some();
+        env.monitor.set_ready(has_caught_up && installed.failure.is_none());
+        env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
+        env.net.broadcast_role(Role::Controller, &Message::Edge(installed.report(now, trouble)));
+    }
+
+    fn save(&mut self, instant: Instant) {
+        let unsaved = self.wanted.committed().filter(|set| Some(set.version) != self.saved_version);
+        let Some(set) = unsaved.filter(|_| self.saving.is_none()) else { return };
+        if instant < *self.save_at.get_or_insert((instant + SAVE_DELAY).max(self.saved_at + SAVE_GAP)) {
+            return;
+        }
+        let installed = self.handle.installed();
+        let filters = set.filters.values().map(|filter| {
+            (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
+        });
+        self.saving = Some(self.store.save(Saved { version: set.version, filters: filters.collect() }));
+        (self.saved_version, self.save_at, self.saved_at) = (Some(set.version), None, instant);
+    }
+
+    fn handle_saved(&mut self, result: Result<(), StoreError>) {
+        self.saving = None;
+        if let Err(error) = result {
+            if self.handle.metrics.save_failures.inc().is_multiple_of(60) {
+                tracing::error!(%error, "the rule set is installed, but would not survive a restart");
+            }
+            self.saved_version = None;
+        }
+    }
+}

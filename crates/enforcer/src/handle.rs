@@ -1,0 +1,137 @@
+//! The edge as seen from outside the node's event loop: by its HTTP API, or by a simulation.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use floodwall_model::{Action, Class, Filter, Protocol, RuleId, Time, Volume};
+use floodwall_node::Clock;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::installed::Installed;
+use crate::metrics::Metrics;
+
+/// A handle on what an enforcer's edge holds.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) installed: Arc<Mutex<Installed>>,
+    pub(crate) clock: Clock,
+    pub(crate) metrics: Metrics,
+    /// The back end reads the edge's own counters, so reports from outside would count twice.
+    pub(crate) has_counters: bool,
+}
+
+/// A filter that the edge holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InstalledFilter {
+    pub filter: Arc<Filter>,
+    pub installed_at: Time,
+    /// What it has dropped since the enforcer started.
+    pub dropped: Volume,
+}
+
+impl Handle {
+    /// What the edge drops now, by target.
+    pub fn filters(&self) -> Vec<InstalledFilter> {
+        let installed = self.installed();
+        let filters = installed.entries.values().map(|entry| InstalledFilter {
+            filter: entry.filter.clone(),
+            installed_at: entry.installed_at,
+            dropped: entry.meter.total,
+        });
+        filters.collect()
+    }
+
+    /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
+    pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
+        let (mut installed, now) = (self.installed(), self.clock.instant());
+        let known = drops.into_iter().filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now));
+        known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count()
+    }
+
+    /// `/api/v1/filters` and `/api/v1/drops`. The caller adds the check of the token.
+    pub fn routes(&self) -> Router {
+        Router::new().route("/api/v1/filters", get(filters)).route("/api/v1/drops", post(drops)).with_state(self.clone())
+    }
+
+    pub(crate) fn installed(&self) -> MutexGuard<'_, Installed> {
+        self.installed.lock().expect("a panic ends the process")
+    }
+}
+
+#[derive(Serialize)]
+struct FiltersBody<'a> {
+    filters: Vec<FilterBody<'a>>,
+}
+
+#[derive(Serialize)]
+struct FilterBody<'a> {
+    rule_id: &'a RuleId,
+    target: IpNet,
+    protocols: Vec<Protocol>,
+    /// A protocol that has signatures here is matched only by them.
+    signatures: Vec<Class>,
+    except: &'a [IpNet],
+    action: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rate_limit_bps: Option<u64>,
+    installed_at: Time,
+    dropped: Volume,
+}
+
+async fn filters(State(handle): State<Handle>) -> Response {
+    let filters = handle.filters();
+    let bodies = filters.iter().map(|InstalledFilter { filter, installed_at, dropped }| {
+        let (action, rate_limit_bps) = match filter.action {
+            Action::Drop => ("drop", None),
+            Action::RateLimit { bps } => ("rate_limit", Some(bps)),
+        };
+        FilterBody {
+            rule_id: &filter.rule_id,
+            target: filter.target,
+            protocols: filter.classes.protocols().collect(),
+            signatures: filter.classes.signatures().collect(),
+            except: &filter.except,
+            action,
+            rate_limit_bps,
+            installed_at: *installed_at,
+            dropped: *dropped,
+        }
+    });
+    Json(FiltersBody { filters: bodies.collect() }).into_response()
+}
+
+#[derive(Deserialize)]
+struct DropsBody {
+    drops: Vec<DropBody>,
+}
+
+#[derive(Deserialize)]
+struct DropBody {
+    target: String,
+    packets: u64,
+    bytes: u64,
+}
+
+async fn drops(State(handle): State<Handle>, body: Result<Json<DropsBody>, JsonRejection>) -> Response {
+    let refuse = |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
+    if handle.has_counters {
+        return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
+    }
+    let drops = match body {
+        Ok(Json(body)) => body.drops,
+        Err(JsonRejection::JsonDataError(error)) => return refuse(StatusCode::BAD_REQUEST, error.body_text()),
+        Err(rejection) => return refuse(rejection.status(), rejection.body_text()),
+    };
+    let counted = handle.add_drops(drops.iter().filter_map(|drop| {
+        let target = drop.target.parse::<IpNet>().or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
+        Some((target.ok()?.trunc(), Volume { packets: drop.packets, bytes: drop.bytes }))
+    }));
+    Json(json!({ "counted": counted, "ignored": drops.len() - counted })).into_response()
+}

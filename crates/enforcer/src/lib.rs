@@ -1,0 +1,18 @@
+//! The enforcer: keeps one edge in line with the rule set, and tells the controllers what it drops.
+//!
+//! `wanted` works out what the edge should hold and `installed` records what it does hold; neither does I/O.
+//! `driver` joins them to the node and to the back end in `edge`.
+
+mod driver;
+mod edge;
+mod handle;
+mod installed;
+mod meter;
+mod metrics;
+mod store;
+mod wanted;
+
+pub use driver::start;
+pub use edge::Settings;
+pub use handle::{Handle, InstalledFilter};
+pub use store::StoreError;

@@ -1,0 +1,111 @@
+//! Turning a filter's drop reports into a rate.
+//!
+//! Reports come at any pace and say only how much was dropped since the last. Adding them up by the second
+//! in which they arrive is wrong both ways: a late report doubles one second, and a burst that straddles two
+//! is halved. So each report is spread back to the one before it, over a second at most, and the rate is the
+//! most in any one-second span. A span counts for no more than its last report's own pace, or the tail of a
+//! flood would make the following second loud too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwall_model::{Instant, Volume};
+
+const SECOND_US: i64 = 1_000_000;
+/// Reports this close together are one.
+const TOGETHER: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(crate) struct Meter {
+    /// The reports that reach into the last second: 21 at most.
+    reports: VecDeque<Report>,
+    rate: Volume,
+    added: Volume,
+    pub(crate) total: Volume,
+}
+
+#[derive(Debug)]
+struct Report {
+    from: Instant,
+    to: Instant,
+    dropped: Volume,
+}
+
+impl Report {
+    /// What it dropped in so many microseconds at its own pace.
+    fn during(&self, micros: i64) -> Volume {
+        let share = |amount: u64| {
+            let share = u128::from(amount) * micros as u128 / (self.to.0 - self.from.0) as u128;
+            u64::try_from(share).unwrap_or(u64::MAX)
+        };
+        Volume { packets: share(self.dropped.packets), bytes: share(self.dropped.bytes) }
+    }
+}
+
+impl Meter {
+    pub(crate) fn add(&mut self, dropped: Volume, now: Instant) {
+        self.added += dropped;
+        self.total += dropped;
+        let second_ago = Instant(now.0 - SECOND_US);
+        match self.reports.back_mut() {
+            Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
+            last => {
+                let from = last.map_or(second_ago, |last| last.to.max(second_ago));
+                self.reports.push_back(Report { from, to: now, dropped });
+                self.reports.retain(|report| report.to > second_ago);
+            }
+        }
+        let Some(last) = self.reports.back() else { return };
+        let start = last.to.0 - SECOND_US;
+        let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
+        self.rate = self.rate.zip(span.zip(last.during(SECOND_US), u64::min), u64::max);
+    }
+
+    /// The highest rate and the amount dropped since the last call, if anything was dropped.
+    pub(crate) fn take(&mut self) -> Option<(Volume, Volume)> {
+        let taken = (std::mem::take(&mut self.rate), std::mem::take(&mut self.added));
+        (taken.1 != Volume::ZERO).then_some(taken)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peak(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> u64 {
+        for (ms, packets) in reports {
+            meter.add(Volume { packets, bytes: 0 }, Instant(ms * 1000));
+        }
+        meter.take().map_or(0, |(rate, _)| rate.packets)
+    }
+
+    #[test]
+    fn a_late_report_and_a_prompt_one_in_the_same_second_do_not_double_the_rate() {
+        assert_eq!(peak(&mut Meter::default(), [(990, 600), (2010, 600), (2990, 600)]), 612);
+    }
+
+    #[test]
+    fn a_lone_report_counts_whole_however_long_the_silence_before_it() {
+        assert_eq!(peak(&mut Meter::default(), [(0, 1), (30_000, 1500)]), 1500);
+    }
+
+    #[test]
+    fn a_burst_that_straddles_two_seconds_counts_whole_in_the_second_one() {
+        let mut meter = Meter::default();
+        assert_eq!(peak(&mut meter, (5..10).map(|tenth| (tenth * 100, 150))), 750);
+        assert!(peak(&mut meter, (10..15).map(|tenth| (tenth * 100, 150))) >= 1350);
+    }
+
+    #[test]
+    fn the_second_after_a_flood_shows_only_its_own_drops() {
+        let mut meter = Meter::default();
+        peak(&mut meter, (0..10).map(|tenth| (tenth * 100, 10_000)));
+        assert_eq!(peak(&mut meter, (10..20).map(|tenth| (tenth * 100, 5))), 50);
+    }
+
+    #[test]
+    fn reports_from_several_routers_at_once_add_up_once() {
+        let rounds = (0..3).flat_map(|second| (0..4).map(move |router| (second * 1000 + router, 100)));
+        assert_eq!(peak(&mut Meter::default(), rounds), 400);
+    }
+}
