@@ -30,6 +30,8 @@ pub struct Node {
     http_port: NonZeroU16,
     /// Collectors only.
     flows_port: Option<NonZeroU16>,
+    /// Enforcers only. Left out, the edge is simulated.
+    pub edge: Option<floodwall_enforcer::Settings>,
 }
 
 impl Node {

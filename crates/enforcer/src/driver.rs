@@ -25,7 +25,10 @@ const SAVE_DELAY: Duration = Duration::from_millis(200);
 const SAVE_GAP: Duration = Duration::from_secs(1);
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
-pub async fn start(env: Env, settings: Settings) -> Result<(Handle, impl Future<Output = Infallible>), StoreError> {
+pub async fn start(
+    env: Env,
+    settings: Settings,
+) -> Result<(Handle, impl Future<Output = Infallible>), StoreError> {
     let (store, saved) = Store::open(&env.disk).await?;
     let mut installed = Installed::default();
     let saved = saved.map(|saved| {
@@ -46,7 +49,13 @@ pub async fn start(env: Env, settings: Settings) -> Result<(Handle, impl Future<
     Ok((handle.clone(), run(env, settings, handle, store, saved)))
 }
 
-async fn run(env: Env, settings: Settings, handle: Handle, store: Store, saved: Option<Arc<RuleSet>>) -> Infallible {
+async fn run(
+    env: Env,
+    settings: Settings,
+    handle: Handle,
+    store: Store,
+    saved: Option<Arc<RuleSet>>,
+) -> Infallible {
     let uplink = Uplink::start(env).await;
     let (orders, for_edge) = watch::channel(None);
     let (done, news) = watch::channel(());
@@ -119,7 +128,8 @@ impl Driver {
     /// Of several sets that arrived together, only the newest is looked at.
     fn follow_rules(&mut self) {
         let controllers = self.uplink.plans().newest().with_role(Role::Controller);
-        let is_current = self.wanted.authority() == Authority::Current || 2 * self.uplink.rule_sources() > controllers.count();
+        let is_current = self.wanted.authority() == Authority::Current
+            || 2 * self.uplink.rule_sources() > controllers.count();
         if let Some(set) = self.uplink.rules() {
             self.wanted.handle_rules(set, if is_current { Authority::Current } else { Authority::Heard });
         }
@@ -139,7 +149,8 @@ impl Driver {
         }
         self.save(instant);
 
-        let next_second = instant + Duration::from_millis(Time::start_of(now.epoch() + 1).ms_since(now) as u64);
+        let next_second =
+            instant + Duration::from_millis(Time::start_of(now.epoch() + 1).ms_since(now) as u64);
         let news_due = (has_news && instant < news_due).then_some(news_due);
         [news_due, self.save_at].into_iter().flatten().fold(next_second, Instant::min)
     }

@@ -33,7 +33,12 @@ impl Settings {
         Some(filter.clone())
     }
 
-    pub(crate) async fn keep(self, mut orders: watch::Receiver<Option<Order>>, handle: Handle, done: watch::Sender<()>) -> Infallible {
+    pub(crate) async fn keep(
+        self,
+        mut orders: watch::Receiver<Option<Order>>,
+        handle: Handle,
+        done: watch::Sender<()>,
+    ) -> Infallible {
         while orders.changed().await.is_ok() {
             if let Some(order) = &*orders.borrow_and_update() {
                 handle.installed().handle_installed(&order.filters, order.version, handle.clock.now());

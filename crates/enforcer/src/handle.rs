@@ -51,13 +51,17 @@ impl Handle {
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
     pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         let (mut installed, now) = (self.installed(), self.clock.instant());
-        let known = drops.into_iter().filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now));
+        let known =
+            drops.into_iter().filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now));
         known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count()
     }
 
     /// `/api/v1/filters` and `/api/v1/drops`. The caller adds the check of the token.
     pub fn routes(&self) -> Router {
-        Router::new().route("/api/v1/filters", get(filters)).route("/api/v1/drops", post(drops)).with_state(self.clone())
+        Router::new()
+            .route("/api/v1/filters", get(filters))
+            .route("/api/v1/drops", post(drops))
+            .with_state(self.clone())
     }
 
     pub(crate) fn installed(&self) -> MutexGuard<'_, Installed> {
@@ -120,17 +124,23 @@ struct DropBody {
 }
 
 async fn drops(State(handle): State<Handle>, body: Result<Json<DropsBody>, JsonRejection>) -> Response {
-    let refuse = |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
+    let refuse =
+        |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
     if handle.has_counters {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
     let drops = match body {
         Ok(Json(body)) => body.drops,
-        Err(JsonRejection::JsonDataError(error)) => return refuse(StatusCode::BAD_REQUEST, error.body_text()),
+        Err(JsonRejection::JsonDataError(error)) => {
+            return refuse(StatusCode::BAD_REQUEST, error.body_text());
+        }
         Err(rejection) => return refuse(rejection.status(), rejection.body_text()),
     };
     let counted = handle.add_drops(drops.iter().filter_map(|drop| {
-        let target = drop.target.parse::<IpNet>().or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
+        let target = drop
+            .target
+            .parse::<IpNet>()
+            .or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
         Some((target.ok()?.trunc(), Volume { packets: drop.packets, bytes: drop.bytes }))
     }));
     Json(json!({ "counted": counted, "ignored": drops.len() - counted })).into_response()

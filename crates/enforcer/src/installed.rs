@@ -50,7 +50,8 @@ impl Installed {
             self.entries.remove(&target);
         }
         new.into_iter().for_each(|filter| self.insert(filter.clone(), now));
-        if let Some(version) = version.filter(|version| self.version.is_none_or(|(held, _)| held != *version)) {
+        if let Some(version) = version.filter(|version| self.version.is_none_or(|(held, _)| held != *version))
+        {
             self.version = Some((version, now));
             self.unreported.push((version, now));
         }

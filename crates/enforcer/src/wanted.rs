@@ -112,8 +112,12 @@ impl Wanted {
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Some(known) = self.committed.as_ref().filter(|_| self.authority > Authority::Saved) else { return };
-        if version::restricted_since(provisional.version, known.version) || !is_fresh(provisional.arrived_at, now) {
+        let Some(known) = self.committed.as_ref().filter(|_| self.authority > Authority::Saved) else {
+            return;
+        };
+        if version::restricted_since(provisional.version, known.version)
+            || !is_fresh(provisional.arrived_at, now)
+        {
             return;
         }
         for filter in provisional.filters {

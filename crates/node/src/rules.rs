@@ -79,6 +79,10 @@ impl Mirrors {
         self.mirrors.remove(controller);
     }
 
+    pub(crate) fn sources(&self) -> usize {
+        self.mirrors.len()
+    }
+
     pub(crate) fn newest(&self) -> Option<&Arc<RuleSet>> {
         self.newest.as_ref()
     }

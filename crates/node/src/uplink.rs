@@ -105,6 +105,11 @@ impl Uplink {
         self.mirrors.newest()
     }
 
+    /// How many connected controllers have sent their rule set.
+    pub fn rule_sources(&self) -> usize {
+        self.mirrors.sources()
+    }
+
     /// The next input. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Input {
         loop {
