@@ -91,6 +91,9 @@ impl Node {
         if self.flows_port.is_some() != (self.role == Role::Collector) {
             return Err("collectors, and only they, have a `flows_port`".into());
         }
+        if self.edge.is_some() && self.role != Role::Enforcer {
+            return Err("only an enforcer has an `edge`".into());
+        }
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use floodwall_model::{Instant, Volume};
 const SECOND_US: i64 = 1_000_000;
 /// Reports this close together are one.
 const TOGETHER: Duration = Duration::from_millis(50);
+const SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
@@ -28,6 +29,8 @@ pub(crate) struct Meter {
 struct Report {
     from: Instant,
     to: Instant,
+    /// It broke a silence, so how long it covers shows only from the pace of the next.
+    is_first: bool,
     dropped: Volume,
 }
 
@@ -50,8 +53,13 @@ impl Meter {
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
             last => {
-                let from = last.map_or(second_ago, |last| last.to.max(second_ago));
-                self.reports.push_back(Report { from, to: now, dropped });
+                let last = last.filter(|last| now - last.to < SILENCE);
+                let from = last.as_ref().map_or(second_ago, |last| last.to.max(second_ago));
+                let is_first = last.is_none();
+                if let Some(first) = last.filter(|last| last.is_first) {
+                    first.from = Instant(first.to.0 - (now.0 - from.0));
+                }
+                self.reports.push_back(Report { from, to: now, is_first, dropped });
                 self.reports.retain(|report| report.to > second_ago);
             }
         }
@@ -93,7 +101,7 @@ mod tests {
     fn a_burst_that_straddles_two_seconds_counts_whole_in_the_second_one() {
         let mut meter = Meter::default();
         assert_eq!(peak(&mut meter, (5..10).map(|tenth| (tenth * 100, 150))), 750);
-        assert!(peak(&mut meter, (10..15).map(|tenth| (tenth * 100, 150))) >= 1350);
+        assert_eq!(peak(&mut meter, (10..15).map(|tenth| (tenth * 100, 150))), 1500);
     }
 
     #[test]
