@@ -37,6 +37,9 @@ pub struct Delta {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Close {
     pub epoch: Epoch,
+    /// The version of the plan under which the collector began to count the window. If that is not the
+    /// window's plan, the collector may have ignored a new customer or sent a row to another shard.
+    pub plan: u64,
     /// The sum of the blocks that this stream has carried for the window. A replica that holds less has
     /// missed some.
     pub total: Count,
@@ -55,6 +58,9 @@ pub struct Gap {
 }
 
 /// What a collector saw in one second of the traffic that a rule's target received.
+///
+/// It is sent two seconds after that second ends, and reaches back to a second before the rule was made.
+/// Records that come later give another sighting of the same second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
     pub target: IpNet,
