@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::Sessions;
-use crate::{Datagram, sets, sflow, v5};
+use crate::{Datagram, Skip, sets, sflow, v5};
 
 /// Why a whole datagram was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +27,8 @@ pub struct Decoder {
     /// Room to lay out a record that has fields of variable length.
     #[serde(skip)]
     scratch: Vec<u8>,
+    #[serde(skip)]
+    skipped: [u64; Skip::ALL.len()],
 }
 
 impl Decoder {
@@ -39,7 +41,16 @@ impl Decoder {
             [0, 0, 0, 5, ..] => sflow::decode(source, payload, out),
             _ => return Err(Refused::UnknownFormat),
         }
-        .ok_or(Refused::Truncated)
+        .ok_or(Refused::Truncated)?;
+        for (reason, count) in out.skips.iter() {
+            self.skipped[reason as usize] += u64::from(count);
+        }
+        Ok(())
+    }
+
+    /// The sum of [`Datagram::skips`] over every call so far.
+    pub fn skipped(&self, reason: Skip) -> u64 {
+        self.skipped[reason as usize]
     }
 
     /// Rises whenever a template, rate or timeout is new or different, so that it is worth saving again.
