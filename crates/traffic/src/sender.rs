@@ -1,6 +1,7 @@
 //! The driver: generators on threads, with a real socket for each router and collector.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -60,8 +61,21 @@ impl Pace {
     }
 
     /// Whether the load was lighter than asked, or so uneven as to show in a 99th percentile.
-    pub fn fell_behind(&self) -> bool {
+    fn fell_behind(&self) -> bool {
         self.skipped_records > 0 || self.refused_datagrams > 0 || self.late_ticks * 1000 > self.ticks
+    }
+}
+
+impl fmt::Display for Pace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ticks, late_ticks, worst_delay_ms, skipped_records, refused_datagrams, .. } = self;
+        if self.fell_behind() {
+            write!(f, "FELL BEHIND: {late_ticks} of {ticks} ticks late, {skipped_records} records skipped, ")?;
+            write!(f, "{refused_datagrams} datagrams refused, ")?;
+        } else {
+            write!(f, "kept pace, ")?;
+        }
+        write!(f, "worst delay {worst_delay_ms} ms")
     }
 }
 

@@ -1,7 +1,8 @@
 //! A scenario, expanded. Every process that is given the same scenario builds the same world.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use floodwall_model::{Count, Customers, Epoch, Limits};
@@ -109,6 +110,13 @@ impl World {
     /// Whether the background keeps clear of this window's edges.
     pub fn is_audited(&self, epoch: Epoch) -> bool {
         epoch % Epoch::from(self.scenario.audit_every) == 0
+    }
+
+    /// Destinations of background traffic, the busy ones more often, as the routers draw them.
+    pub fn sample_hosts(&self, draws: u32) -> BTreeSet<IpAddr> {
+        let mut hosts = BTreeSet::new();
+        self.records(Stream::Background, 0, 1 << 60, draws, |packet, _| _ = hosts.insert(packet.dst));
+        hosts
     }
 
     /// The customer file under which the background is innocent and each flood is as large as it says.

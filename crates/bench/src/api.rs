@@ -1,0 +1,121 @@
+//! A running cluster, as its commands and its HTTP API show it.
+
+use std::ffi::OsStr;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use floodwall_model::Role;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::Agent;
+
+const ANSWER_MAX: u64 = 256 << 20;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub http: String,
+    flows: Option<String>,
+}
+
+/// Runs a subcommand to its end and returns what it printed.
+pub(crate) fn command(binary: &Path, subcommand: &str, dir: &Path, args: &[&OsStr]) -> Result<String> {
+    let output = Command::new(binary).arg(subcommand).arg(dir).args(args).output();
+    let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "floodwall {subcommand}: {}", complaint.trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+pub struct Api {
+    nodes: Vec<Node>,
+    token: String,
+    agent: Agent,
+    /// The controller that answered last.
+    preferred: AtomicUsize,
+}
+
+impl Api {
+    /// `agent` must return error statuses as answers, and trust the cluster's authority if it uses HTTPS.
+    pub fn attach(binary: &Path, dir: &Path, agent: Agent) -> Result<Self> {
+        let nodes = serde_json::from_str(&command(binary, "nodes", dir, &["--json".as_ref()])?)?;
+        let token = command(binary, "token", dir, &[])?.trim().to_owned();
+        Ok(Self { nodes, token, agent, preferred: AtomicUsize::new(0) })
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    pub(crate) fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// Where each collector takes flows.
+    pub(crate) fn collectors(&self) -> Result<Vec<SocketAddr>> {
+        let resolve = |flows: &String| {
+            let ipv4 = flows.to_socket_addrs()?.find(SocketAddr::is_ipv4);
+            ipv4.with_context(|| format!("simulated routers export over IPv4, which {flows} lacks"))
+        };
+        self.nodes.iter().filter_map(|node| node.flows.as_ref()).map(resolve).collect()
+    }
+
+    /// A GET, or with a body a POST. Anything but success is an error.
+    pub(crate) fn call(&self, node: &Node, path: &str, body: Option<&Value>) -> Result<String> {
+        let (url, bearer) = (format!("{}{path}", node.http), format!("Bearer {}", self.token));
+        let answer = match body {
+            None => self.agent.get(&url).header("Authorization", bearer).call(),
+            Some(body) => {
+                let request = self.agent.post(&url).header("Authorization", bearer);
+                request.content_type("application/json").send(body.to_string())
+            }
+        };
+        let mut answer = answer.with_context(|| url.clone())?;
+        let text = answer.body_mut().with_config().limit(ANSWER_MAX).read_to_string()?;
+        ensure!(answer.status().is_success(), "{url}: {} {text}", answer.status());
+        Ok(text)
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
+        Ok(serde_json::from_str(&self.call(node, path, None)?)?)
+    }
+
+    /// Asks the controllers in turn until one answers.
+    pub fn ask<T: DeserializeOwned>(&self, path: &str, body: Option<&Value>) -> Result<T> {
+        let controllers: Vec<&Node> = self.with_role(Role::Controller).collect();
+        let mut failure = anyhow!("the cluster has no controller");
+        let first = self.preferred.load(Ordering::Relaxed);
+        for turn in (first..first + controllers.len()).map(|turn| turn % controllers.len()) {
+            match self.call(controllers[turn], path, body) {
+                Ok(text) => {
+                    self.preferred.store(turn, Ordering::Relaxed);
+                    return serde_json::from_str(&text).with_context(|| format!("the answer to {path}"));
+                }
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    pub(crate) fn leader(&self) -> Result<String> {
+        let status: Value = self.ask("/api/v1/status", None)?;
+        Ok(status["leader"].as_str().context("the controllers have no leader")?.to_owned())
+    }
+
+    /// The sum of a metric over its labels, if the node answers and has it.
+    pub(crate) fn metric(&self, node: &Node, name: &str) -> Option<f64> {
+        let text = self.call(node, "/metrics", None).ok()?;
+        let samples = text.lines().filter_map(|line| line.strip_prefix(name));
+        let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
+        samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|a, b| a + b)
+    }
+}

@@ -1,0 +1,164 @@
+//! The loop between the cluster's edge and the simulated routers: filters come in, and drops go back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwall_model::{Class, ClassSet, Protocol, Time};
+use floodwall_traffic::{Block, Pace, Sender, Truth, World, wall_clock};
+use ipnet::IpNet;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{Api, Node};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY_MS: i64 = 250;
+
+#[derive(Deserialize)]
+pub(crate) struct Filter {
+    pub(crate) rule_id: String,
+    pub(crate) target: IpNet,
+    protocols: Vec<Protocol>,
+    /// What it matches within those protocols, if the edge says.
+    classes: Option<Vec<Class>>,
+    except: Vec<IpNet>,
+    pub(crate) installed_at: Time,
+}
+
+pub(crate) fn filters(api: &Api, enforcer: &Node) -> Result<Vec<Filter>> {
+    #[derive(Deserialize)]
+    struct Answer {
+        filters: Vec<Filter>,
+    }
+    Ok(api.get::<Answer>(enforcer, "/api/v1/filters")?.filters)
+}
+
+/// A filter's life at the edge that the routers obey, by our own clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub rule_id: String,
+    pub target: IpNet,
+    /// Every protocol that it has matched.
+    pub protocols: Vec<Protocol>,
+    /// By the edge's own account.
+    pub installed_at: Time,
+    /// It appeared after this poll began, and before that one ended.
+    pub(crate) appeared: Range<Time>,
+    pub removed_at: Option<Time>,
+}
+
+/// Simulated routers that export to a cluster and obey one of its edges.
+pub struct Traffic<'a> {
+    api: &'a Api,
+    enforcer: Option<&'a Node>,
+    sender: Sender,
+    sightings: BTreeMap<String, Sighting>,
+    polled_at: Time,
+    reported_at: Time,
+}
+
+impl<'a> Traffic<'a> {
+    /// Plays the routers whose first collector's position is in `collectors`.
+    pub fn start(
+        api: &'a Api,
+        world: &Arc<World>,
+        start: Time,
+        collectors: Range<usize>,
+        enforcer: Option<&'a Node>,
+    ) -> Result<Self> {
+        let addresses = api.collectors()?;
+        ensure!(!addresses.is_empty(), "the cluster has no collector");
+        ensure!(wall_clock() <= start, "the start time has passed");
+        let is_ours = |router: &u32| {
+            world.collectors_of(*router, addresses.len()).next().is_some_and(|first| collectors.contains(&first))
+        };
+        let routers: Vec<u32> = (0..world.scenario().routers.count).filter(is_ours).collect();
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+        let sender = Sender::start(world, start, &routers, &addresses).context("cannot open a router's socket")?;
+        let never = Time::default();
+        Ok(Self { api, enforcer, sender, sightings: BTreeMap::new(), polled_at: never, reported_at: never })
+    }
+
+    /// Waits a moment, and then exchanges filters and drops with the edge. Returns the filters that came
+    /// or went. While the edge does not answer, the routers keep its last filters.
+    pub fn step(&mut self) -> Vec<Sighting> {
+        std::thread::sleep(POLL_EVERY);
+        let Some(enforcer) = self.enforcer else { return Vec::new() };
+        let began = wall_clock();
+        if began.ms_since(self.reported_at) >= REPORT_EVERY_MS {
+            self.reported_at = began;
+            self.report_drops(enforcer);
+        }
+        let began = wall_clock();
+        let Ok(filters) = filters(self.api, enforcer) else { return Vec::new() };
+        self.sender.set_blocks(filters.iter().map(block).collect());
+        let since = std::mem::replace(&mut self.polled_at, began);
+        self.note(&filters, since..wall_clock())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.sender.is_finished()
+    }
+
+    /// Stops the routers, and returns what they sent and every filter that they saw.
+    pub fn finish(self) -> (Truth, Pace, Vec<Sighting>) {
+        let (truth, pace) = self.sender.finish();
+        (truth, pace, self.sightings.into_values().collect())
+    }
+
+    fn report_drops(&self, enforcer: &Node) {
+        let drops = self.sender.take_drops().into_iter();
+        let drops: Vec<Value> = drops
+            .map(|(target, dropped)| json!({"target": target, "packets": dropped.packets, "bytes": dropped.bytes}))
+            .collect();
+        if !drops.is_empty() {
+            // An edge that is down loses its counters, as a real one would.
+            _ = self.api.call(enforcer, "/api/v1/drops", Some(&json!({"drops": drops})));
+        }
+    }
+
+    fn note(&mut self, filters: &[Filter], appeared: Range<Time>) -> Vec<Sighting> {
+        let mut changed = Vec::new();
+        let mut listed: BTreeMap<&str, &Filter> = filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
+        for sighting in self.sightings.values_mut() {
+            match listed.remove(&*sighting.rule_id) {
+                Some(filter) => {
+                    sighting.protocols.extend(&filter.protocols);
+                    sighting.protocols.sort();
+                    sighting.protocols.dedup();
+                }
+                None if sighting.removed_at.is_none() => {
+                    sighting.removed_at = Some(appeared.end);
+                    changed.push(sighting.clone());
+                }
+                None => {}
+            }
+        }
+        for filter in listed.into_values() {
+            let sighting = Sighting {
+                rule_id: filter.rule_id.clone(),
+                target: filter.target,
+                protocols: filter.protocols.clone(),
+                installed_at: filter.installed_at,
+                appeared: appeared.clone(),
+                removed_at: None,
+            };
+            changed.push(sighting.clone());
+            self.sightings.insert(filter.rule_id.clone(), sighting);
+        }
+        changed
+    }
+}
+
+fn block(filter: &Filter) -> Block {
+    let classes: ClassSet = match &filter.classes {
+        Some(classes) => classes.iter().copied().collect(),
+        None => Class::ALL.into_iter().filter(|class| filter.protocols.contains(&class.protocol())).collect(),
+    };
+    Block { target: filter.target, classes, except: filter.except.clone(), installed_at: filter.installed_at }
+}

@@ -1,0 +1,139 @@
+//! Does every count keep its bound?
+//!
+//! No count of any window may pass the truth by more than a thousandth of the total, and a total not at
+//! all. In a complete window, none may be under the truth either, and no row may be absent.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::thread;
+
+use floodwall_model::{Count, Epoch, Time, subnet_of};
+use floodwall_traffic::{Bounds, Tally, Truth, World};
+use ipnet::IpNet;
+
+use crate::recording::Observations;
+use crate::report::CountScore;
+use crate::windows::{Answer, Question, Status, Window, steady_windows};
+
+/// Windows replayed at once. Each holds a table of all its addresses.
+const REPLAYS_AT_ONCE: usize = 8;
+
+#[derive(Default)]
+struct Findings {
+    checked: u64,
+    violations: Vec<String>,
+}
+
+impl Findings {
+    fn check(&mut self, window: &Window, key: &str, shown: Count, truth: Bounds, slack: Count) {
+        self.checked += 1;
+        let is_low = window.status == Status::Complete && !truth.low.within(shown);
+        if is_low || !shown.within(truth.high + slack) {
+            let units = |count: Count| format!("{}/{}/{}", count.records, count.packets, count.bytes);
+            let [shown, low, high] = [shown, truth.low, truth.high].map(units);
+            let (epoch, status) = (window.epoch, window.status);
+            self.violations.push(format!("window {epoch} ({status:?}) shows {key} as {shown}; truth: {low} to {high}"));
+        }
+    }
+}
+
+pub(super) fn judge(world: &World, start: Time, truth: &Truth, seen: &Observations, wrong: &mut Vec<String>) -> CountScore {
+    let steady = steady_windows(start, world.scenario().seconds);
+    let mut score = CountScore { unanswered: seen.unanswered.clone(), ..CountScore::default() };
+    let mut findings = Findings::default();
+    let totals = truth.totals();
+    let mut audits = BTreeMap::<Epoch, Vec<&Answer>>::new();
+    for answer in &seen.answers {
+        let window = &answer.window;
+        // While the routers' clocks are being learned, a window that admits it may hold its neighbour's records.
+        if steady.contains(&window.epoch) || window.status == Status::Complete {
+            let total = totals.get(&window.epoch).copied().unwrap_or_default();
+            // A breakdown of one protocol has the same total as any other.
+            findings.check(window, "its total", window.total, total, Count::ZERO);
+        }
+        audits.entry(window.epoch).or_default().push(answer);
+        if answer.question == Question::Protocols && steady.contains(&window.epoch) {
+            score.complete_windows += u64::from(window.status == Status::Complete);
+            if window.status != Status::Complete && score.first_incomplete.is_none() {
+                let lack = window.missing.first().map(|lack| format!(": {} {}, {}", lack.kind, lack.name, lack.reason));
+                let second = window.epoch - start.epoch();
+                score.first_incomplete = Some(format!("second {second} is {:?}{}", window.status, lack.unwrap_or_default()));
+            }
+        }
+    }
+    score.windows = steady.count() as u64;
+
+    let audits: Vec<_> = audits.into_iter().filter(|(_, answers)| answers.len() > 1).collect();
+    for batch in audits.chunks(REPLAYS_AT_ONCE) {
+        thread::scope(|scope| {
+            let replays: Vec<_> = batch.iter().map(|(epoch, answers)| scope.spawn(|| audit(world, truth, *epoch, answers))).collect();
+            for replay in replays {
+                let more = replay.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                findings.checked += more.checked;
+                findings.violations.extend(more.violations);
+            }
+        });
+    }
+    // Silence keeps every bound, so it must not pass.
+    if score.windows > 0 && score.complete_windows == 0 && world.scenario().routers.loss_share == 0.0 {
+        wrong.push("no window was complete".to_owned());
+    }
+    if seen.fault.is_none() {
+        wrong.extend(seen.unanswered.iter().cloned());
+    }
+    (score.checked, score.violations) = (findings.checked, findings.violations.len() as u64);
+    wrong.append(&mut findings.violations);
+    score
+}
+
+fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Findings {
+    let mut findings = Findings::default();
+    let all = truth.tally(world, epoch, None);
+    for Answer { question, window, .. } in answers {
+        let slack = window.total.map(|total| total / 1000);
+        let mut expected = match question {
+            Question::Counts(None) => of_targets(&all, window),
+            Question::Counts(protocol) => of_targets(&truth.tally(world, epoch, *protocol), window),
+            Question::Protocols => all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect(),
+            Question::Customers => grouped(&all, |host| Some(&world.customers().row(world.customers().owner(host)?).customer)),
+            Question::Prefixes => grouped(&all, |host| Some(world.customers().row(world.customers().owner(host)?).prefix)),
+            Question::Subnets => grouped(&all, |host| Some(subnet_of(host))),
+            Question::HeavyHitters => {
+                let mut expected = of_targets(&all, window);
+                let heavy = all.hosts.iter().filter(|(_, truth)| truth.low.packets > slack.packets);
+                expected.extend(heavy.map(|(host, truth)| (host.to_string(), *truth)));
+                expected
+            }
+        };
+        for row in &window.rows {
+            findings.check(window, &row.key, row.count(), expected.get(&row.key).copied().unwrap_or_default(), slack);
+        }
+        window.rows.iter().for_each(|row| _ = expected.remove(&row.key));
+        for (key, truth) in expected {
+            findings.check(window, &format!("{key}, which it does not list,"), Count::ZERO, truth, slack);
+        }
+    }
+    findings
+}
+
+fn grouped<K: ToString + Eq + std::hash::Hash>(tally: &Tally, key: impl Fn(IpAddr) -> Option<K>) -> BTreeMap<String, Bounds> {
+    let mut groups = HashMap::<K, Bounds>::new();
+    for (key, truth) in tally.hosts.iter().filter_map(|(host, truth)| Some((key(*host)?, truth))) {
+        *groups.entry(key).or_default() += *truth;
+    }
+    groups.into_iter().map(|(key, truth)| (key.to_string(), truth)).collect()
+}
+
+/// The truth of each address or network that a window has a row for.
+fn of_targets(tally: &Tally, window: &Window) -> BTreeMap<String, Bounds> {
+    let mut hosts: Vec<(&IpAddr, &Bounds)> = tally.hosts.iter().collect();
+    hosts.sort_unstable_by_key(|(host, _)| **host);
+    let truth_of = |key: &str| {
+        let target = key.parse::<IpNet>().or_else(|_| key.parse::<IpAddr>().map(IpNet::from)).ok()?;
+        let first = hosts.partition_point(|(host, _)| **host < target.network());
+        let mut sum = Bounds::default();
+        hosts[first..].iter().take_while(|(host, _)| target.contains(*host)).for_each(|(_, truth)| sum += **truth);
+        Some(sum)
+    };
+    window.rows.iter().filter_map(|row| Some((row.key.clone(), truth_of(&row.key)?))).collect()
+}

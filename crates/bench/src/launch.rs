@@ -1,0 +1,145 @@
+//! A cluster on this machine, in a folder of its own, with each node a child process.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use floodwall_testkit::Ports;
+use floodwall_traffic::{Scenario, World};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+
+use crate::Api;
+use crate::api::command;
+
+const START_TIMEOUT: Duration = Duration::from_secs(90);
+const POLL: Duration = Duration::from_millis(25);
+const PORTS_A_NODE: u32 = 4;
+/// Tells a node to end when the thread that started it does.
+const PARENT_VARIABLE: &str = "FLOODWALL_PARENT";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    pub collectors: u32,
+    pub shards: u32,
+    pub enforcers: u32,
+}
+
+impl Sizes {
+    /// The carrier's proportions: three collectors to twenty routers, and a shard to 3 million records.
+    pub fn fitting(scenario: &Scenario) -> Self {
+        let collectors = (scenario.routers.count * 3).div_ceil(20).max(2);
+        let shards = scenario.routers.records_per_second.div_ceil(3_000_000).max(1) as u32;
+        Self { collectors, shards, enforcers: 2 }
+    }
+}
+
+/// Dropping it kills the nodes and removes the folder. Nodes also die with the thread that started them.
+pub struct LocalCluster {
+    binary: PathBuf,
+    children: BTreeMap<String, Child>,
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl LocalCluster {
+    /// Writes the configuration for a world's customers, in a temporary folder. No node runs yet.
+    pub fn init(binary: &Path, world: &World, sizes: Sizes) -> Result<Self> {
+        let Sizes { collectors, shards, enforcers } = sizes;
+        let ports = (3 + u64::from(collectors) + 3 * u64::from(shards) + u64::from(enforcers))
+            * u64::from(PORTS_A_NODE);
+        ensure!(ports <= 10_000, "that is too many nodes for one machine's ports");
+        let ports = Ports::reserve(ports as u16);
+        let folder = tempfile::Builder::new().prefix("floodwall-").tempdir()?;
+        let customers = folder.path().join("customers.csv");
+        fs::write(&customers, world.customer_csv())?;
+        let numbers = format!(
+            "--collectors={collectors} --shards={shards} --enforcers={enforcers} --base-port={}",
+            ports.base
+        );
+        let mut args = vec!["--customers".as_ref(), customers.as_os_str()];
+        args.extend(numbers.split(' ').map(std::ffi::OsStr::new));
+        let cluster = Self { binary: binary.into(), children: BTreeMap::new(), folder, _ports: ports };
+        command(binary, "init", &cluster.dir(), &args)?;
+        Ok(cluster)
+    }
+
+    /// The folder that other `floodwall` commands take.
+    pub fn dir(&self) -> PathBuf {
+        self.folder.path().join("cluster")
+    }
+
+    /// Leaves the folder, with the nodes' logs, in place at the end.
+    pub fn keep_folder(&mut self) -> &Path {
+        self.folder.disable_cleanup(true);
+        self.folder.path()
+    }
+
+    /// Starts every node, and returns how long they took to serve.
+    pub fn start(&mut self, api: &Api, cancelled: impl Fn() -> bool) -> Result<Duration> {
+        let began = Instant::now();
+        api.nodes().iter().try_for_each(|node| self.spawn(&node.name))?;
+        for node in api.nodes() {
+            while let Err(error) = api.call(node, "/healthz", None) {
+                self.check_alive()?;
+                ensure!(!cancelled(), "interrupted");
+                ensure!(began.elapsed() < START_TIMEOUT, "{} does not serve: {error:#}", node.name);
+                sleep(POLL);
+            }
+        }
+        Ok(began.elapsed())
+    }
+
+    pub(crate) fn spawn(&mut self, name: &str) -> Result<()> {
+        let log = File::options().create(true).append(true).open(self.log(name))?;
+        let mut command = Command::new(&self.binary);
+        command.arg("run").arg(self.dir()).arg(name).env(PARENT_VARIABLE, std::process::id().to_string());
+        // A group of its own keeps the terminal's Ctrl-C for us, so that we stop things in order.
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.children.insert(name.into(), command.spawn().with_context(|| format!("cannot start {name}"))?);
+        Ok(())
+    }
+
+    pub(crate) fn kill(&mut self, name: &str) -> Result<()> {
+        let mut child = self.children.remove(name).with_context(|| format!("{name} is not running"))?;
+        child.kill()?;
+        child.wait()?;
+        Ok(())
+    }
+
+    pub(crate) fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        let pid = self.pid(name).with_context(|| format!("{name} is not running"))?;
+        Ok(kill(Pid::from_raw(pid as i32), signal)?)
+    }
+
+    pub(crate) fn pid(&self, name: &str) -> Option<u32> {
+        self.children.get(name).map(Child::id)
+    }
+
+    /// Fails, with the end of its log, if a node has ended by itself.
+    pub fn check_alive(&mut self) -> Result<()> {
+        let mut children = self.children.iter_mut();
+        let ended = children.find_map(|(name, child)| Some((name.clone(), child.try_wait().ok()??)));
+        let Some((name, status)) = ended else { return Ok(()) };
+        let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        bail!("{name} ended ({status}):\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.folder.path().join(format!("{name}.log"))
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.children.values_mut().for_each(|child| _ = child.kill());
+        self.children.values_mut().for_each(|child| _ = child.wait());
+    }
+}

@@ -1,0 +1,94 @@
+//! Everything that a run saw. Machines that each played or watched a part save theirs, to be joined.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use floodwall_model::Time;
+use floodwall_traffic::{Pace, Scenario, Truth};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Sighting;
+use crate::usage::Usage;
+use crate::windows::Answer;
+
+/// Opens the file, and ends in the format's version.
+const MAGIC: &[u8] = b"floodwall recording 1\n";
+
+/// One rule, as the controllers and every edge gave it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Rule {
+    pub(crate) target: IpNet,
+    /// Whether a controller ever listed it.
+    pub(crate) listed: bool,
+    pub(crate) detected_at: Option<Time>,
+    /// By the enforcer's position among those that were never faulted.
+    pub(crate) installed_at: BTreeMap<u32, Time>,
+}
+
+/// What the cluster said.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Observations {
+    pub(crate) collectors: usize,
+    /// Those that were never faulted.
+    pub(crate) enforcers: usize,
+    pub(crate) rules: BTreeMap<String, Rule>,
+    pub(crate) sightings: Vec<Sighting>,
+    pub(crate) answers: Vec<Answer>,
+    /// Questions about windows that no controller answered.
+    pub(crate) unanswered: Vec<String>,
+    pub(crate) dashboard_ms: Vec<f64>,
+    pub(crate) dashboard_failures: u64,
+    pub(crate) usage: Usage,
+    pub(crate) delta_bytes: Option<f64>,
+    /// What was done to which node, and when.
+    pub(crate) fault: Option<(String, Time)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recording {
+    pub(crate) scenario: Scenario,
+    pub(crate) start: Time,
+    pub(crate) truth: Truth,
+    pub(crate) pace: Pace,
+    pub(crate) observations: Option<Observations>,
+}
+
+impl Recording {
+    /// The part of a process that only played routers.
+    pub fn of_routers(scenario: Scenario, start: Time, truth: Truth, pace: Pace) -> Self {
+        Self { scenario, start, truth, pace, observations: None }
+    }
+
+    pub fn scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let bytes = postcard::to_extend(self, MAGIC.to_vec())?;
+        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> {
+            let bytes = fs::read(path)?;
+            Ok(postcard::from_bytes(bytes.strip_prefix(MAGIC).context("it is no recording of this version")?)?)
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Adds another machine's part of the same run.
+    pub fn join(&mut self, other: Self) -> Result<()> {
+        ensure!(
+            (&self.scenario, self.start) == (&other.scenario, other.start),
+            "the recordings differ in their scenario or start time"
+        );
+        ensure!(self.observations.is_none() || other.observations.is_none(), "two recordings watched the cluster");
+        self.truth.join(other.truth);
+        self.pace.join(other.pace);
+        self.observations = self.observations.take().or(other.observations);
+        Ok(())
+    }
+}

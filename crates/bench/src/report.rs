@@ -1,0 +1,199 @@
+//! A run's result: all of it as JSON, and a short summary for people.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use floodwall_model::Time;
+use floodwall_traffic::{Pace, Scenario};
+use ipnet::IpNet;
+use serde::Serialize;
+
+const EXAMPLES_MAX: usize = 3;
+const EXAMPLE_CHARACTERS_MAX: usize = 160;
+
+/// Percentiles by nearest rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub(crate) struct Spread {
+    count: usize,
+    p50: f64,
+    p99: f64,
+    max: f64,
+}
+
+impl Spread {
+    pub(crate) fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
+        let mut values: Vec<f64> = values.collect();
+        values.sort_by(f64::total_cmp);
+        let (count, max) = (values.len(), *values.last()?);
+        let percentile = |percent: usize| values[(count * percent).div_ceil(100) - 1];
+        Some(Self { count, p50: percentile(50), p99: percentile(99), max })
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms (of {})", self.p50, self.p99, self.max, self.count)
+    }
+}
+
+/// One flood's times, in milliseconds from its onset.
+#[derive(Debug, Serialize)]
+pub(crate) struct FloodOutcome {
+    pub(crate) target: IpNet,
+    pub(crate) times_limit: f64,
+    pub(crate) onset: Time,
+    /// When its exported records crossed the limit.
+    pub(crate) crossing_ms: Option<i64>,
+    pub(crate) detect_ms: Option<i64>,
+    pub(crate) block_ms: Option<i64>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct BlockScore {
+    pub(crate) blocked: u32,
+    /// Floods too small to be owed a block, which got none.
+    pub(crate) spared: u32,
+    pub(crate) withdrawn: u32,
+    pub(crate) missed: u32,
+    pub(crate) late: u32,
+    pub(crate) false_blocks: u32,
+    pub(crate) over_wide: u32,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct CountScore {
+    pub(crate) checked: u64,
+    pub(crate) violations: u64,
+    /// Windows after the warm-up.
+    pub(crate) windows: u64,
+    /// Those of them that were complete four seconds after their end.
+    pub(crate) complete_windows: u64,
+    pub(crate) first_incomplete: Option<String>,
+    pub(crate) unanswered: Vec<String>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct RoleCost {
+    pub(crate) nodes: u32,
+    pub(crate) cores: f64,
+    pub(crate) busiest_node_cores: f64,
+    pub(crate) largest_node_mib: f64,
+}
+
+/// What the nodes used after the warm-up.
+#[derive(Debug, Serialize)]
+pub(crate) struct Cost {
+    pub(crate) records_per_second: f64,
+    pub(crate) cores: f64,
+    pub(crate) records_per_cpu_second: f64,
+    pub(crate) roles: BTreeMap<String, RoleCost>,
+    /// All nodes together, second by second.
+    pub(crate) resident_mib: Vec<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub(crate) scenario: Scenario,
+    pub(crate) collectors: usize,
+    pub(crate) enforcers: usize,
+    pub(crate) records: u64,
+    pub(crate) pace: Pace,
+    pub(crate) fault: Option<String>,
+    pub(crate) detect_ms: Option<Spread>,
+    pub(crate) block_ms: Option<Spread>,
+    pub(crate) block_after_crossing_ms: Option<Spread>,
+    pub(crate) block_near_fault_ms: Option<Spread>,
+    pub(crate) dashboard_ms: Option<Spread>,
+    pub(crate) dashboard_failures: u64,
+    pub(crate) counts_ms: Option<Spread>,
+    pub(crate) cost: Option<Cost>,
+    pub(crate) delta_bytes_a_record: Option<f64>,
+    pub(crate) blocks: BlockScore,
+    pub(crate) counts: CountScore,
+    pub(crate) floods: Vec<FloodOutcome>,
+    /// Every wrong answer.
+    pub(crate) wrong: Vec<String>,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.wrong.is_empty()
+    }
+
+    fn write_load(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { scenario, collectors, enforcers, pace, .. } = self;
+        let (seconds, routers) = (scenario.seconds, scenario.routers.count);
+        let rate = self.records as f64 / f64::from(seconds) / 1e6;
+        write!(f, "load: {rate:.2} M records/s for {seconds} s; ")?;
+        writeln!(f, "{routers} routers, {collectors} collectors, {enforcers} enforcers")?;
+        writeln!(f, "generator: {pace}")?;
+        self.fault.iter().try_for_each(|fault| writeln!(f, "fault: {fault}"))
+    }
+
+    fn write_answers(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (name, spread) in [
+            ("time to detect", self.detect_ms),
+            ("time to block", self.block_ms),
+            ("block after the truth crossed", self.block_after_crossing_ms),
+            ("block within 1 s of the fault", self.block_near_fault_ms),
+            ("dashboard request", self.dashboard_ms),
+            ("counts request", self.counts_ms),
+        ] {
+            spread.iter().try_for_each(|spread| writeln!(f, "{name}: {spread}"))?;
+        }
+        if self.dashboard_failures > 0 {
+            writeln!(f, "dashboard requests failed: {}", self.dashboard_failures)?;
+        }
+        let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
+        write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
+        writeln!(f, "{missed} missed, {late} late, {false_blocks} false, {over_wide} over-wide")?;
+        let CountScore { checked, violations, windows, complete_windows, first_incomplete, unanswered } = &self.counts;
+        writeln!(f, "counts: {checked} checked, {violations} out of bound, {} requests unanswered", unanswered.len())?;
+        let share = *complete_windows as f64 * 100.0 / (*windows).max(1) as f64;
+        writeln!(f, "complete windows: {complete_windows} of {windows} ({share:.1}%)")?;
+        first_incomplete.iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
+    }
+
+    fn write_cost(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(Cost { records_per_second, cores, records_per_cpu_second, roles, resident_mib }) = &self.cost {
+            for (role, RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
+                let efficiency = records_per_second / cores.max(0.001) / 1e6;
+                write!(f, "{role} x{nodes}: {cores:.2} cores, {efficiency:.1} M records/CPU-s, ")?;
+                writeln!(f, "largest {largest_node_mib:.0} MiB")?;
+            }
+            let (efficiency, peak) = (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
+            writeln!(f, "cluster: {cores:.2} cores, {efficiency:.2} M records/CPU-s, peak {peak:.0} MiB")?;
+        }
+        self.delta_bytes_a_record.iter().try_for_each(|bytes| writeln!(f, "deltas: {bytes:.2} bytes a record a replica"))
+    }
+}
+
+fn write_example(f: &mut Formatter<'_>, text: &str) -> fmt::Result {
+    writeln!(f, "  {:.EXAMPLE_CHARACTERS_MAX$}", text.replace(char::is_control, " "))
+}
+
+/// Under 2,000 characters, with the verdict last.
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_load(f)?;
+        self.write_answers(f)?;
+        self.write_cost(f)?;
+        self.wrong.iter().take(EXAMPLES_MAX).try_for_each(|wrong| write_example(f, wrong))?;
+        match self.wrong.len() {
+            0 => write!(f, "PASS"),
+            wrong => write!(f, "FAIL: {wrong} wrong answers"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_are_by_nearest_rank() {
+        let spread = Spread::of((1..=200).rev().map(f64::from));
+        assert_eq!(spread, Some(Spread { count: 200, p50: 100.0, p99: 198.0, max: 200.0 }));
+        assert_eq!(Spread::of(std::iter::empty()), None);
+    }
+}

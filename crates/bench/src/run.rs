@@ -1,0 +1,202 @@
+//! One benchmark run: plays the routers, and records the cluster's answers on threads beside them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwall_model::{Role, Time};
+use floodwall_traffic::{World, wall_clock};
+use ipnet::IpNet;
+use nix::sys::signal::Signal;
+use serde::Deserialize;
+
+use crate::recording::{Observations, Rule};
+use crate::usage::Usage;
+use crate::windows::{self, WARM_UP_SECONDS};
+use crate::{Api, LocalCluster, Node, Recording, Traffic, dashboards, edges};
+
+/// A rule lives a minute at least, so listing them this often misses none.
+const SWEEP_EVERY_MS: i64 = 30_000;
+/// How long after the routers stop a block may still come.
+const LINGER_MS: i64 = 3000;
+const DELTA_BYTES_METRIC: &str = "floodwall_collector_delta_bytes_total";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+}
+
+/// A node that fails in mid-run, and comes back.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// A node's name, a role for its first node, or `leader`.
+    pub node: String,
+    /// In milliseconds from the start.
+    pub during: Range<i64>,
+}
+
+/// Lets watchers sleep, yet stop soon after the run is given up.
+pub(crate) struct Deadline<'a> {
+    interrupted: &'a AtomicBool,
+    failed: AtomicBool,
+}
+
+impl Deadline<'_> {
+    /// False if the run has been given up.
+    pub(crate) fn sleep_until(&self, moment: Time) -> bool {
+        while !self.interrupted.load(Ordering::Relaxed) && !self.failed.load(Ordering::Relaxed) {
+            match moment.ms_since(wall_clock()) {
+                ..=0 => return true,
+                ms => thread::sleep(Duration::from_millis(ms.min(250) as u64)),
+            }
+        }
+        false
+    }
+}
+
+pub struct Run<'a> {
+    pub api: &'a Api,
+    pub world: &'a Arc<World>,
+    pub start: Time,
+    /// The positions of the collectors whose routers this process plays.
+    pub collectors: Range<usize>,
+    pub dashboards: u32,
+    pub fault: Option<Fault>,
+    pub interrupted: &'a AtomicBool,
+}
+
+impl Run<'_> {
+    /// Plays the whole scenario. CPU, memory and faults need a `cluster` of our own.
+    pub fn record(&self, cluster: Option<&mut LocalCluster>) -> Result<Recording> {
+        let (api, start) = (self.api, self.start);
+        let faulted = self.fault.as_ref().and_then(|fault| self.find(&fault.node));
+        let is_spared = |node: &&Node| faulted.is_none_or(|faulted| faulted.name != node.name);
+        let enforcers: Vec<&Node> = api.with_role(Role::Enforcer).filter(is_spared).collect();
+        let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
+        let mut traffic = Traffic::start(api, self.world, start, self.collectors.clone(), Some(obeyed))?;
+        let deadline = &Deadline { interrupted: self.interrupted, failed: AtomicBool::new(false) };
+        let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
+        let mut seen = Observations { collectors: api.collectors()?.len(), enforcers: enforcers.len(), ..Default::default() };
+        thread::scope(|scope| {
+            let windows = scope.spawn(|| windows::watch(api, self.world, start, deadline));
+            let rules = scope.spawn(|| self.watch_rules(&enforcers, deadline));
+            let dashboard = |n| scope.spawn(move || dashboards::watch(api, n, self.dashboards, steady, self.end(), deadline));
+            let dashboards: Vec<_> = (0..self.dashboards).map(dashboard).collect();
+            let edge = scope.spawn(|| {
+                while deadline.sleep_until(start) && !(traffic.is_finished() && wall_clock() > self.last_block()) {
+                    traffic.step();
+                }
+            });
+            let supervised = cluster.map_or(Ok(()), |cluster| self.supervise(cluster, deadline, &mut seen));
+            deadline.failed.store(supervised.is_err(), Ordering::Relaxed);
+            joined(edge);
+            (seen.answers, seen.unanswered) = joined(windows);
+            seen.rules = joined(rules);
+            for timing in dashboards.into_iter().flat_map(joined) {
+                seen.dashboard_ms.extend(timing);
+                seen.dashboard_failures += u64::from(timing.is_none());
+            }
+            supervised
+        })?;
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        seen.delta_bytes = api.with_role(Role::Collector).map(|node| api.metric(node, DELTA_BYTES_METRIC)).sum();
+        let (truth, pace, sightings) = traffic.finish();
+        seen.sightings = sightings;
+        Ok(Recording { scenario: self.world.scenario().clone(), start, truth, pace, observations: Some(seen) })
+    }
+
+    fn end(&self) -> Time {
+        self.start.plus_ms(i64::from(self.world.scenario().seconds) * 1000)
+    }
+
+    fn last_block(&self) -> Time {
+        self.end().plus_ms(LINGER_MS + i64::from(self.world.scenario().routers.export_lag_ms))
+    }
+
+    fn find(&self, wanted: &str) -> Option<&Node> {
+        self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
+    }
+
+    /// Samples the nodes' use of the machine each second, and makes the fault.
+    fn supervise(&self, cluster: &mut LocalCluster, deadline: &Deadline, seen: &mut Observations) -> Result<()> {
+        let mut usage = Usage::default();
+        let mut victim = String::new();
+        for second in 0..=i64::from(self.world.scenario().seconds) {
+            let ms = second * 1000;
+            if !deadline.sleep_until(self.start.plus_ms(ms)) {
+                break;
+            }
+            cluster.check_alive()?;
+            if second >= WARM_UP_SECONDS {
+                let nodes = self.api.nodes().iter();
+                usage.sample(wall_clock(), nodes.filter_map(|node| Some((&*node.name, node.role, cluster.pid(&node.name)?))));
+            }
+            let Some(Fault { kind, node, during }) = &self.fault else { continue };
+            if (ms..ms + 1000).contains(&during.start) {
+                victim = match self.find(node) {
+                    Some(node) => node.name.clone(),
+                    None if node == "leader" => self.api.leader()?,
+                    None => anyhow::bail!("the cluster has no node {node}"),
+                };
+                deadline.sleep_until(self.start.plus_ms(during.start));
+                let done = match kind {
+                    FaultKind::Kill => cluster.kill(&victim).map(|()| "killed"),
+                    FaultKind::Pause => cluster.signal(&victim, Signal::SIGSTOP).map(|()| "paused"),
+                };
+                seen.fault = Some((format!("{victim} {}", done?), wall_clock()));
+            }
+            if (ms..ms + 1000).contains(&during.end) {
+                match kind {
+                    FaultKind::Kill => cluster.spawn(&victim)?,
+                    FaultKind::Pause => cluster.signal(&victim, Signal::SIGCONT)?,
+                }
+            }
+        }
+        seen.usage = usage;
+        Ok(())
+    }
+
+    /// Lists the controllers' rules and every edge's filters, now and then and at the end.
+    fn watch_rules(&self, enforcers: &[&Node], deadline: &Deadline) -> BTreeMap<String, Rule> {
+        #[derive(Deserialize)]
+        struct Listed {
+            id: String,
+            target: IpNet,
+            detected_at: Option<Time>,
+        }
+        #[derive(Deserialize)]
+        struct Listing {
+            rules: Vec<Listed>,
+        }
+        let fresh = |target| Rule { target, listed: false, detected_at: None, installed_at: BTreeMap::new() };
+        let mut rules = BTreeMap::new();
+        let mut due = self.start;
+        while due < self.last_block() {
+            due = due.plus_ms(SWEEP_EVERY_MS).min(self.last_block());
+            if !deadline.sleep_until(due) {
+                break;
+            }
+            for (position, enforcer) in (0..).zip(enforcers) {
+                for filter in edges::filters(self.api, enforcer).unwrap_or_default() {
+                    let rule = rules.entry(filter.rule_id).or_insert_with(|| fresh(filter.target));
+                    rule.installed_at.entry(position).or_insert(filter.installed_at);
+                }
+            }
+            for listed in self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules) {
+                let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
+                (rule.listed, rule.detected_at) = (true, listed.detected_at);
+            }
+        }
+        rules
+    }
+}
+
+fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,145 @@
+//! Asks about each window once it should have settled, and about some of them in every way that we can.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Instant;
+
+use floodwall_model::{Count, Epoch, Protocol, Time, subnet_of};
+use floodwall_traffic::World;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::Api;
+use crate::run::Deadline;
+
+/// A window settles within this long of its end, beyond its exporters' lag.
+const SETTLE_MS: i64 = 4000;
+/// The most windows that are audited in one run, however long.
+const AUDITS_MAX: i64 = 24;
+const TARGETS_MAX: usize = 10_000;
+/// Routers' clocks are learned in their first five seconds, and their windows are partial until then.
+pub(crate) const WARM_UP_SECONDS: i64 = 6;
+
+/// What was asked about a window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Protocols,
+    Customers,
+    Prefixes,
+    Subnets,
+    HeavyHitters,
+    /// Chosen hosts and subnets, of one protocol or all.
+    Counts(Option<Protocol>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Status {
+    Open,
+    Complete,
+    Partial,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub(crate) key: String,
+    records: u64,
+    packets: u64,
+    bytes: u64,
+}
+
+impl Row {
+    pub(crate) fn count(&self) -> Count {
+        Count { records: self.records, packets: self.packets, bytes: self.bytes }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Lack {
+    pub(crate) kind: String,
+    pub(crate) name: String,
+    pub(crate) reason: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub(crate) epoch: Epoch,
+    pub(crate) status: Status,
+    pub(crate) missing: Vec<Lack>,
+    pub(crate) total: Count,
+    pub(crate) rows: Vec<Row>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub(crate) question: Question,
+    pub(crate) window: Window,
+    pub(crate) took_ms: f64,
+}
+
+/// The windows that an undisturbed cluster must complete: after the warm-up, and before the routers stop.
+pub(crate) fn steady_windows(start: Time, seconds: u32) -> Range<Epoch> {
+    start.epoch() + WARM_UP_SECONDS..start.epoch() + i64::from(seconds) - 2
+}
+
+/// Returns the answers, and the errors of the questions that got none.
+pub(crate) fn watch(api: &Api, world: &World, start: Time, deadline: &Deadline) -> (Vec<Answer>, Vec<String>) {
+    let scenario = world.scenario();
+    let steady = steady_windows(start, scenario.seconds);
+    let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
+    let audited: Vec<Epoch> = audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
+    let targets = targets(world);
+    let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
+    for epoch in start.epoch()..steady.end {
+        let settled = Time::start_of(epoch + 1).plus_ms(SETTLE_MS + i64::from(scenario.routers.export_lag_ms));
+        if !deadline.sleep_until(settled) {
+            break;
+        }
+        let mut questions = vec![Question::Protocols];
+        if audited.contains(&epoch) {
+            questions.extend([Question::Customers, Question::Prefixes, Question::Subnets, Question::HeavyHitters]);
+            questions.extend([Question::Counts(None), Question::Counts(Some(Protocol::Udp))]);
+        }
+        for question in questions {
+            match ask(api, epoch, question, &targets) {
+                Ok(answer) => answers.push(answer),
+                Err(error) => unanswered.push(format!("{error:#}")),
+            }
+        }
+    }
+    (answers, unanswered)
+}
+
+/// Every flood's target, and a sample of background hosts, busy and idle, with some of their subnets.
+fn targets(world: &World) -> Vec<IpNet> {
+    let hosts = world.sample_hosts(3 * TARGETS_MAX as u32 / 2);
+    let subnets: BTreeSet<IpNet> = hosts.iter().step_by(10).map(|host| subnet_of(*host)).collect();
+    let floods = world.floods().iter().map(|flood| flood.target);
+    // IPv6 addresses sort last, and are the fewer.
+    floods.chain(subnets).chain(hosts.into_iter().rev().map(IpNet::from)).take(TARGETS_MAX).collect()
+}
+
+fn ask(api: &Api, epoch: Epoch, question: Question, targets: &[IpNet]) -> anyhow::Result<Answer> {
+    let by = |key: &str| (format!("/api/v1/windows/{epoch}?by={key}&limit=0"), None);
+    let (path, body) = match question {
+        Question::Protocols => by("protocol"),
+        Question::Customers => by("customer"),
+        Question::Prefixes => by("prefix"),
+        Question::Subnets => by("subnet"),
+        Question::HeavyHitters => by("host"),
+        Question::Counts(protocol) => {
+            let mut body = json!({"targets": targets});
+            if let Some(protocol) = protocol {
+                body["protocol"] = json!(protocol);
+            }
+            (format!("/api/v1/windows/{epoch}/counts"), Some(body))
+        }
+    };
+    let began = Instant::now();
+    let window: Window = api.ask(&path, body.as_ref())?;
+    let took_ms = began.elapsed().as_secs_f64() * 1000.0;
+    anyhow::ensure!(window.epoch == epoch, "{path} was answered with window {}", window.epoch);
+    anyhow::ensure!(body.is_none() || window.rows.len() == targets.len(), "{path} lacks a row for each target");
+    Ok(Answer { question, window, took_ms })
+}
