@@ -5,6 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwall_model::Role;
@@ -41,6 +42,9 @@ pub struct Api {
 }
 
 impl Api {
+    /// How long an agent should wait for an answer.
+    pub const TIMEOUT: Duration = Duration::from_secs(3);
+
     /// `agent` must return error statuses as answers, and trust the cluster's authority if it uses HTTPS.
     pub fn attach(binary: &Path, dir: &Path, agent: Agent) -> Result<Self> {
         let nodes = serde_json::from_str(&command(binary, "nodes", dir, &["--json".as_ref()])?)?;

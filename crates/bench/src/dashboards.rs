@@ -8,7 +8,14 @@ use crate::run::Deadline;
 const BREAKDOWNS: [&str; 3] = ["customer", "prefix", "protocol"];
 
 /// Plays dashboard `number` of `count`. Returns each request's milliseconds, or `None` where it failed.
-pub(crate) fn watch(api: &Api, number: u32, count: u32, from: Time, until: Time, deadline: &Deadline) -> Vec<Option<f64>> {
+pub(crate) fn watch(
+    api: &Api,
+    number: u32,
+    count: u32,
+    from: Time,
+    until: Time,
+    deadline: &Deadline,
+) -> Vec<Option<f64>> {
     let controllers: Vec<_> = api.with_role(Role::Controller).collect();
     let controller = controllers[number as usize % controllers.len()];
     let mut timings = Vec::new();

@@ -74,12 +74,16 @@ impl<'a> Traffic<'a> {
         ensure!(!addresses.is_empty(), "the cluster has no collector");
         ensure!(wall_clock() <= start, "the start time has passed");
         let is_ours = |router: &u32| {
-            world.collectors_of(*router, addresses.len()).next().is_some_and(|first| collectors.contains(&first))
+            world
+                .collectors_of(*router, addresses.len())
+                .next()
+                .is_some_and(|first| collectors.contains(&first))
         };
         let routers: Vec<u32> = (0..world.scenario().routers.count).filter(is_ours).collect();
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-        let sender = Sender::start(world, start, &routers, &addresses).context("cannot open a router's socket")?;
+        let sender =
+            Sender::start(world, start, &routers, &addresses).context("cannot open a router's socket")?;
         let never = Time::default();
         Ok(Self { api, enforcer, sender, sightings: BTreeMap::new(), polled_at: never, reported_at: never })
     }
@@ -124,7 +128,8 @@ impl<'a> Traffic<'a> {
 
     fn note(&mut self, filters: &[Filter], appeared: Range<Time>) -> Vec<Sighting> {
         let mut changed = Vec::new();
-        let mut listed: BTreeMap<&str, &Filter> = filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
+        let mut listed: BTreeMap<&str, &Filter> =
+            filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
         for sighting in self.sightings.values_mut() {
             match listed.remove(&*sighting.rule_id) {
                 Some(filter) => {

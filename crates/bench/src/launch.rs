@@ -13,6 +13,7 @@ use floodwall_traffic::{Scenario, World};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
+use ureq::Agent;
 
 use crate::Api;
 use crate::api::command;
@@ -72,6 +73,15 @@ impl LocalCluster {
     /// The folder that other `floodwall` commands take.
     pub fn dir(&self) -> PathBuf {
         self.folder.path().join("cluster")
+    }
+
+    pub fn api(&self) -> Result<Api> {
+        let agent = Agent::config_builder().proxy(None).http_status_as_error(false);
+        let agent = agent
+            .timeout_global(Some(Api::TIMEOUT))
+            .max_idle_connections(256)
+            .max_idle_connections_per_host(32);
+        Api::attach(&self.binary, &self.dir(), agent.build().into())
     }
 
     /// Leaves the folder, with the nodes' logs, in place at the end.

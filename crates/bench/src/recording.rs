@@ -74,7 +74,9 @@ impl Recording {
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
             let bytes = fs::read(path)?;
-            Ok(postcard::from_bytes(bytes.strip_prefix(MAGIC).context("it is no recording of this version")?)?)
+            Ok(postcard::from_bytes(
+                bytes.strip_prefix(MAGIC).context("it is no recording of this version")?,
+            )?)
         };
         read().with_context(|| format!("cannot read {}", path.display()))
     }
@@ -85,7 +87,10 @@ impl Recording {
             (&self.scenario, self.start) == (&other.scenario, other.start),
             "the recordings differ in their scenario or start time"
         );
-        ensure!(self.observations.is_none() || other.observations.is_none(), "two recordings watched the cluster");
+        ensure!(
+            self.observations.is_none() || other.observations.is_none(),
+            "two recordings watched the cluster"
+        );
         self.truth.join(other.truth);
         self.pace.join(other.pace);
         self.observations = self.observations.take().or(other.observations);

@@ -32,7 +32,11 @@ impl Spread {
 
 impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms (of {})", self.p50, self.p99, self.max, self.count)
+        write!(
+            f,
+            "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms (of {})",
+            self.p50, self.p99, self.max, self.count
+        )
     }
 }
 
@@ -147,24 +151,34 @@ impl Report {
         let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
         writeln!(f, "{missed} missed, {late} late, {false_blocks} false, {over_wide} over-wide")?;
-        let CountScore { checked, violations, windows, complete_windows, first_incomplete, unanswered } = &self.counts;
-        writeln!(f, "counts: {checked} checked, {violations} out of bound, {} requests unanswered", unanswered.len())?;
+        let CountScore { checked, violations, windows, complete_windows, first_incomplete, unanswered } =
+            &self.counts;
+        writeln!(
+            f,
+            "counts: {checked} checked, {violations} out of bound, {} requests unanswered",
+            unanswered.len()
+        )?;
         let share = *complete_windows as f64 * 100.0 / (*windows).max(1) as f64;
         writeln!(f, "complete windows: {complete_windows} of {windows} ({share:.1}%)")?;
         first_incomplete.iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
     }
 
     fn write_cost(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if let Some(Cost { records_per_second, cores, records_per_cpu_second, roles, resident_mib }) = &self.cost {
+        if let Some(Cost { records_per_second, cores, records_per_cpu_second, roles, resident_mib }) =
+            &self.cost
+        {
             for (role, RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
                 let efficiency = records_per_second / cores.max(0.001) / 1e6;
                 write!(f, "{role} x{nodes}: {cores:.2} cores, {efficiency:.1} M records/CPU-s, ")?;
                 writeln!(f, "largest {largest_node_mib:.0} MiB")?;
             }
-            let (efficiency, peak) = (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
+            let (efficiency, peak) =
+                (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
             writeln!(f, "cluster: {cores:.2} cores, {efficiency:.2} M records/CPU-s, peak {peak:.0} MiB")?;
         }
-        self.delta_bytes_a_record.iter().try_for_each(|bytes| writeln!(f, "deltas: {bytes:.2} bytes a record a replica"))
+        self.delta_bytes_a_record
+            .iter()
+            .try_for_each(|bytes| writeln!(f, "deltas: {bytes:.2} bytes a record a replica"))
     }
 }
 

@@ -82,14 +82,22 @@ impl Run<'_> {
         let mut traffic = Traffic::start(api, self.world, start, self.collectors.clone(), Some(obeyed))?;
         let deadline = &Deadline { interrupted: self.interrupted, failed: AtomicBool::new(false) };
         let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
-        let mut seen = Observations { collectors: api.collectors()?.len(), enforcers: enforcers.len(), ..Default::default() };
+        let mut seen = Observations {
+            collectors: api.collectors()?.len(),
+            enforcers: enforcers.len(),
+            ..Default::default()
+        };
         thread::scope(|scope| {
             let windows = scope.spawn(|| windows::watch(api, self.world, start, deadline));
             let rules = scope.spawn(|| self.watch_rules(&enforcers, deadline));
-            let dashboard = |n| scope.spawn(move || dashboards::watch(api, n, self.dashboards, steady, self.end(), deadline));
+            let dashboard = |n| {
+                scope.spawn(move || dashboards::watch(api, n, self.dashboards, steady, self.end(), deadline))
+            };
             let dashboards: Vec<_> = (0..self.dashboards).map(dashboard).collect();
             let edge = scope.spawn(|| {
-                while deadline.sleep_until(start) && !(traffic.is_finished() && wall_clock() > self.last_block()) {
+                while deadline.sleep_until(start)
+                    && !(traffic.is_finished() && wall_clock() > self.last_block())
+                {
                     traffic.step();
                 }
             });
@@ -105,10 +113,17 @@ impl Run<'_> {
             supervised
         })?;
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        seen.delta_bytes = api.with_role(Role::Collector).map(|node| api.metric(node, DELTA_BYTES_METRIC)).sum();
+        seen.delta_bytes =
+            api.with_role(Role::Collector).map(|node| api.metric(node, DELTA_BYTES_METRIC)).sum();
         let (truth, pace, sightings) = traffic.finish();
         seen.sightings = sightings;
-        Ok(Recording { scenario: self.world.scenario().clone(), start, truth, pace, observations: Some(seen) })
+        Ok(Recording {
+            scenario: self.world.scenario().clone(),
+            start,
+            truth,
+            pace,
+            observations: Some(seen),
+        })
     }
 
     fn end(&self) -> Time {
@@ -124,7 +139,12 @@ impl Run<'_> {
     }
 
     /// Samples the nodes' use of the machine each second, and makes the fault.
-    fn supervise(&self, cluster: &mut LocalCluster, deadline: &Deadline, seen: &mut Observations) -> Result<()> {
+    fn supervise(
+        &self,
+        cluster: &mut LocalCluster,
+        deadline: &Deadline,
+        seen: &mut Observations,
+    ) -> Result<()> {
         let mut usage = Usage::default();
         let mut victim = String::new();
         for second in 0..=i64::from(self.world.scenario().seconds) {
@@ -135,7 +155,10 @@ impl Run<'_> {
             cluster.check_alive()?;
             if second >= WARM_UP_SECONDS {
                 let nodes = self.api.nodes().iter();
-                usage.sample(wall_clock(), nodes.filter_map(|node| Some((&*node.name, node.role, cluster.pid(&node.name)?))));
+                usage.sample(
+                    wall_clock(),
+                    nodes.filter_map(|node| Some((&*node.name, node.role, cluster.pid(&node.name)?))),
+                );
             }
             let Some(Fault { kind, node, during }) = &self.fault else { continue };
             if (ms..ms + 1000).contains(&during.start) {
@@ -188,7 +211,9 @@ impl Run<'_> {
                     rule.installed_at.entry(position).or_insert(filter.installed_at);
                 }
             }
-            for listed in self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules) {
+            for listed in
+                self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules)
+            {
                 let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
                 (rule.listed, rule.detected_at) = (true, listed.detected_at);
             }

@@ -30,7 +30,9 @@ impl Usage {
     pub(crate) fn sample<'a>(&mut self, now: Time, processes: impl Iterator<Item = (&'a str, Role, u32)>) {
         let mut resident = 0;
         for (name, role, pid) in processes {
-            let (Some(cpu), Ok(status)) = (cpu_seconds(pid), fs::read_to_string(format!("/proc/{pid}/status"))) else {
+            let (Some(cpu), Ok(status)) =
+                (cpu_seconds(pid), fs::read_to_string(format!("/proc/{pid}/status")))
+            else {
                 continue;
             };
             let fresh = NodeUsage { role, cpu_seconds: 0.0, peak_bytes: 0, last: (pid, cpu) };
@@ -56,6 +58,8 @@ fn cpu_seconds(pid: u32) -> Option<f64> {
 }
 
 fn bytes(status: &str, key: &str) -> u64 {
-    let kib = status.lines().find_map(|line| line.strip_prefix(key)?.split_whitespace().next()?.parse::<u64>().ok());
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix(key)?.split_whitespace().next()?.parse::<u64>().ok());
     kib.unwrap_or(0) * 1024
 }

@@ -84,21 +84,33 @@ pub(crate) fn steady_windows(start: Time, seconds: u32) -> Range<Epoch> {
 }
 
 /// Returns the answers, and the errors of the questions that got none.
-pub(crate) fn watch(api: &Api, world: &World, start: Time, deadline: &Deadline) -> (Vec<Answer>, Vec<String>) {
+pub(crate) fn watch(
+    api: &Api,
+    world: &World,
+    start: Time,
+    deadline: &Deadline,
+) -> (Vec<Answer>, Vec<String>) {
     let scenario = world.scenario();
     let steady = steady_windows(start, scenario.seconds);
     let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
-    let audited: Vec<Epoch> = audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
+    let audited: Vec<Epoch> =
+        audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
     let targets = targets(world);
     let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
     for epoch in start.epoch()..steady.end {
-        let settled = Time::start_of(epoch + 1).plus_ms(SETTLE_MS + i64::from(scenario.routers.export_lag_ms));
+        let settled =
+            Time::start_of(epoch + 1).plus_ms(SETTLE_MS + i64::from(scenario.routers.export_lag_ms));
         if !deadline.sleep_until(settled) {
             break;
         }
         let mut questions = vec![Question::Protocols];
         if audited.contains(&epoch) {
-            questions.extend([Question::Customers, Question::Prefixes, Question::Subnets, Question::HeavyHitters]);
+            questions.extend([
+                Question::Customers,
+                Question::Prefixes,
+                Question::Subnets,
+                Question::HeavyHitters,
+            ]);
             questions.extend([Question::Counts(None), Question::Counts(Some(Protocol::Udp))]);
         }
         for question in questions {
@@ -140,6 +152,9 @@ fn ask(api: &Api, epoch: Epoch, question: Question, targets: &[IpNet]) -> anyhow
     let window: Window = api.ask(&path, body.as_ref())?;
     let took_ms = began.elapsed().as_secs_f64() * 1000.0;
     anyhow::ensure!(window.epoch == epoch, "{path} was answered with window {}", window.epoch);
-    anyhow::ensure!(body.is_none() || window.rows.len() == targets.len(), "{path} lacks a row for each target");
+    anyhow::ensure!(
+        body.is_none() || window.rows.len() == targets.len(),
+        "{path} lacks a row for each target"
+    );
     Ok(Answer { question, window, took_ms })
 }

@@ -70,7 +70,10 @@ impl fmt::Display for Pace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { ticks, late_ticks, worst_delay_ms, skipped_records, refused_datagrams, .. } = self;
         if self.fell_behind() {
-            write!(f, "FELL BEHIND: {late_ticks} of {ticks} ticks late, {skipped_records} records skipped, ")?;
+            write!(
+                f,
+                "FELL BEHIND: {late_ticks} of {ticks} ticks late, {skipped_records} records skipped, "
+            )?;
             write!(f, "{refused_datagrams} datagrams refused, ")?;
         } else {
             write!(f, "kept pace, ")?;

@@ -32,7 +32,8 @@ pub(super) fn judge(
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
     world.floods().iter().for_each(|flood| floods.entry(flood.target).or_default().push(flood));
 
-    let mut targets: Vec<IpNet> = rules.keys().copied().chain(seen.sightings.iter().map(|seen| seen.target)).collect();
+    let mut targets: Vec<IpNet> =
+        rules.keys().copied().chain(seen.sightings.iter().map(|seen| seen.target)).collect();
     targets.sort();
     targets.dedup();
     for target in targets.into_iter().filter(|target| !floods.contains_key(target)) {
@@ -82,9 +83,12 @@ impl Judge<'_> {
         let Sighting { target, protocols, installed_at, appeared, removed_at, .. } = sighting;
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
-            self.wrong.push(format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"));
+            self.wrong
+                .push(format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"));
         }
-        let carries = |protocol| floods.iter().flat_map(|flood| &flood.vectors).any(|class| class.protocol() == protocol);
+        let carries = |protocol| {
+            floods.iter().flat_map(|flood| &flood.vectors).any(|class| class.protocol() == protocol)
+        };
         if let Some(idle) = protocols.iter().find(|protocol| !floods.is_empty() && !carries(**protocol)) {
             self.score.over_wide += 1;
             self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
@@ -92,10 +96,14 @@ impl Judge<'_> {
         let Some(removed_at) = removed_at else { return };
         self.score.withdrawn += 1;
         // A flood keeps its rule only while it is over the limit, which a faint or brief one need not be.
-        let holds_until = |flood: &&&Flood| self.start.plus_ms(flood.start_ms + flood.duration_ms + HOLD_MS - 1000);
-        let begun = floods.iter().filter(|flood| flood.times_limit >= 1.25 && self.start.plus_ms(flood.start_ms + 2000) < *removed_at);
+        let holds_until =
+            |flood: &&&Flood| self.start.plus_ms(flood.start_ms + flood.duration_ms + HOLD_MS - 1000);
+        let begun = floods.iter().filter(|flood| {
+            flood.times_limit >= 1.25 && self.start.plus_ms(flood.start_ms + 2000) < *removed_at
+        });
         if let Some(due) = begun.map(|flood| holds_until(&flood)).max().filter(|due| removed_at < due) {
-            self.wrong.push(format!("the block of {target} was withdrawn {} ms early", due.ms_since(*removed_at)));
+            self.wrong
+                .push(format!("the block of {target} was withdrawn {} ms early", due.ms_since(*removed_at)));
         }
     }
 
@@ -107,13 +115,16 @@ impl Judge<'_> {
         let blocked_at = everywhere.and_then(|rule| rule.installed_at.values().copied().max());
         let owed_from = exceeded(1.25).map(|at| if flood.times_limit >= 2.0 { onset } else { at });
         match (rule, blocked_at, owed_from) {
-            (Some(rule), ..) if exceeded(0.89).is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS)) => {
+            (Some(rule), ..)
+                if exceeded(0.89).is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS)) =>
+            {
                 self.score.false_blocks += 1;
                 self.wrong.push(format!("{target} was blocked while under 0.9 times its limit"));
             }
             (Some(rule), None, _) => {
                 self.score.missed += 1;
-                let (edges, listed) = (rule.installed_at.len(), if rule.listed { "listed" } else { "never listed" });
+                let (edges, listed) =
+                    (rule.installed_at.len(), if rule.listed { "listed" } else { "never listed" });
                 self.wrong.push(format!("the rule for {target} was {listed}, and reached {edges} edges"));
             }
             (None, _, Some(_)) => {

@@ -32,12 +32,19 @@ impl Findings {
             let units = |count: Count| format!("{}/{}/{}", count.records, count.packets, count.bytes);
             let [shown, low, high] = [shown, truth.low, truth.high].map(units);
             let (epoch, status) = (window.epoch, window.status);
-            self.violations.push(format!("window {epoch} ({status:?}) shows {key} as {shown}; truth: {low} to {high}"));
+            self.violations
+                .push(format!("window {epoch} ({status:?}) shows {key} as {shown}; truth: {low} to {high}"));
         }
     }
 }
 
-pub(super) fn judge(world: &World, start: Time, truth: &Truth, seen: &Observations, wrong: &mut Vec<String>) -> CountScore {
+pub(super) fn judge(
+    world: &World,
+    start: Time,
+    truth: &Truth,
+    seen: &Observations,
+    wrong: &mut Vec<String>,
+) -> CountScore {
     let steady = steady_windows(start, world.scenario().seconds);
     let mut score = CountScore { unanswered: seen.unanswered.clone(), ..CountScore::default() };
     let mut findings = Findings::default();
@@ -55,9 +62,13 @@ pub(super) fn judge(world: &World, start: Time, truth: &Truth, seen: &Observatio
         if answer.question == Question::Protocols && steady.contains(&window.epoch) {
             score.complete_windows += u64::from(window.status == Status::Complete);
             if window.status != Status::Complete && score.first_incomplete.is_none() {
-                let lack = window.missing.first().map(|lack| format!(": {} {}, {}", lack.kind, lack.name, lack.reason));
+                let lack = window
+                    .missing
+                    .first()
+                    .map(|lack| format!(": {} {}, {}", lack.kind, lack.name, lack.reason));
                 let second = window.epoch - start.epoch();
-                score.first_incomplete = Some(format!("second {second} is {:?}{}", window.status, lack.unwrap_or_default()));
+                score.first_incomplete =
+                    Some(format!("second {second} is {:?}{}", window.status, lack.unwrap_or_default()));
             }
         }
     }
@@ -66,7 +77,10 @@ pub(super) fn judge(world: &World, start: Time, truth: &Truth, seen: &Observatio
     let audits: Vec<_> = audits.into_iter().filter(|(_, answers)| answers.len() > 1).collect();
     for batch in audits.chunks(REPLAYS_AT_ONCE) {
         thread::scope(|scope| {
-            let replays: Vec<_> = batch.iter().map(|(epoch, answers)| scope.spawn(|| audit(world, truth, *epoch, answers))).collect();
+            let replays: Vec<_> = batch
+                .iter()
+                .map(|(epoch, answers)| scope.spawn(|| audit(world, truth, *epoch, answers)))
+                .collect();
             for replay in replays {
                 let more = replay.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
                 findings.checked += more.checked;
@@ -94,9 +108,15 @@ fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Fin
         let mut expected = match question {
             Question::Counts(None) => of_targets(&all, window),
             Question::Counts(protocol) => of_targets(&truth.tally(world, epoch, *protocol), window),
-            Question::Protocols => all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect(),
-            Question::Customers => grouped(&all, |host| Some(&world.customers().row(world.customers().owner(host)?).customer)),
-            Question::Prefixes => grouped(&all, |host| Some(world.customers().row(world.customers().owner(host)?).prefix)),
+            Question::Protocols => {
+                all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect()
+            }
+            Question::Customers => {
+                grouped(&all, |host| Some(&world.customers().row(world.customers().owner(host)?).customer))
+            }
+            Question::Prefixes => {
+                grouped(&all, |host| Some(world.customers().row(world.customers().owner(host)?).prefix))
+            }
             Question::Subnets => grouped(&all, |host| Some(subnet_of(host))),
             Question::HeavyHitters => {
                 let mut expected = of_targets(&all, window);
@@ -106,7 +126,13 @@ fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Fin
             }
         };
         for row in &window.rows {
-            findings.check(window, &row.key, row.count(), expected.get(&row.key).copied().unwrap_or_default(), slack);
+            findings.check(
+                window,
+                &row.key,
+                row.count(),
+                expected.get(&row.key).copied().unwrap_or_default(),
+                slack,
+            );
         }
         window.rows.iter().for_each(|row| _ = expected.remove(&row.key));
         for (key, truth) in expected {
@@ -116,7 +142,10 @@ fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Fin
     findings
 }
 
-fn grouped<K: ToString + Eq + std::hash::Hash>(tally: &Tally, key: impl Fn(IpAddr) -> Option<K>) -> BTreeMap<String, Bounds> {
+fn grouped<K: ToString + Eq + std::hash::Hash>(
+    tally: &Tally,
+    key: impl Fn(IpAddr) -> Option<K>,
+) -> BTreeMap<String, Bounds> {
     let mut groups = HashMap::<K, Bounds>::new();
     for (key, truth) in tally.hosts.iter().filter_map(|(host, truth)| Some((key(*host)?, truth))) {
         *groups.entry(key).or_default() += *truth;
@@ -132,7 +161,10 @@ fn of_targets(tally: &Tally, window: &Window) -> BTreeMap<String, Bounds> {
         let target = key.parse::<IpNet>().or_else(|_| key.parse::<IpAddr>().map(IpNet::from)).ok()?;
         let first = hosts.partition_point(|(host, _)| **host < target.network());
         let mut sum = Bounds::default();
-        hosts[first..].iter().take_while(|(host, _)| target.contains(*host)).for_each(|(_, truth)| sum += **truth);
+        hosts[first..]
+            .iter()
+            .take_while(|(host, _)| target.contains(*host))
+            .for_each(|(_, truth)| sum += **truth);
         Some(sum)
     };
     window.rows.iter().filter_map(|row| Some((row.key.clone(), truth_of(&row.key)?))).collect()

@@ -9,10 +9,10 @@ use anyhow::{Context, Result};
 use floodwall_model::Time;
 use floodwall_traffic::{Truth, World};
 
+use crate::Recording;
 use crate::recording::Observations;
 use crate::report::{Cost, Report, RoleCost, Spread};
 use crate::windows::Question;
-use crate::Recording;
 
 /// Floods that start this near a fault are reported apart as well.
 const NEAR_FAULT_MS: i64 = 1000;
@@ -25,7 +25,8 @@ pub fn judge(world: &World, recording: &Recording) -> Result<Report> {
     let (floods, blocks) = blocks::judge(world, *start, truth, seen, &mut wrong);
     let counts = counts::judge(world, *start, truth, seen, &mut wrong);
 
-    let near_fault = |onset: Time| seen.fault.as_ref().is_some_and(|(_, at)| onset.ms_since(*at).abs() <= NEAR_FAULT_MS);
+    let near_fault =
+        |onset: Time| seen.fault.as_ref().is_some_and(|(_, at)| onset.ms_since(*at).abs() <= NEAR_FAULT_MS);
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
     let counts_ms = seen.answers.iter().filter(|answer| matches!(answer.question, Question::Counts(_)));
     let records = truth.exported().records;
@@ -38,8 +39,12 @@ pub fn judge(world: &World, recording: &Recording) -> Result<Report> {
         fault: seen.fault.as_ref().map(|(what, _)| what.clone()),
         detect_ms: Spread::of(floods.iter().filter_map(|flood| Some(flood.detect_ms? as f64))),
         block_ms: Spread::of(blocked().map(|(_, ms)| ms)),
-        block_after_crossing_ms: Spread::of(blocked().filter_map(|(flood, ms)| Some(ms - flood.crossing_ms? as f64))),
-        block_near_fault_ms: Spread::of(blocked().filter(|(flood, _)| near_fault(flood.onset)).map(|(_, ms)| ms)),
+        block_after_crossing_ms: Spread::of(
+            blocked().filter_map(|(flood, ms)| Some(ms - flood.crossing_ms? as f64)),
+        ),
+        block_near_fault_ms: Spread::of(
+            blocked().filter(|(flood, _)| near_fault(flood.onset)).map(|(_, ms)| ms),
+        ),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
         counts_ms: Spread::of(counts_ms.map(|answer| answer.took_ms)),
@@ -56,7 +61,11 @@ fn cost(truth: &Truth, seen: &Observations) -> Option<Cost> {
     let (from, to) = seen.usage.period.filter(|(from, to)| from.epoch() < to.epoch())?;
     let seconds = to.ms_since(from) as f64 / 1000.0;
     // A record near a window's edge is in the upper bound of two windows, and the lower bound of none.
-    let doubled: u64 = truth.totals().range(from.epoch()..to.epoch()).map(|(_, total)| total.low.records + total.high.records).sum();
+    let doubled: u64 = truth
+        .totals()
+        .range(from.epoch()..to.epoch())
+        .map(|(_, total)| total.low.records + total.high.records)
+        .sum();
     let records_per_second = doubled as f64 / 2.0 / (to.epoch() - from.epoch()) as f64;
     let mebibytes = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     let mut roles = BTreeMap::<String, RoleCost>::new();
@@ -69,5 +78,11 @@ fn cost(truth: &Truth, seen: &Observations) -> Option<Cost> {
     }
     let cores = roles.values().map(|role| role.cores).sum();
     let resident_mib = seen.usage.resident.values().map(|bytes| mebibytes(*bytes).round()).collect();
-    Some(Cost { records_per_second, cores, records_per_cpu_second: records_per_second / cores, roles, resident_mib })
+    Some(Cost {
+        records_per_second,
+        cores,
+        records_per_cpu_second: records_per_second / cores,
+        roles,
+        resident_mib,
+    })
 }

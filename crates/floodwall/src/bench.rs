@@ -1,0 +1,131 @@
+//! `floodwall bench`: plays a load at a cluster, checks its answers, and prints times and costs.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result, ensure};
+use floodwall_bench::{Fault, FaultKind, LocalCluster, Recording, Run, Sizes, judge};
+use floodwall_traffic::{FloodSpec, Scenario, World};
+
+use crate::load::{self, Load, Part};
+
+/// How long a killed or paused node stays away.
+const FAULT_MS: i64 = 5000;
+/// The floods that are added around a fault, as a share of the customers, and at most.
+const FAULT_FLOODS: (u32, u32) = (5, 200);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// How many collectors [default: three to twenty routers]
+    #[arg(long, value_name = "N")]
+    collectors: Option<u32>,
+    /// How many shards [default: one to 3 million records a second]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
+    /// How many enforcers [default: 2]
+    #[arg(long, value_name = "N")]
+    enforcers: Option<u32>,
+    /// How many dashboards are open
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1000))]
+    dashboards: u32,
+    /// Kill a node half way, among extra floods, and restart it 5 s later: a name, a role, or `leader`
+    #[arg(long, value_name = "NODE")]
+    kill: Option<String>,
+    /// The same, but pause the node and continue it
+    #[arg(long, value_name = "NODE", conflicts_with = "kill")]
+    pause: Option<String>,
+    /// Run the cluster from another build of floodwall
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Leave the cluster's folder and logs behind
+    #[arg(long)]
+    keep: bool,
+    /// Write the whole result, with every flood's times, to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    load: Load,
+    #[command(flatten)]
+    part: Part,
+    /// Measure the cluster that is running from this folder, with the scenario's customer file
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "binary", "keep"])]
+    attach: Option<PathBuf>,
+    /// Play nothing: join the files that `--save` wrote on each machine, and judge them
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
+    judge: Vec<PathBuf>,
+}
+
+pub(crate) fn run(mut args: Args) -> Result<()> {
+    let json = args.json.take();
+    if let [first, others @ ..] = &args.judge[..] {
+        let mut recording = Recording::load(first)?;
+        others.iter().try_for_each(|path| recording.join(Recording::load(path)?))?;
+        return conclude(&World::new(recording.scenario().clone())?, &recording, json.as_deref());
+    }
+    let (save, is_whole) = (args.part.save.clone(), args.part.is_whole());
+    ensure!(is_whole || save.is_some(), "--only needs --save: a part of the truth cannot be judged alone");
+    let (world, recording) = record(args)?;
+    save.iter().try_for_each(|path| recording.save(path))?;
+    if is_whole { conclude(&world, &recording, json.as_deref()) } else { Ok(()) }
+}
+
+fn record(args: Args) -> Result<(Arc<World>, Recording)> {
+    let mut scenario = args.load.scenario()?;
+    let fault =
+        args.kill.map(|node| (FaultKind::Kill, node)).or(args.pause.map(|node| (FaultKind::Pause, node)));
+    let fault = fault.map(|(kind, node)| plan_fault(&mut scenario, kind, node));
+    let fitting = Sizes::fitting(&scenario);
+    let world = Arc::new(World::new(scenario)?);
+    let interrupted = &*load::interruption()?;
+
+    let mut cluster = None;
+    let api = if let Some(dir) = &args.attach {
+        load::attach(dir)?
+    } else {
+        let sizes = Sizes {
+            collectors: args.collectors.unwrap_or(fitting.collectors),
+            shards: args.shards.unwrap_or(fitting.shards),
+            enforcers: args.enforcers.unwrap_or(fitting.enforcers),
+        };
+        let cluster = cluster.insert(LocalCluster::init(
+            &args.binary.map_or_else(std::env::current_exe, Ok)?,
+            &world,
+            sizes,
+        )?);
+        if args.keep {
+            eprintln!("The cluster's folder and logs are in {}", cluster.keep_folder().display());
+        }
+        let api = cluster.api()?;
+        let took = cluster.start(&api, || interrupted.load(Ordering::Relaxed))?.as_secs_f64();
+        eprintln!("The cluster serves {} prefixes after {took:.1} s.", world.customers().rows().len());
+        api
+    };
+    eprintln!("Playing {} floods over {} s.", world.floods().len(), world.scenario().seconds);
+    let (start, collectors, dashboards) = (args.part.start(), args.part.collectors(), args.dashboards);
+    let run = Run { api: &api, world: &world, start, collectors, dashboards, fault, interrupted };
+    let recording = run.record(cluster.as_mut())?;
+    Ok((world, recording))
+}
+
+/// Puts the fault half way through, with more floods like the first that start within a second of it.
+fn plan_fault(scenario: &mut Scenario, kind: FaultKind, node: String) -> Fault {
+    let at_ms = i64::from(scenario.seconds) * 500;
+    let like = scenario.floods.first().cloned().unwrap_or_default();
+    let count = (scenario.network.customers / FAULT_FLOODS.0).min(FAULT_FLOODS.1);
+    let start = (at_ms as f64 / 1000.0 - 1.0).max(0.0);
+    scenario.floods.push(FloodSpec { count, target: None, start, start_within: 2.0, ..like });
+    Fault { kind, node, during: at_ms..at_ms + FAULT_MS }
+}
+
+fn conclude(world: &World, recording: &Recording, json: Option<&Path>) -> Result<()> {
+    let report = judge(world, recording)?;
+    writeln!(stdout(), "{report}")?;
+    if let Some(path) = json {
+        std::fs::write(path, serde_json::to_vec(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(report.passed(), "the cluster gave wrong answers");
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! What `sim`, `demo` and `bench` share: choosing a scenario, reaching a cluster, and stopping on a signal.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwall_bench::{Api, Sighting};
+use floodwall_config::Config;
+use floodwall_model::Time;
+use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, World, wall_clock};
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::client;
+
+/// Floods start this long before the end at the latest, so that they play out.
+const LAST_FLOOD_SECONDS: f64 = 6.0;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Preset {
+    /// 16 routers and 100,000 records a second in all four formats, for 25 s
+    Small,
+    /// 400 routers, 12 million IPFIX records a second, 2 million addresses and 1,000 floods, for 120 s
+    Carrier,
+}
+
+/// A scenario, and changes to it. The flood options change its first group of floods.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Load")]
+pub(crate) struct Load {
+    /// A built-in scenario
+    #[arg(long, value_enum, default_value = "small")]
+    preset: Preset,
+    /// A scenario file, in place of a preset
+    #[arg(long, value_name = "FILE", conflicts_with = "preset")]
+    scenario: Option<PathBuf>,
+    /// How long the routers export; the floods are spread over that time
+    #[arg(long, value_name = "N")]
+    seconds: Option<u32>,
+    /// The seed of everything random
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// How many routers
+    #[arg(long, value_name = "N")]
+    routers: Option<u32>,
+    /// Background records a second, over all routers
+    #[arg(long, value_name = "N")]
+    rate: Option<u64>,
+    /// The routers' formats, from v5, v9, ipfix and sflow
+    #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = parse_format)]
+    formats: Option<Vec<Format>>,
+    /// The routers' sampling rates, such as 500,1000,2000
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    sampling: Option<Vec<u32>>,
+    /// How far each router's clock is ahead or behind
+    #[arg(long, value_name = "MS")]
+    clock_error_ms: Option<u32>,
+    /// How many customers
+    #[arg(long, value_name = "N")]
+    customers: Option<u32>,
+    /// How many addresses get background traffic
+    #[arg(long, value_name = "N")]
+    addresses: Option<u32>,
+    /// The skew of the addresses' popularity; 0 is flat
+    #[arg(long, value_name = "EXPONENT")]
+    zipf: Option<f64>,
+    /// The share of the traffic that is IPv6
+    #[arg(long, value_name = "SHARE")]
+    ipv6_share: Option<f64>,
+    /// Put the customers' prefixes far apart
+    #[arg(long)]
+    scattered: bool,
+    /// What an ordinary host's limit is worth, in records a second
+    #[arg(long, value_name = "N")]
+    limit_records: Option<u32>,
+    /// How many floods
+    #[arg(long, value_name = "N")]
+    floods: Option<u32>,
+    /// Their rate, as a multiple of the limit
+    #[arg(long, value_name = "X")]
+    times_limit: Option<f64>,
+    /// They all start within this long
+    #[arg(long, value_name = "SECONDS")]
+    floods_within: Option<f64>,
+    /// They are sampled at random, not evenly paced
+    #[arg(long)]
+    random_sampling: bool,
+}
+
+fn parse_format(name: &str) -> Result<Format, serde::de::value::Error> {
+    Format::deserialize(name.into_deserializer())
+}
+
+fn set<T>(setting: &mut T, given: Option<T>) {
+    if let Some(given) = given {
+        *setting = given;
+    }
+}
+
+impl Load {
+    pub(crate) fn scenario(self) -> Result<Scenario> {
+        let mut scenario = match (&self.scenario, self.preset) {
+            (Some(path), _) => {
+                let read = || anyhow::Ok(Scenario::parse(&std::fs::read_to_string(path)?)?);
+                read().with_context(|| path.display().to_string())?
+            }
+            (None, Preset::Small) => Scenario::parse(include_str!("../../../scenarios/small.toml"))?,
+            (None, Preset::Carrier) => Scenario::parse(include_str!("../../../scenarios/carrier.toml"))?,
+        };
+        set(&mut scenario.seconds, self.seconds);
+        set(&mut scenario.seed, self.seed);
+        let (routers, network) = (&mut scenario.routers, &mut scenario.network);
+        set(&mut routers.count, self.routers);
+        set(&mut routers.records_per_second, self.rate);
+        set(&mut routers.formats, self.formats);
+        set(&mut routers.sampling, self.sampling);
+        set(&mut routers.clock_error_ms, self.clock_error_ms);
+        set(&mut network.customers, self.customers);
+        set(&mut network.addresses, self.addresses);
+        set(&mut network.zipf, self.zipf);
+        set(&mut network.ipv6_share, self.ipv6_share);
+        set(&mut network.limit_records, self.limit_records);
+        network.scattered |= self.scattered;
+        if scenario.floods.is_empty() && self.floods.is_some() {
+            scenario.floods.push(FloodSpec::default());
+        }
+        if let Some(floods) = scenario.floods.first_mut() {
+            let room =
+                self.seconds.map(|seconds| (f64::from(seconds) - floods.start - LAST_FLOOD_SECONDS).max(0.0));
+            set(&mut floods.start_within, self.floods_within.or(room));
+            set(&mut floods.count, self.floods);
+            set(&mut floods.times_limit, self.times_limit);
+            set(&mut floods.pacing, self.random_sampling.then_some(Pacing::Random));
+        }
+        Ok(scenario)
+    }
+}
+
+/// This process's share of a run that is spread over machines.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several machines")]
+pub(crate) struct Part {
+    /// When the routers start, in Unix seconds; give every machine the same
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<u32>,
+    /// Play only the routers of collectors A up to, but not including, B
+    #[arg(long, value_name = "A..B", value_parser = parse_range)]
+    only: Option<Range<usize>>,
+    /// Save what was sent and seen, for `floodwall bench --judge`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) save: Option<PathBuf>,
+}
+
+fn parse_range(text: &str) -> Result<Range<usize>> {
+    let (first, end) = text.split_once("..").context("expected two numbers, such as 0..6")?;
+    let range = first.parse()?..end.parse()?;
+    ensure!(range.start <= range.end, "the first number is the larger");
+    Ok(range)
+}
+
+impl Part {
+    /// By default, a whole second that leaves time to open the sockets.
+    pub(crate) fn start(&self) -> Time {
+        Time::start_of(self.start_at.map_or_else(|| wall_clock().plus_ms(1500).epoch(), i64::from))
+    }
+
+    pub(crate) fn collectors(&self) -> Range<usize> {
+        self.only.clone().unwrap_or(0..usize::MAX)
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.only.is_none()
+    }
+}
+
+/// Reaches the cluster that is running from `dir`.
+pub(crate) fn attach(dir: &Path) -> Result<Api> {
+    Api::attach(&std::env::current_exe()?, dir, client::agent(&Config::load(dir)?, Api::TIMEOUT)?)
+}
+
+/// A flag that Ctrl-C, SIGTERM and a closed terminal raise, in place of ending the process.
+pub(crate) fn interruption() -> Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, flag.clone())?;
+    }
+    Ok(flag)
+}
+
+/// Tells, line by line, which floods start and what the edge does about them.
+pub(crate) struct Narrator<'a> {
+    world: &'a World,
+    start: Time,
+    floods_told: usize,
+}
+
+impl<'a> Narrator<'a> {
+    pub(crate) fn new(world: &'a World, start: Time) -> Self {
+        Self { world, start, floods_told: 0 }
+    }
+
+    pub(crate) fn tell(&mut self, out: &mut impl std::io::Write, changes: &[Sighting]) -> Result<()> {
+        let stamp = |ms: i64| format!("{:>7.1} s", Duration::from_millis(ms.max(0) as u64).as_secs_f64());
+        let (floods, now_ms) = (self.world.floods(), wall_clock().ms_since(self.start));
+        while let Some(flood) = floods.get(self.floods_told).filter(|flood| flood.start_ms <= now_ms) {
+            let vectors: Vec<String> =
+                flood.vectors.iter().map(|class| format!("{class:?}").to_lowercase()).collect();
+            let (target, times, vectors) = (flood.target, flood.times_limit, vectors.join(", then "));
+            writeln!(
+                out,
+                "{}  flood    {target} at {times} times its limit ({vectors})",
+                stamp(flood.start_ms)
+            )?;
+            self.floods_told += 1;
+        }
+        for Sighting { target, protocols, installed_at, removed_at, .. } in changes {
+            let at_ms = removed_at.unwrap_or(*installed_at).ms_since(self.start);
+            if removed_at.is_some() {
+                writeln!(out, "{}  lifted   {target}", stamp(at_ms))?;
+                continue;
+            }
+            let flood = floods[..self.floods_told].iter().rfind(|flood| flood.target == *target);
+            let delay = flood.filter(|flood| flood.start_ms <= at_ms).map(|flood| at_ms - flood.start_ms);
+            let delay = delay.map_or(String::new(), |ms| format!(", {ms} ms after the flood began"));
+            let protocols: Vec<&str> = protocols.iter().map(|protocol| protocol.name()).collect();
+            writeln!(out, "{}  blocked  {target} ({}){delay}", stamp(at_ms), protocols.join(", "))?;
+        }
+        Ok(())
+    }
+}
