@@ -9,10 +9,7 @@ use std::collections::HashMap;
 use floodwall_model::{Level, Limit, Row, RowId, Volume, subnet_key};
 use foldhash::fast::FixedState;
 
-use crate::Entry;
-
-/// One part in this many of a limit may be held back, and as much again left unlisted.
-const LIMIT_SHARE: u64 = 32;
+use crate::{Entry, LIMIT_SHARE};
 
 /// How much of one host, and of one subnet, of a row a collector may keep from the aggregators.
 #[derive(Clone, Copy, Default)]

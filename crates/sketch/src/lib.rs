@@ -28,3 +28,6 @@ const GATE_BOUND: u64 = 2500;
 pub const WINDOW_BOUND: u64 = 2500;
 /// The share spent when a minute is saved, 0.02%.
 const MINUTE_BOUND: u64 = 5000;
+
+/// All collectors together hold back at most one part in this many of a limit, and leave as much unlisted.
+pub const LIMIT_SHARE: u64 = 32;

@@ -1,0 +1,303 @@
+//! All the windows of one shard: merging into them, when they are judged, and when they are compacted.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use floodwall_model::{ClassSet, Count, Crossing, Epoch, Plan, Plans, RowId, Time};
+use floodwall_sketch::{Block, Entry, Frozen, MalformedBlock, MalformedSummary, Summary};
+use ipnet::IpNet;
+
+use crate::compact::summarise;
+use crate::judge::{Findings, Hosts, Judge, Rules};
+use crate::live::{Live, Unit};
+use crate::log::Origin;
+use crate::profile::JUDGED;
+use crate::reading::{Seen, read};
+use crate::room::{BUCKETS, Room};
+use crate::view::{Second, View};
+
+/// A window is compacted no sooner than this after its start, when no new span looks back at it.
+const LIVE_MS: i64 = 3300;
+/// A settled window that got a late block waits this long for more before it is compacted again.
+const LATE_MS: i64 = 15_000;
+/// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
+const ENTRY_BUDGET: usize = 16 << 20;
+/// Evidence older than this starts no rule.
+const EVIDENCE_MS: i64 = 10_000;
+/// How soon a unit is judged again: while it waits for suspects, and while it is over a limit.
+const DOUBTED_MS: i64 = 10;
+const MUTED_MS: i64 = 150;
+/// A judgement puts off the next by a millisecond for this many pieces, so that no target can take more than
+/// about a tenth of a core.
+const PIECES_PER_MS: usize = 2000;
+
+#[derive(Default)]
+struct Window {
+    frozen: Option<Frozen>,
+    live: Option<Live>,
+    total: Count,
+    floor: Count,
+    settled: bool,
+    /// When the newest block's records reached their collector.
+    newest: Time,
+    /// The encoded summary, until the next block.
+    encoded: Option<Bytes>,
+}
+
+/// The merged view of one shard.
+pub struct Traffic {
+    plans: Plans,
+    rules: Rules,
+    windows: BTreeMap<Epoch, Window>,
+    /// The windows that may have alarms.
+    touched: Vec<Epoch>,
+    /// What to judge again and when, and whether it waits for suspects.
+    agenda: BTreeMap<(Epoch, Unit), (Time, bool)>,
+    spare: Option<Live>,
+    stagger_ms: i64,
+    seen_through: Time,
+    now: Time,
+    entries: Vec<Entry>,
+    places: Vec<Option<u32>>,
+}
+
+impl Traffic {
+    pub fn new(plans: Plans) -> Self {
+        Self {
+            plans,
+            rules: Rules::default(),
+            windows: BTreeMap::new(),
+            touched: Vec::new(),
+            agenda: BTreeMap::new(),
+            spare: None,
+            stagger_ms: 0,
+            seen_through: Time::default(),
+            now: Time::default(),
+            entries: Vec::new(),
+            places: Vec::new(),
+        }
+    }
+
+    /// Says which of its shard's three replicas this is, so that they do not all pause to compact at once.
+    pub fn set_replica(&mut self, replica: usize) {
+        self.stagger_ms = (replica % 3) as i64 * 200;
+    }
+
+    pub fn set_plans(&mut self, plans: Plans) {
+        self.plans = plans;
+    }
+
+    /// Replaces the targets that have a rule, and what each rule matches.
+    pub fn set_rules(&mut self, rules: impl IntoIterator<Item = (IpNet, ClassSet)>) {
+        self.rules.clear();
+        self.rules.extend(rules);
+    }
+
+    /// Adds a block, and returns how many entries it had. The caller sees to it that none is added twice.
+    ///
+    /// `arrived_at` is when its newest record reached the collector. A malformed block adds nothing.
+    pub fn merge(
+        &mut self,
+        block: &Block,
+        collector: u16,
+        arrived_at: Time,
+    ) -> Result<usize, MalformedBlock> {
+        block.decode_into(&mut self.entries)?;
+        let plan = self.plans.at(block.epoch);
+        let window = self.windows.entry(block.epoch).or_default();
+        let live = window.live.get_or_insert_with(|| {
+            let spare = self.spare.take().filter(|spare| spare.plan.version == plan.version);
+            spare.unwrap_or_else(|| Live::new(plan.clone()))
+        });
+        live.append(&self.entries, Origin::new(collector, block.epoch, arrived_at), &mut self.places);
+        window.total += block.total;
+        window.floor += block.floor;
+        window.newest = window.newest.max(arrived_at);
+        window.encoded = None;
+        self.touched.push(block.epoch);
+        let next = block.epoch.saturating_add(1);
+        if let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut()) {
+            live.note_earlier(&self.entries);
+            self.touched.push(next);
+        }
+        Ok(self.entries.len())
+    }
+
+    /// Judges whatever may have crossed a limit. Call it after each batch of merges, and every 25 ms or so.
+    ///
+    /// A crossing comes again, a few times a second, while its traffic goes on and no rule answers it.
+    /// `seen_through` is the time up to which every collector has heard from every exporter.
+    pub fn poll_crossings(&mut self, now: Time, seen_through: Time) -> Vec<Crossing> {
+        (self.now, self.seen_through) = (now, seen_through);
+        let mut due = Vec::new();
+        self.touched.sort_unstable();
+        self.touched.dedup();
+        for epoch in self.touched.drain(..) {
+            let live = self.windows.get_mut(&epoch).and_then(|window| window.live.as_mut());
+            due.extend(live.into_iter().flat_map(|live| live.alarms.drain(..)).map(|unit| (epoch, unit)));
+        }
+        // A time over a second ahead was set before a step of the clock.
+        let is_due = |at: Time| !(1..=1000).contains(&at.ms_since(now));
+        for ((epoch, unit), (_, doubted)) in self.agenda.extract_if(.., |_, (at, _)| is_due(*at)) {
+            let Some(live) = self.windows.get_mut(&epoch).and_then(|window| window.live.as_mut()) else {
+                continue;
+            };
+            if doubted || live.watch_mut(unit).changed {
+                due.push((epoch, unit));
+            } else {
+                unmute(live, unit);
+            }
+        }
+        due.sort_unstable();
+        due.dedup();
+        let mut crossings: Vec<_> =
+            due.into_iter().flat_map(|(epoch, unit)| self.judge(epoch, unit)).collect();
+        crossings.retain(|crossing| now.ms_since(crossing.arrived_at) <= EVIDENCE_MS);
+        crossings
+    }
+
+    fn judge(&mut self, epoch: Epoch, unit: Unit) -> Vec<Crossing> {
+        let Some(live) = self.windows.get(&epoch).and_then(|window| window.live.as_ref()) else {
+            return Vec::new();
+        };
+        let mut rooms = [Room::default(); BUCKETS];
+        let (room, hosts, found) = match unit {
+            Unit::Cell(place) => {
+                let cell = &live.cells[place as usize];
+                let mut judge = self.judge_for(&live.plan, cell.row, epoch, cell.watch.doubted_since);
+                let (room, hosts) = judge.cell(cell.target, &mut rooms);
+                (room, Some((place, hosts)), judge.found)
+            }
+            Unit::Row(place) => {
+                let row = &live.rows[place as usize];
+                let mut judge = self.judge_for(&live.plan, row.row, epoch, row.watch.doubted_since);
+                (judge.row(), None, judge.found)
+            }
+        };
+        let Some(window) = self.windows.get_mut(&epoch) else { return Vec::new() };
+        let Some(live) = &mut window.live else { return Vec::new() };
+        match hosts {
+            Some((place, Hosts::Shared(room))) => live.cells[place as usize].hosts.share(room),
+            Some((place, Hosts::Each)) => live.cells[place as usize].hosts.set_each(&rooms),
+            None => {}
+        }
+        let watch = live.watch_mut(unit);
+        (watch.room, watch.alarmed, watch.changed) = (room, false, false);
+        if found.doubted {
+            watch.doubted_since.get_or_insert(self.now);
+        }
+        if found.muted {
+            let doubted = found.doubted && self.now.ms_since(window.newest) < EVIDENCE_MS;
+            let pause = if doubted { DOUBTED_MS } else { MUTED_MS }.max((found.work / PIECES_PER_MS) as i64);
+            self.agenda.insert((epoch, unit), (self.now.plus_ms(pause.min(500)), doubted));
+        }
+        found.crossings
+    }
+
+    fn judge_for<'a>(
+        &'a self,
+        plan: &'a Plan,
+        row: RowId,
+        epoch: Epoch,
+        doubted_since: Option<Time>,
+    ) -> Judge<'a> {
+        let seconds = std::array::from_fn(|place| {
+            let window = self.windows.get(&epoch.saturating_add(place as Epoch - JUDGED as Epoch));
+            window.map_or_else(Second::default, |window| Second {
+                live: window.live.as_ref(),
+                frozen: window.frozen.as_ref(),
+                floor: window.floor,
+            })
+        });
+        let view = View::new(plan.customers.row(row), row, plan.version, epoch, seconds);
+        Judge {
+            view,
+            rules: &self.rules,
+            now: self.now,
+            seen_through: self.seen_through,
+            doubted_since,
+            found: Findings::default(),
+        }
+    }
+
+    /// How a target fared in one second. Nothing is seen of one that no row covers.
+    pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
+        let plan = self.plans.at(epoch);
+        let row = plan.customers.covering(target);
+        row.map_or_else(Seen::default, |row| read(&mut self.judge_for(plan, row, epoch, None), target))
+    }
+
+    /// A window's encoded [`Summary`], which is empty if nothing was merged.
+    pub fn summary(&mut self, epoch: Epoch) -> Bytes {
+        match self.windows.get_mut(&epoch) {
+            Some(Window { live: Some(live), frozen, total, floor, encoded, .. }) => encoded
+                .get_or_insert_with(|| summarise(live, frozen.as_ref(), *total, *floor, 1).encode())
+                .clone(),
+            Some(Window { frozen: Some(frozen), .. }) => frozen.bytes().clone(),
+            _ => Summary::default().encode(),
+        }
+    }
+
+    /// Says that nothing more is expected for a window, so it may be compacted. Late blocks still merge.
+    pub fn settle(&mut self, epoch: Epoch) {
+        self.windows.entry(epoch).or_default().settled = true;
+    }
+
+    /// Replaces a window with a summary from elsewhere.
+    pub fn restore(&mut self, epoch: Epoch, summary: Bytes) -> Result<(), MalformedSummary> {
+        let frozen = Frozen::new(&Summary::decode(&summary)?);
+        let (total, floor) = (frozen.total(), frozen.floor());
+        self.windows.insert(epoch, Window { frozen: Some(frozen), total, floor, ..Window::default() });
+        self.agenda.retain(|(other, _), _| *other != epoch);
+        Ok(())
+    }
+
+    /// Compacts a window if one is due. Call it every 100 ms or so: it does one at a time, to keep pauses short.
+    pub fn tidy(&mut self, now: Time) {
+        let settled = |epoch: Epoch| self.windows.get(&epoch).is_none_or(|window| window.settled);
+        let live = || {
+            self.windows
+                .iter()
+                .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.entries)))
+        };
+        let mut old =
+            live().filter(|(epoch, ..)| now.ms_since(Time::start_of(*epoch)) >= LIVE_MS + self.stagger_ms);
+        let done = old.clone().find(|(epoch, window, _)| {
+            let waiting =
+                self.agenda.range((*epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
+            let idle = window.frozen.is_none() || now.ms_since(window.newest) >= LATE_MS;
+            window.settled && settled(epoch + 1) && idle && !waiting
+        });
+        if let Some((epoch, ..)) = done {
+            self.compact(epoch, 1);
+        } else if live().map(|(.., entries)| entries).sum::<usize>() > ENTRY_BUDGET
+            && let Some((epoch, ..)) =
+                old.by_ref().max_by_key(|(epoch, _, entries)| (*entries / (1 << 20), -epoch))
+        {
+            self.compact(epoch, 4);
+        }
+    }
+
+    fn compact(&mut self, epoch: Epoch, thrift: u64) {
+        let Some(window) = self.windows.get_mut(&epoch) else { return };
+        let Some(live) = window.live.take() else { return };
+        let summary = summarise(&live, window.frozen.as_ref(), window.total, window.floor, thrift);
+        (window.frozen, window.encoded) = (Some(Frozen::new(&summary)), None);
+        self.agenda.retain(|(other, _), _| *other != epoch);
+        if self.spare.is_none() && live.plan.version == self.plans.newest().version {
+            self.spare = live.recycled();
+        }
+    }
+
+    pub fn forget_before(&mut self, epoch: Epoch) {
+        self.windows = self.windows.split_off(&epoch);
+    }
+}
+
+/// Leaves a unit no room, so that its next entry has it judged.
+fn unmute(live: &mut Live, unit: Unit) {
+    live.watch_mut(unit).room = Room::default();
+    if let Unit::Cell(place) = unit {
+        live.cells[place as usize].hosts.empty();
+    }
+}

@@ -1,0 +1,216 @@
+//! Which targets are blocked, on which classes, and when.
+
+mod common;
+
+use std::net::{IpAddr, Ipv6Addr};
+
+use common::*;
+use floodwall_model::Class::{Dns, Icmp, Ntp, Syn, Tcp, Udp};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Limit, Protocol};
+use floodwall_sketch::Sample;
+use ipnet::IpNet;
+
+fn shard() -> Shard {
+    Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("2001:db8::/32", [100, 1000, 20_000])])
+}
+
+fn hosts(network: &str) -> Vec<IpAddr> {
+    network.parse::<IpNet>().unwrap().hosts().collect()
+}
+
+fn victim() -> Vec<IpAddr> {
+    hosts("10.1.2.3/32")
+}
+
+fn targets(crossings: &[Crossing]) -> Vec<String> {
+    crossings.iter().map(|crossing| crossing.target.to_string()).collect()
+}
+
+fn delay(crossing: &Crossing, onset: i64) -> i64 {
+    crossing.detected_at.ms_since(START) - onset
+}
+
+#[test]
+fn a_flood_at_twice_the_limit_is_proved_after_half_a_second_at_any_phase() {
+    for onset in (1000..2000).step_by(37) {
+        let mut shard = shard();
+        shard.send(&victim(), Udp, 200, onset..onset + 2000);
+        let crossings = shard.play();
+        assert_eq!(targets(&crossings), ["10.1.2.3/32"]);
+        assert!((500..=520).contains(&delay(&crossings[0], onset)), "{crossings:?}");
+    }
+}
+
+#[test]
+fn one_second_at_a_quarter_over_the_limit_is_caught_even_with_half_of_it_late() {
+    for onset in (1000..2000).step_by(61) {
+        let mut shard = shard();
+        shard.lag_ms = 3000;
+        shard.send(&victim(), Udp, 63, onset..onset + 1000);
+        shard.send_late(&victim(), Udp, 62, onset..onset + 1000, 3000);
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "onset {onset}");
+    }
+}
+
+#[test]
+fn traffic_just_under_the_limit_is_left_alone_when_it_arrives_in_a_heap() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 89, 0..8000);
+    shard.samples.iter_mut().for_each(|(arrival, _)| *arrival = START.plus_ms(5000).max(*arrival));
+    assert_eq!(shard.play(), []);
+}
+
+#[test]
+fn minute_long_records_are_blocked_by_their_rate_and_not_their_size() {
+    for (per_second, blocked) in [(80, 0), (200, 1)] {
+        let mut shard = shard();
+        shard.send(&hosts("10.1.2.0/24"), Tcp, 100, 0..61_000);
+        let end = START.plus_ms(60_300);
+        let record =
+            Sample { start: START.plus_ms(300), packets: per_second * 6, ..sample(victim()[0], Udp, end) };
+        shard.samples.extend((0..10).map(|n| (end.plus_ms(n * 100), record)));
+        assert_eq!(shard.play().len(), blocked);
+    }
+}
+
+#[test]
+fn a_host_flood_that_lifts_its_busy_subnet_first_still_gets_only_the_host() {
+    for (onset, late_ms) in (2000..3000).step_by(143).flat_map(|onset| [(onset, 0), (onset, 700)]) {
+        let mut shard = shard();
+        shard.lag_ms += late_ms;
+        shard.send(&hosts("10.1.2.128/25"), Tcp, 980, 0..6000);
+        shard.send(&victim(), Udp, 70, onset..6000);
+        shard.send_late(&victim(), Udp, 70, onset..6000, late_ms);
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "onset {onset}, {late_ms} ms late");
+    }
+}
+
+#[test]
+fn many_host_floods_at_once_in_one_subnet_get_a_rule_each() {
+    let mut shard = shard();
+    shard.send(&hosts("10.1.2.0/26"), Udp, 62 * 200, 1234..4000);
+    let crossings = shard.play();
+    assert_eq!(crossings.len(), 62);
+    assert!(crossings.iter().all(|crossing| crossing.target.prefix_len() == 32));
+}
+
+#[test]
+fn a_flood_spread_over_a_subnet_gets_the_subnet_promptly() {
+    for (network, most_ms) in [("10.1.2.0/24", 600), ("10.1.2.0/27", 1000)] {
+        let mut shard = shard();
+        shard.send(&hosts(network), Udp, 2000, 1777..5000);
+        let crossings = shard.play();
+        assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
+        assert!(delay(&crossings[0], 1777) <= most_ms, "{crossings:?}");
+    }
+}
+
+#[test]
+fn a_subnet_flood_is_blocked_in_time_while_a_collector_is_dead() {
+    let mut shard = shard();
+    shard.lag_ms = 100_000;
+    shard.send(&hosts("10.1.2.0/27"), Udp, 2000, 1777..3777);
+    let crossings = shard.play();
+    assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
+    assert!(delay(&crossings[0], 1777) <= 2500, "{crossings:?}");
+}
+
+#[test]
+fn a_carpet_gets_one_rule_for_the_row() {
+    let mut shard = shard();
+    let all = hosts("10.1.0.0/16");
+    let scattered: Vec<_> = (0..all.len()).map(|n| all[n * 7919 % all.len()]).collect();
+    shard.send(&scattered, Udp, 40_000, 1300..4000);
+    let crossings = shard.play();
+    assert_eq!(targets(&crossings), ["10.1.0.0/16"]);
+    assert!(delay(&crossings[0], 1300) <= 700, "{crossings:?}");
+}
+
+#[test]
+fn an_ipv6_spray_gets_the_row_and_does_not_hide_a_host_beside_it() {
+    let mut shard = shard();
+    let scatter =
+        |n: u128| 0x2001_0db8 << 96 | n.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) >> 32;
+    let spray: Vec<IpAddr> = (0..120_000).map(|n| Ipv6Addr::from_bits(scatter(n)).into()).collect();
+    shard.send(&spray, Udp, 40_000, 1000..4000);
+    shard.send(&hosts("2001:db8:5::1/128"), Udp, 200, 2000..4000);
+    assert_eq!(targets(&shard.play()), ["2001:db8::/32", "2001:db8:5::1/128"]);
+}
+
+#[test]
+fn a_shared_subnet_is_judged_for_each_owner() {
+    let mut shard =
+        Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.1.2.128/25", [100, 1000, 20_000])]);
+    shard.send(&hosts("10.1.2.0/25"), Udp, 850, 0..4000);
+    shard.send(&hosts("10.1.2.128/25"), Udp, 850, 0..4000);
+    shard.send(&hosts("10.1.2.128/25"), Udp, 850, 2000..4000);
+    assert_eq!(targets(&shard.play()), ["10.1.2.128/25"]);
+}
+
+#[test]
+fn a_reflection_is_matched_by_its_signature_though_other_traffic_is_larger_then_a_new_vector_is_added() {
+    let mut shard = shard();
+    shard.send(&victim(), Tcp, 65, 0..9000);
+    shard.send(&victim(), Dns, 15, 0..9000);
+    shard.send(&victim(), Ntp, 200, 3100..6000);
+    shard.send(&victim(), Icmp, 200, 6000..9000);
+    let crossings = shard.play();
+    let classes: Vec<_> = crossings.iter().map(|crossing| crossing.classes).collect();
+    assert_eq!(classes, [ClassSet::from(Ntp), ClassSet::from_iter([Ntp, Icmp])]);
+    assert!(delay(&crossings[1], 6000) <= 400);
+}
+
+#[test]
+fn a_limit_on_syns_catches_a_flood_that_is_under_the_host_limit() {
+    let mut row = row("10.1.0.0/16", [1000, 10_000, 20_000]);
+    row.limits
+        .by_class
+        .push(ClassLimit { classes: Syn.into(), limit: Limit { pps: 100_000, bps: u64::MAX } });
+    let mut shard = Shard::new(vec![row]);
+    shard.send(&victim(), Tcp, 500, 0..4000);
+    shard.send(&victim(), Syn, 200, 2000..4000);
+    assert_eq!(shard.play().iter().map(|crossing| crossing.classes).collect::<Vec<_>>(), [Syn.into()]);
+}
+
+#[test]
+fn few_samples_block_only_when_the_span_before_crossed_too() {
+    for (until, blocked) in [(2000, 0), (4000, 1)] {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [10, 1000, 20_000])]);
+        shard.send(&victim(), Udp, 15, 1000..until);
+        assert_eq!(shard.play().len(), blocked);
+    }
+}
+
+#[test]
+fn trusted_traffic_crosses_no_limit() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 5000, 0..2000);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.trusted = true);
+    assert_eq!(shard.play(), []);
+}
+
+#[test]
+fn high_limits_are_proved_almost_as_soon_though_light_traffic_is_held_back() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [10_000, 100_000, 200_000])]);
+    shard.send(&hosts("10.1.0.0/18"), Tcp, 100_000, 0..3000);
+    shard.send(&victim(), Udp, 20_000, 1650..3000);
+    let crossings = shard.play();
+    assert_eq!(targets(&crossings), ["10.1.2.3/32"]);
+    assert_eq!(crossings[0].classes, Protocol::Udp.classes());
+    assert!(delay(&crossings[0], 1650) <= 560, "{crossings:?}");
+}
+
+#[test]
+fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
+    let mut shard = shard();
+    shard.lag_ms = 10_000;
+    shard.send(&victim(), Udp, 300, 1750..2250);
+    shard.send(&hosts("10.1.2.128/25"), Tcp, 400, 1000..3000);
+    shard.play();
+    let packets = |target: &str| {
+        let seen = shard.traffic.reading(target.parse().unwrap(), START.epoch() + 2);
+        seen.classes.iter().map(|(class, volume)| (*class, volume.packets / 1000)).collect::<Vec<_>>()
+    };
+    assert_eq!(packets("10.1.2.3/32"), [(Udp, 150)]);
+    assert_eq!(packets("10.1.2.0/24"), [(Tcp, 400)]);
+}
