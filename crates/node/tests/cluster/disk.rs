@@ -1,0 +1,42 @@
+use floodwall_node::DiskError;
+use floodwall_node::memory::World;
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
+
+const KEYS: TableDefinition<u32, ()> = TableDefinition::new("keys");
+
+fn insert(database: &Database, key: u32, durability: Durability) {
+    let mut transaction = database.begin_write().unwrap();
+    transaction.set_durability(durability).unwrap();
+    transaction.open_table(KEYS).unwrap().insert(key, ()).unwrap();
+    transaction.commit().unwrap();
+}
+
+async fn keys_after_restart(world: &World) -> Vec<u32> {
+    let database = world.env("edge-1").disk.open("test", 1).await.unwrap();
+    let table = database.begin_read().unwrap().open_table(KEYS).unwrap();
+    table.iter().unwrap().map(|entry| entry.unwrap().0.value()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_keeps_what_was_synced_and_an_old_image_takes_the_disk_back() {
+    let world = World::new(1, crate::members());
+    let database = world.env("edge-1").disk.open("test", 1).await.unwrap();
+    insert(&database, 1, Durability::Immediate);
+    let old = world.disk_image("edge-1");
+    insert(&database, 2, Durability::Immediate);
+    insert(&database, 3, Durability::None);
+    world.crash("edge-1");
+    insert(&database, 4, Durability::Immediate);
+    assert_eq!(keys_after_restart(&world).await, [1, 2]);
+    world.restore_disk("edge-1", old);
+    assert_eq!(keys_after_restart(&world).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_of_another_format_is_refused_and_left_whole() {
+    let world = World::new(1, crate::members());
+    insert(&world.env("edge-1").disk.open("test", 1).await.unwrap(), 1, Durability::Immediate);
+    let refusal = world.env("edge-1").disk.open("test", 2).await;
+    assert!(matches!(refusal, Err(DiskError::Format { found: 1, expected: 2, .. })));
+    assert_eq!(keys_after_restart(&world).await, [1]);
+}

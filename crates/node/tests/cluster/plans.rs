@@ -1,0 +1,96 @@
+use floodwall_model::{Member, Plans, Role};
+use floodwall_node::memory::{DiskImage, member};
+
+use crate::{CONTROLLERS, Cluster, members, plan, wait_ms};
+
+impl Cluster {
+    /// Has a controller publish plan 1 and another, which takes effect in two seconds.
+    fn publish_second(&self, controller: &str, version: u64, new_members: Vec<Member>) {
+        let mut plans = Plans::new(plan(1, 0, members()));
+        plans.push(plan(version, self.world.now().epoch() + 2, new_members));
+        self.order(controller, |downlink| downlink.publish_plans(plans));
+    }
+
+    fn plan_versions(&self, name: &str) -> Vec<u64> {
+        self.seen(name).plans.iter().flat_map(Plans::iter).map(|plan| plan.version).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_plan_wins_whichever_controller_has_it_and_outlasts_that_controller() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    cluster.publish_second("ctl-b", 2, members());
+    wait_ms(1000).await;
+    assert_eq!(cluster.plan_versions("edge-1"), [1, 2]);
+    assert_eq!(cluster.roster("ctl-a").get("edge-1").unwrap().plan, Some(2));
+    cluster.start(&["ctl-b"]);
+    wait_ms(1000).await;
+    assert_eq!(cluster.plan_versions("edge-1"), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_no_controller_a_node_starts_on_its_cached_plans_and_a_wiped_one_waits() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    cluster.publish_second("ctl-a", 2, members());
+    wait_ms(1000).await;
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.world.restore_disk("edge-2", DiskImage::default());
+    cluster.start(&["edge-1", "edge-2"]);
+    wait_ms(3000).await;
+    assert_eq!(cluster.plan_versions("edge-1"), [1, 2]);
+    assert!(cluster.plan_versions("edge-2").is_empty());
+    cluster.start(&CONTROLLERS);
+    wait_ms(1000).await;
+    assert_eq!(cluster.plan_versions("edge-1"), [1], "a controller's word outranks the cache");
+    assert_eq!(cluster.plan_versions("edge-2"), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_full_disk_still_gets_its_plans() {
+    let mut cluster = Cluster::new(1);
+    cluster.world.set_disk_full("edge-1", true);
+    cluster.start_all();
+    wait_ms(500).await;
+    assert_eq!(cluster.plan_versions("edge-1"), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_refused_until_a_plan_adds_it_and_again_once_a_plan_retires_it() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    let newcomer = member("edge-4", Role::Enforcer, None);
+    cluster.world.add(newcomer.clone());
+    cluster.start(&["edge-4"]);
+    wait_ms(3000).await;
+    assert_eq!(cluster.roster("ctl-a").get("edge-4"), None);
+
+    let kept = members().into_iter().filter(|member| &*member.name != "edge-1");
+    cluster.publish_second("ctl-a", 2, kept.chain([newcomer]).collect());
+    wait_ms(3000).await;
+    assert_eq!(cluster.plan_versions("edge-4"), [1, 2]);
+    assert!(cluster.roster("ctl-a").get("edge-1").unwrap().up, "it has windows to finish");
+    wait_ms(12_000).await;
+    cluster.start(&["edge-1"]);
+    wait_ms(3000).await;
+    assert!(!cluster.roster("ctl-a").get("edge-1").unwrap().up);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_controller_learns_a_node_s_readiness_and_detail_and_that_it_has_gone() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    cluster.nodes["edge-1"].monitor.set_ready(true);
+    cluster.nodes["edge-1"].monitor.set_detail(&[1, 2]);
+    wait_ms(600).await;
+    for controller in CONTROLLERS {
+        let health = cluster.roster(controller).get("edge-1").unwrap();
+        assert_eq!((health.up, health.ready, &*health.detail), (true, true, "[1,2]"));
+        assert_eq!(cluster.roster(controller).nodes().len(), 6);
+    }
+    cluster.crash("edge-1");
+    wait_ms(10).await;
+    let health = cluster.roster("ctl-c").get("edge-1").unwrap();
+    assert_eq!((health.up, health.ready), (false, false));
+}

@@ -1,0 +1,123 @@
+use std::time::Duration;
+
+use floodwall_node::memory::Conditions;
+
+use crate::{CONTROLLERS, Cluster, EDGES, wait_ms};
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Cluster {
+    fn with_clock_errors(seed: u64, errors_ms: &[(&str, i64)]) -> Self {
+        let cluster = Self::new(seed);
+        let delay = Duration::from_millis(1);
+        cluster.world.set_conditions(Conditions { delay, ..Conditions::default() });
+        errors_ms.iter().for_each(|(name, error)| cluster.world.step_clock(name, *error));
+        cluster
+    }
+
+    /// Checks that every running node takes true time to be a right clock plus `ahead_ms`.
+    #[track_caller]
+    fn assert_time(&self, ahead_ms: i64, within_ms: i64) {
+        for (name, node) in &self.nodes {
+            let error = node.clock.now().ms_since(self.world.now()) - ahead_ms;
+            assert!(node.clock.is_synced(), "{name} has no time");
+            assert!(error.abs() <= within_ms, "{name} is {error} ms off");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_has_the_median_soon_after_starting_whatever_its_own_error() {
+    let errors = [("ctl-a", -HOUR_MS), ("ctl-b", 300), ("ctl-c", 900), ("edge-1", 99_999 * HOUR_MS)];
+    let mut cluster = Cluster::with_clock_errors(1, &errors);
+    cluster.start_all();
+    wait_ms(250).await;
+    cluster.assert_time(300, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn between_sites_with_jitter_and_loss_time_stays_within_a_few_milliseconds() {
+    for seed in 0..20 {
+        let mut cluster =
+            Cluster::with_clock_errors(seed, &[("ctl-a", -300), ("ctl-b", 300), ("edge-2", 300)]);
+        let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(10));
+        cluster.world.set_conditions(Conditions { delay, jitter, loss: 0.001 });
+        cluster.start_all();
+        wait_ms(1500).await;
+        for _ in 0..60 {
+            cluster.assert_time(0, 8);
+            wait_ms(500).await;
+        }
+        [CONTROLLERS, EDGES].concat().iter().for_each(|name| cluster.crash(name));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_jumps_while_another_controller_is_down_drags_nobody() {
+    for (down, bad, jump) in [("ctl-a", "ctl-b", HOUR_MS), ("ctl-c", "ctl-a", -HOUR_MS)] {
+        let mut cluster = Cluster::with_clock_errors(1, &[]);
+        cluster.start_all();
+        wait_ms(1000).await;
+        cluster.crash(down);
+        cluster.world.step_clock(bad, jump);
+        for _ in 0..100 {
+            wait_ms(50).await;
+            cluster.assert_time(0, 2);
+        }
+        // Nodes that restart now have never heard the controller that is down.
+        cluster.start(&[bad, "edge-1", "edge-2", "edge-3"]);
+        wait_ms(400).await;
+        cluster.assert_time(0, 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_one_controller_never_started_the_other_nodes_outvote_a_bad_clock() {
+    for error in [-HOUR_MS, HOUR_MS] {
+        let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", error), ("edge-1", error)]);
+        cluster.start(&[&["ctl-a", "ctl-b"], &EDGES[..]].concat());
+        wait_ms(1500).await;
+        cluster.assert_time(0, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_restarts_alone_with_a_bad_clock_takes_the_nodes_time() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", HOUR_MS), ("edge-1", 300), ("edge-2", 300)]);
+    cluster.start_all();
+    wait_ms(1000).await;
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.start(&["ctl-a"]);
+    wait_ms(60_000).await;
+    cluster.assert_time(0, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_of_the_median_is_followed_and_one_of_a_node_s_own_clock_is_not() {
+    let mut cluster = Cluster::with_clock_errors(1, &[]);
+    cluster.start_all();
+    wait_ms(1000).await;
+    cluster.world.step_clock("edge-1", -HOUR_MS);
+    cluster.assert_time(0, 2);
+    cluster.world.step_clock("ctl-b", -5000);
+    cluster.world.step_clock("ctl-c", -7000);
+    wait_ms(1200).await;
+    cluster.assert_time(-5000, 2);
+    let shown = cluster.roster("ctl-a").get("edge-1").unwrap().clock_error_ms;
+    assert!((shown + HOUR_MS - 5000).abs() <= 3, "{shown}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn drifting_clocks_are_followed_and_a_remembered_vote_does_not_part_the_controllers() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", -5000), ("ctl-b", 5000)]);
+    for (name, ppm) in [("ctl-a", 200), ("ctl-b", -200), ("edge-1", 500), ("edge-2", -5000)] {
+        cluster.world.set_drift(name, ppm);
+    }
+    cluster.start_all();
+    wait_ms(300_000).await;
+    cluster.assert_time(0, 5);
+    cluster.crash("ctl-c");
+    wait_ms(600_000).await;
+    // The silent controller's vote now runs on ctl-a's oscillator: 200 ppm of ten minutes.
+    cluster.assert_time(120, 6);
+}
