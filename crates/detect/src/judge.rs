@@ -200,12 +200,12 @@ impl Judge<'_> {
     fn wide_over_limit(&mut self, target: IpNet, level: Level, subnets: &[IpNet]) {
         let limit = self.view.row.limit(target);
         let mut sums = Sums::default();
-        self.own(subnets, level, Suspects::Ignore, |own| sums.add(own));
+        self.own(target, subnets, Suspects::Ignore, |own| sums.add(own));
         if !is_over(sums.profile.spans(ClassSet::ALL).highest_load(SPANS, limit)) {
             return;
         }
         sums = Sums::default();
-        self.own(subnets, level, Suspects::Mark, |own| sums.add(own));
+        self.own(target, subnets, Suspects::Mark, |own| sums.add(own));
         let (own, suspect) = (sums.profile.spans(ClassSet::ALL), sums.suspect.spans());
         let own_load = |end| (own.span(end) - sums.hidden).load(limit);
         let waited = self.doubted_since.is_some_and(|since| self.now.ms_since(since) >= PATIENCE_MS);

@@ -7,12 +7,12 @@
 
 use std::cmp::Reverse;
 
-use floodwall_model::{ClassLimit, ClassSet, Level, Volume};
+use floodwall_model::{ClassLimit, ClassSet, Volume};
 use ipnet::IpNet;
 
 use crate::judge::{Judge, highest_load};
 use crate::log::bucket_of;
-use crate::profile::{Amount, NEARBY_SPANS, Piece, SPANS};
+use crate::profile::{Amount, NEARBY_SPANS, Piece};
 use crate::vectors::is_over;
 use crate::view::ALL_SECONDS;
 
@@ -45,21 +45,25 @@ pub(crate) struct Own {
 }
 
 impl Judge<'_> {
-    /// Calls `each` with the own traffic of a subnet, or of a row, a subnet at a time.
+    /// Calls `each` with a target's own traffic in each of some subnets.
     pub(crate) fn own(
         &mut self,
+        target: IpNet,
         subnets: &[IpNet],
-        level: Level,
         suspects: Suspects,
         mut each: impl FnMut(&Own),
     ) {
         let mut own = Own::default();
         for subnet in subnets {
-            if level == Level::Prefix && self.rules.contains_key(subnet) {
+            let narrower = |net: &IpNet| net.prefix_len() > target.prefix_len();
+            let mut around = std::iter::successors(Some(*subnet), IpNet::supernet).take_while(narrower);
+            if around.any(|net| self.rules.contains_key(&net)) {
                 continue;
             }
-            self.leave_out_hosts(*subnet, suspects, &mut own);
-            if level == Level::Prefix {
+            let inside =
+                self.rules.range(*subnet..).map(|(net, _)| *net).take_while(|net| subnet.contains(net));
+            self.leave_out_hosts(*subnet, &inside.filter(narrower).collect::<Vec<_>>(), suspects, &mut own);
+            if narrower(subnet) {
                 let limits = [ClassLimit { classes: ClassSet::ALL, limit: self.view.row.limit(*subnet) }];
                 if crosses_nearby(&own.pieces, &limits) {
                     continue;
@@ -71,12 +75,12 @@ impl Judge<'_> {
         }
     }
 
-    /// Sets `own` to a subnet's traffic less that of its hosts that are over a limit or have a rule.
-    fn leave_out_hosts(&mut self, subnet: IpNet, suspects: Suspects, own: &mut Own) {
-        let mut notable =
-            self.loads(subnet, ALL_SECONDS).0.map(|load| load > 0.99 || suspects == Suspects::Mark);
-        let ruled = self.rules.range(subnet..).take_while(|(target, _)| subnet.contains(*target));
-        ruled.for_each(|(target, _)| notable[usize::from(bucket_of(target.addr()))] = true);
+    /// Sets `own` to a subnet's traffic less that of its hosts that are over a limit or inside `ruled`.
+    fn leave_out_hosts(&mut self, subnet: IpNet, ruled: &[IpNet], suspects: Suspects, own: &mut Own) {
+        let every_host =
+            suspects == Suspects::Mark || ruled.iter().any(|net| net.prefix_len() < net.max_prefix_len());
+        let mut notable = self.loads(subnet, ALL_SECONDS).0.map(|load| load > 0.99 || every_host);
+        ruled.iter().for_each(|host| notable[usize::from(bucket_of(host.addr()))] = true);
 
         let (mut hosts, mut unlisted) = (Vec::new(), Amount::default());
         own.pieces.clear();
@@ -97,8 +101,8 @@ impl Judge<'_> {
         hosts.sort_unstable_by_key(|(piece, _)| piece.host);
         let (limits, mut left_out) = (self.host_limits(), 0.0);
         for pieces in hosts.chunk_by_mut(|a, b| a.0.host == b.0.host) {
-            let ruled = pieces[0].0.host.is_some_and(|host| self.rules.contains_key(&host.into()));
-            if ruled || crosses_nearby(pieces, &limits) {
+            let has_rule = pieces[0].0.host.is_some_and(|host| ruled.iter().any(|net| net.contains(&host)));
+            if has_rule || crosses_nearby(pieces, &limits) {
                 left_out += 1.0;
                 continue;
             } else if suspects == Suspects::Mark {
@@ -114,8 +118,7 @@ impl Judge<'_> {
     /// Marks one narrower target's pieces from the earliest moment since which it has been on course to cross
     /// a limit. A moment that every exporter has reported a second past is no longer in doubt.
     fn mark_suspect(&self, pieces: &mut [(Piece, Standing)], limits: &[ClassLimit]) {
-        let judged_end = self.view.time_of(SPANS.end - 1).min(self.now);
-        let rate = SUSPECT_RATE[usize::from(judged_end.ms_since(self.seen_through) > PROMPT_MS)];
+        let rate = SUSPECT_RATE[usize::from(self.now.ms_since(self.seen_through) > PROMPT_MS)];
         pieces.sort_unstable_by_key(|(piece, _)| Reverse(piece.first));
         for limit in limits {
             let (mut since, mut suspect) = (Amount::default(), 0);
