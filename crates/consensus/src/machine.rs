@@ -122,3 +122,44 @@ fn unless_older(contents: &Contents, meta: &SnapshotMeta, bytes: &Bytes) -> Vec<
     let newer = meta.last_log_id >= contents.snapshot_id();
     newer.then(|| Change::Snapshot(meta.clone(), bytes.clone())).into_iter().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Role;
+    use floodwall_node::Env;
+    use floodwall_node::memory::{World, member};
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
+    use tokio::task::JoinSet;
+
+    use super::*;
+    use crate::types::Runtime;
+
+    impl Machine for () {
+        type Command = ();
+        type Outcome = ();
+
+        fn apply(&mut self, (): ()) {}
+    }
+
+    struct Builder;
+
+    type Running = (World, JoinSet<()>);
+
+    impl StoreBuilder<Types, Store, Applier<()>, Running> for Builder {
+        async fn build(&self) -> Result<(Running, Store, Applier<()>), StorageError<Types>> {
+            let world = World::new(0, vec![member("a", Role::Controller, None)]);
+            let Env { disk, .. } = world.env("a");
+            let (store, writer) = Store::open(disk.clone()).await.unwrap();
+            let mut writing = JoinSet::new();
+            writing.spawn(writer.run(|_| async {}));
+            let applier = Applier::new(watch::Sender::default(), store.clone(), disk).await.unwrap();
+            Ok(((world, writing), store, applier))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn log_and_state_machine_pass_the_storage_suite_of_openraft() {
+        Runtime::scope(0, Suite::test_all(Builder)).await.unwrap();
+    }
+}

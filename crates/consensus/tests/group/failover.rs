@@ -1,0 +1,102 @@
+use std::time::Duration;
+
+use floodwall_consensus::Unavailable;
+use floodwall_node::memory::Conditions;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+
+const BETWEEN_SITES: Conditions =
+    Conditions { delay: Duration::from_millis(40), jitter: Duration::from_millis(10), loss: 0.001 };
+
+#[tokio::test(start_paused = true)]
+async fn distant_sites_and_a_slow_disk_cause_no_election() {
+    let cluster = Cluster::running(3).await;
+    cluster.world.set_conditions(BETWEEN_SITES);
+    let [leader, follower, _] = cluster.roles().await;
+    cluster.world.set_disk_latency(leader, Duration::from_millis(500));
+    let standing = *cluster.members[leader].standing().borrow();
+    for number in 0..300 {
+        cluster.push(follower, number).await.unwrap();
+    }
+    assert_eq!(*cluster.members[leader].standing().borrow(), standing);
+}
+
+/// Prints the figures with `--nocapture`.
+#[tokio::test(start_paused = true)]
+async fn killed_leader_is_replaced_within_three_seconds_even_between_sites() {
+    let instant = Conditions { delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0 };
+    for (place, conditions) in [("one site", instant), ("three sites", BETWEEN_SITES)] {
+        let (mut failovers, mut commits) = (Vec::new(), Vec::new());
+        for seed in 0..21 {
+            let mut cluster = Cluster::new(seed, 3);
+            cluster.world.set_conditions(conditions);
+            cluster.start_all().await;
+            let leader = cluster.leader().await;
+            sleep(Duration::from_millis(2000 + 37 * seed)).await;
+            let (member, began) = (&cluster.members[leader], Instant::now());
+            let leadership = member.standing().borrow().leadership.unwrap();
+            member.propose_as(leadership, || 1).await.unwrap();
+            commits.push(began.elapsed());
+            cluster.kill(leader);
+            let began = Instant::now();
+            let successor = cluster.leader().await;
+            failovers.push(began.elapsed());
+            assert_eq!(cluster.read(successor).await.unwrap(), [1]);
+        }
+        failovers.sort();
+        commits.sort();
+        println!("{place}: commit {:?}, failover {:?}, at most {:?}", commits[10], failovers[10], failovers[20]);
+        assert!(failovers[20] < Duration::from_secs(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_off_leader_answers_nothing_and_its_decisions_never_commit() {
+    let cluster = Cluster::running(3).await;
+    let [deposed, follower, _] = cluster.roles().await;
+    let leadership = cluster.members[deposed].standing().borrow().leadership.unwrap();
+    cluster.world.isolate(deposed);
+    assert!(cluster.members[deposed].propose_as(leadership, || 1).await.is_err());
+    assert_eq!(cluster.read(deposed).await, Err(Unavailable::NoLeader));
+    assert_eq!(cluster.members[deposed].leader(), None);
+    cluster.push(follower, 2).await.unwrap();
+    cluster.world.heal();
+    assert_eq!(cluster.read_soon(deposed).await, [2]);
+    assert!(cluster.members[deposed].propose_as(leadership, || 3).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_was_cut_off_returns_without_an_election() {
+    let cluster = Cluster::running(3).await;
+    let [leader, follower, _] = cluster.roles().await;
+    let standing = *cluster.members[leader].standing().borrow();
+    cluster.world.isolate(follower);
+    sleep(Duration::from_secs(30)).await;
+    cluster.world.heal();
+    cluster.read_soon(follower).await;
+    assert_eq!(*cluster.members[leader].standing().borrow(), standing);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_is_heard_but_cannot_hear_is_replaced() {
+    let cluster = Cluster::running(3).await;
+    let [deaf, first, second] = cluster.roles().await;
+    cluster.world.cut(first, deaf);
+    cluster.world.cut(second, deaf);
+    sleep(Duration::from_secs(3)).await;
+    cluster.push(first, 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_with_a_full_disk_acknowledges_nothing_until_there_is_room() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, full, dead] = cluster.roles().await;
+    cluster.kill(dead);
+    cluster.world.set_disk_full(full, true);
+    assert_eq!(cluster.push(leader, 1).await, Err(Unavailable::Interrupted));
+    cluster.world.set_disk_full(full, false);
+    sleep(Duration::from_secs(3)).await;
+    cluster.push(full, 2).await.unwrap();
+    assert_eq!(cluster.read(full).await.unwrap(), [1, 2]);
+}

@@ -1,0 +1,6 @@
+//! Whole groups of controllers under faults, on simulated time.
+
+mod cluster;
+mod failover;
+mod random_faults;
+mod rejoining;

@@ -1,0 +1,178 @@
+use std::time::Duration;
+
+use floodwall_consensus::Unavailable;
+use floodwall_node::memory::DiskImage;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, WITNESSES};
+
+#[tokio::test(start_paused = true)]
+async fn first_start_waits_for_every_controller_and_needs_no_witness() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start("a").await;
+    cluster.start("b").await;
+    cluster.assert_all_wait().await;
+    cluster.start("c").await;
+    cluster.push("a", 7).await.unwrap();
+    assert_eq!(cluster.read("c").await.unwrap(), [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_cluster_restarts_with_logs_of_different_lengths_and_one_disk_wiped() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, follower, lagging] = cluster.roles().await;
+    cluster.kill(lagging);
+    cluster.push(leader, 7).await.unwrap();
+    [leader, follower].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+    cluster.world.restore_disk(leader, DiskImage::default());
+    cluster.start_all().await;
+    for name in [leader, follower, lagging] {
+        assert_eq!(cluster.read_soon(name).await, [7]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordinary_restarts_beside_a_dead_controller_do_not_wait_for_it() {
+    let mut cluster = Cluster::running(3).await;
+    let [dead, first, second] = cluster.roles().await;
+    cluster.push(dead, 0).await.unwrap();
+    cluster.kill(dead);
+    for (round, restarted) in [&[first][..], &[second], &[first, second]].into_iter().enumerate() {
+        cluster.leader().await;
+        restarted.iter().for_each(|name| cluster.kill(name));
+        let began = Instant::now();
+        for name in restarted {
+            cluster.start(name).await;
+        }
+        assert_eq!(cluster.read_soon(restarted[0]).await.len(), round + 1);
+        assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+        cluster.push(first, 1).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_that_restarted_one_by_one_can_still_vouch() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, restarted, dead] = cluster.roles().await;
+    cluster.kill(dead);
+    cluster.push(leader, 7).await.unwrap();
+    for witness in WITNESSES {
+        cluster.start(witness).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.kill(WITNESSES[0]);
+    cluster.start(restarted).await;
+    assert_eq!(cluster.read_soon(restarted).await, [7]);
+}
+
+/// Only the leader and `forgetful` have the entry. The leader dies, and `forgetful` comes back without it.
+async fn hard_case(wiped: bool, restart_witnesses: bool) {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, forgetful, lagging] = cluster.roles().await;
+    cluster.push(leader, 1).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let image = if wiped { DiskImage::default() } else { cluster.world.disk_image(forgetful) };
+    cluster.world.isolate(lagging);
+    cluster.push(leader, 2).await.unwrap();
+    cluster.kill(leader);
+    cluster.kill(forgetful);
+    // What was on its way to it is lost with its connections.
+    cluster.kill(lagging);
+    cluster.world.heal();
+    WITNESSES.into_iter().filter(|_| restart_witnesses).for_each(|name| cluster.kill(name));
+    for name in WITNESSES.into_iter().filter(|_| restart_witnesses).chain([lagging]) {
+        cluster.start(name).await;
+    }
+    cluster.start_from(forgetful, image).await;
+
+    cluster.assert_all_wait().await;
+    assert_eq!(cluster.read(forgetful).await, Err(Unavailable::Rejoining));
+    cluster.start(leader).await;
+    assert_eq!(cluster.read_soon(forgetful).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_waits_while_the_only_other_holder_of_an_entry_is_down() {
+    hard_case(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_disk_waits_while_the_only_other_holder_of_an_entry_is_down() {
+    hard_case(true, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_waits_when_the_witnesses_have_restarted_too() {
+    hard_case(false, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_is_caught_by_controllers_that_witnessed_while_the_replicas_were_cut_off() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, forgetful, other] = cluster.roles().await;
+    sleep(Duration::from_secs(1)).await;
+    let image = cluster.world.disk_image(forgetful);
+    WITNESSES.into_iter().for_each(|name| cluster.world.isolate(name));
+    sleep(Duration::from_secs(30)).await;
+    cluster.push(leader, 1).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill(leader);
+    cluster.kill(forgetful);
+    cluster.world.heal();
+    cluster.start_from(forgetful, image).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.assert_all_wait().await;
+    cluster.start(leader).await;
+    assert_eq!(cluster.read_soon(other).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_forgot_its_vote_does_not_acknowledge_the_deposed_leader() {
+    let mut cluster = Cluster::running(3).await;
+    let [deposed, ..] = cluster.roles::<3>().await;
+    sleep(Duration::from_secs(1)).await;
+    let images = cluster.controllers.iter().map(|name| (*name, cluster.world.disk_image(name)));
+    let mut images: std::collections::BTreeMap<_, _> = images.collect();
+    cluster.world.isolate(deposed);
+    sleep(Duration::from_secs(2)).await;
+    let [leader, forgetful] = {
+        let [leader, x, y] = cluster.roles().await;
+        [leader, if x == deposed { y } else { x }]
+    };
+    cluster.push(leader, 1).await.unwrap();
+    cluster.kill(leader);
+    cluster.kill(forgetful);
+    cluster.world.heal();
+    cluster.start_from(forgetful, images.remove(forgetful).unwrap()).await;
+    cluster.assert_all_wait().await;
+    cluster.start(leader).await;
+    assert_eq!(cluster.read_soon(deposed).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_member_of_five_catches_up_from_the_leader_beside_a_dead_one() {
+    let mut cluster = Cluster::running(5).await;
+    let [leader, wiped, dead, ..] = cluster.roles::<5>().await;
+    cluster.push(leader, 1).await.unwrap();
+    cluster.kill(dead);
+    cluster.start_from(wiped, DiskImage::default()).await;
+    assert_eq!(cluster.read_soon(wiped).await, [1]);
+    // It votes now: without it the rest are no majority.
+    cluster.kill(leader);
+    cluster.push(wiped, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_member_gets_a_snapshot_and_the_whole_cluster_restarts_from_snapshots() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, wiped, _] = cluster.roles().await;
+    let numbers: Vec<u64> = (0..1200).collect();
+    for number in &numbers {
+        cluster.push(leader, *number).await.unwrap();
+    }
+    cluster.start_from(wiped, DiskImage::default()).await;
+    assert_eq!(cluster.read_soon(wiped).await, numbers);
+    cluster.controllers.clone().into_iter().for_each(|name| cluster.kill(name));
+    cluster.start_all().await;
+    assert_eq!(cluster.read_soon(wiped).await, numbers);
+}
