@@ -46,7 +46,10 @@ async fn killed_leader_is_replaced_within_three_seconds_even_between_sites() {
         }
         failovers.sort();
         commits.sort();
-        println!("{place}: commit {:?}, failover {:?}, at most {:?}", commits[10], failovers[10], failovers[20]);
+        println!(
+            "{place}: commit {:?}, failover {:?}, at most {:?}",
+            commits[10], failovers[10], failovers[20]
+        );
         assert!(failovers[20] < Duration::from_secs(3));
     }
 }

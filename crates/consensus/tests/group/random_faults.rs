@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_consensus::Consensus;
-use floodwall_node::memory::{Conditions, DiskImage};
+use floodwall_node::memory::{self, Conditions, DiskImage};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -55,7 +55,8 @@ struct Run {
 impl Run {
     async fn inject_fault(&mut self) {
         let (cluster, rng) = (&mut self.cluster, &mut self.rng);
-        self.forgetful.retain(|name| cluster.members.get(name).is_none_or(|m| !m.standing().borrow().caught_up));
+        self.forgetful
+            .retain(|name| cluster.members.get(name).is_none_or(|m| !m.standing().borrow().caught_up));
         let may_forget = self.forgetful.len() < cluster.controllers.len() / 2;
         let name = *cluster.controllers.choose(rng).unwrap();
         match rng.random_range(0..40) {
@@ -63,7 +64,9 @@ impl Run {
             2 | 3 => cluster.start(name).await,
             4 => cluster.kill(WITNESSES.choose(rng).unwrap()),
             5 => cluster.world.isolate(name),
-            6 => cluster.world.cut(name, cluster.controllers.choose(rng).filter(|to| **to != name).unwrap_or(&"w0")),
+            6 => cluster
+                .world
+                .cut(name, cluster.controllers.choose(rng).filter(|to| **to != name).unwrap_or(&"w0")),
             7 | 8 => self.copies.push((name, cluster.world.disk_image(name))),
             9..=11 if may_forget => {
                 let copies = self.copies.iter().rev().filter(|(of, _)| *of == name);
@@ -119,8 +122,7 @@ async fn run(seed: u64) -> Vec<u64> {
 
 fn simulate(seed: u64) -> Vec<u64> {
     println!("seed {seed}");
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_time().start_paused(true).build().unwrap().block_on(run(seed))
+    memory::seeded_runtime(seed).start_paused(true).build().unwrap().block_on(run(seed))
 }
 
 #[test]
@@ -135,6 +137,9 @@ fn nothing_acknowledged_is_lost_and_the_group_recovers() {
 }
 
 #[test]
+#[cfg(tokio_unstable)]
 fn same_seed_gives_the_same_history() {
-    assert_eq!(simulate(7), simulate(7));
+    for seed in 6..9 {
+        assert_eq!(simulate(seed), simulate(seed));
+    }
 }

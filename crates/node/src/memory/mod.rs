@@ -29,6 +29,17 @@ use crate::{Clock, Disk, Env, Monitor, Peer};
 /// How long a dial into a cut takes to fail.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 
+/// A runtime of one thread with tokio's own randomness seeded. A simulation adds `start_paused(true)`.
+pub fn seeded_runtime(seed: u64) -> tokio::runtime::Builder {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    #[cfg(not(tokio_unstable))]
+    tracing::warn!(seed, "built without `--cfg tokio_unstable`, so this seed may not replay");
+    builder.enable_time();
+    builder
+}
+
 /// A member for a [`World`], where addresses mean nothing.
 pub fn member(name: &str, role: Role, shard: Option<ShardId>) -> Member {
     Member { name: name.into(), role, peer: format!("{name}:1"), http: format!("http://{name}:2"), shard }
