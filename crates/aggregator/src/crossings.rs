@@ -1,0 +1,43 @@
+//! Repeats each crossing until a rule answers it, since a controller may be down or between leaders.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{ClassSet, Crossing, Instant};
+use ipnet::IpNet;
+
+use crate::Now;
+
+const REPEAT: Duration = Duration::from_millis(250);
+/// Evidence that arrived longer ago than this starts no rule. It also bounds the table: one entry for each
+/// target that has crossed a limit in that time.
+const FRESH_MS: i64 = 10_000;
+
+#[derive(Default)]
+pub(crate) struct Unanswered {
+    /// Each with the time at which it was last sent.
+    crossings: BTreeMap<IpNet, (Crossing, Instant)>,
+}
+
+impl Unanswered {
+    pub(crate) fn handle_sent(&mut self, crossings: &[Crossing], now: Instant) {
+        self.crossings.extend(crossings.iter().map(|crossing| (crossing.target, (crossing.clone(), now))));
+    }
+
+    /// A crossing is answered, or out of date, once its target's rule is not the one that it was judged under.
+    pub(crate) fn handle_rules(&mut self, rules: &BTreeMap<IpNet, ClassSet>) {
+        self.crossings.retain(|target, (crossing, _)| {
+            rules.get(target).copied().unwrap_or_default() == crossing.matched
+        });
+    }
+
+    pub(crate) fn poll_repeats(&mut self, now: Now) -> Vec<Crossing> {
+        self.crossings.retain(|_, (crossing, _)| now.time.ms_since(crossing.arrived_at).abs() <= FRESH_MS);
+        let due = self.crossings.values_mut().filter(|(_, sent_at)| now.instant - *sent_at >= REPEAT);
+        due.map(|(crossing, sent_at)| {
+            *sent_at = now.instant;
+            crossing.clone()
+        })
+        .collect()
+    }
+}

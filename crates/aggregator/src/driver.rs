@@ -1,0 +1,178 @@
+//! Runs a [`Replica`] on a node, with the archive beside it.
+
+use std::time::Duration;
+
+use floodwall_archive::{Archive, Surroundings};
+use floodwall_model::{NodeName, Role};
+use floodwall_node::{Env, Frame, Input, RuleSet, Uplink};
+use floodwall_wire::Message;
+use floodwall_wire::query::{Answer, Query, Request};
+use floodwall_wire::replica::Exchange;
+use rand::Rng;
+use serde::Serialize;
+
+use crate::{Metrics, Now, Output, Replica};
+
+/// How often detection runs when no delta arrives.
+const DETECT: Duration = Duration::from_millis(25);
+/// Every so many of those, the slower work is done too.
+const DETECTS_PER_TICK: u32 = 4;
+/// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
+const DRAIN: Duration = Duration::from_millis(5);
+
+/// The aggregator's part of its health report.
+#[derive(Serialize)]
+struct Health {
+    caught_up: bool,
+    siblings: i64,
+    silent_collectors: i64,
+    archive: floodwall_archive::Health,
+}
+
+struct Driver {
+    uplink: Uplink,
+    replica: Replica,
+    archive: Archive,
+    metrics: Metrics,
+}
+
+/// Runs an aggregator until the future is dropped.
+///
+/// # Panics
+/// If the node has no shard, which the configuration does not allow.
+pub async fn run(env: Env) {
+    let mut uplink = Uplink::start(env).await;
+    let plans = uplink.plans().clone();
+    let env = &mut uplink.env;
+    let shard = env.me.shard.expect("every aggregator has a shard");
+    let metrics = Metrics::default();
+    metrics.register(&env.monitor);
+    let now = Now { instant: env.clock.instant(), time: env.clock.now() };
+    let replica = Replica::new(env.me.name.clone(), shard, plans.clone(), metrics.clone(), now);
+    let around = Surroundings {
+        me: env.me.clone(),
+        net: env.net.clone(),
+        clock: env.clock.clone(),
+        disk: env.disk.clone(),
+        monitor: env.monitor.clone(),
+    };
+    let (archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
+    let mut driver = Driver { uplink, replica, archive, metrics };
+    if let Some(rules) = driver.uplink.rules().cloned() {
+        driver.handle_rules(&rules);
+    }
+    tokio::join!(biased; driver.run(), keep_minutes);
+}
+
+impl Driver {
+    fn now(&self) -> Now {
+        Now { instant: self.uplink.env.clock.instant(), time: self.uplink.env.clock.now() }
+    }
+
+    async fn run(&mut self) {
+        let mut ticker = self.uplink.env.clock.ticker(DETECT);
+        let mut until_tick = 0;
+        loop {
+            let timer = tokio::select! {
+                biased;
+                _ = ticker.tick() => true,
+                input = self.uplink.next() => {
+                    self.handle(input);
+                    false
+                }
+            };
+            let deadline = self.now().instant + DRAIN;
+            while self.uplink.env.clock.instant() < deadline
+                && let Some(input) = self.uplink.try_next()
+            {
+                self.handle(input);
+            }
+            self.replica.detect(self.now());
+            self.flush();
+            if timer {
+                if until_tick == 0 {
+                    self.tick();
+                }
+                until_tick = (until_tick + 1) % DETECTS_PER_TICK;
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.replica.handle_tick(self.now());
+        self.flush();
+        self.archive.set_unsettled(self.replica.unsettled_minutes());
+        let health = Health {
+            caught_up: self.replica.is_caught_up(),
+            siblings: self.metrics.siblings.get(),
+            silent_collectors: self.metrics.silent_collectors.get(),
+            archive: self.archive.health(),
+        };
+        self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up);
+        self.uplink.env.monitor.set_detail(&health);
+    }
+
+    fn handle(&mut self, input: Input) {
+        let now = self.now();
+        match input {
+            Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, delta, now),
+            Input::Message(peer, Message::Replica(exchange)) => {
+                self.replica.handle_sibling(&peer.name, exchange, now)
+            }
+            Input::Message(peer, Message::Minutes(exchange)) => {
+                self.archive.handle_sibling(peer.name, exchange)
+            }
+            Input::Message(peer, Message::Query(query)) => self.answer(peer.name, query, now),
+            Input::Down(peer) => self.replica.handle_down(&peer.name),
+            Input::Plans(plans) => {
+                self.archive.set_plan(plans.newest());
+                self.replica.handle_plans(plans);
+            }
+            Input::Rules(rules) => self.handle_rules(&rules),
+            Input::Up(_) | Input::Message(..) => {}
+        }
+    }
+
+    fn handle_rules(&mut self, rules: &RuleSet) {
+        self.replica
+            .handle_rules(rules.filters.values().map(|filter| (filter.target, filter.classes)).collect());
+    }
+
+    fn answer(&mut self, to: NodeName, Query { id, request }: Query, now: Now) {
+        let net = self.uplink.env.net.clone();
+        let respond = move |reply| {
+            net.send_bulk(&to, &Frame::new(&Message::Answer(Answer { id, reply })));
+        };
+        match request {
+            Request::Latest => respond(self.replica.latest(now)),
+            Request::Window(epoch) => respond(self.replica.window(epoch, now)),
+            Request::Minute(start) => self.archive.minute(start, || self.replica.draft(start, now), respond),
+            Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
+            Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
+        }
+    }
+
+    fn flush(&mut self) {
+        let net = &self.uplink.env.net;
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Evidence(evidence) => {
+                    net.broadcast_role(Role::Controller, &Message::Evidence(evidence));
+                }
+                Output::Ack(to, ack) => {
+                    net.send(&to, &Message::Ack(ack));
+                }
+                Output::Sibling(to, exchange @ (Exchange::Window(..) | Exchange::Shares(_))) => {
+                    net.send_bulk(&to, &Frame::new(&Message::Replica(exchange)));
+                }
+                Output::Sibling(to, exchange) => {
+                    net.send(&to, &Message::Replica(exchange));
+                }
+                Output::Minute(draft) => self.archive.handle_draft(draft),
+                Output::Late { minute, collector, resent } => {
+                    self.archive.handle_late(minute, collector, resent)
+                }
+            }
+        }
+    }
+}

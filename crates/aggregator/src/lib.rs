@@ -1,0 +1,40 @@
+//! A replica of one shard: merges the collectors' deltas, detects floods, and answers for recent windows.
+//!
+//! [`Replica`] makes every decision and does no I/O. [`run`] drives it on a node.
+
+mod crossings;
+mod driver;
+mod metrics;
+mod queries;
+mod readings;
+mod replica;
+mod siblings;
+mod streams;
+mod watch;
+mod window;
+mod windows;
+
+use floodwall_model::{Epoch, Instant, Time};
+
+pub use driver::run;
+pub use metrics::Metrics;
+pub use replica::{Output, Replica};
+
+/// One moment on both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub instant: Instant,
+    pub time: Time,
+}
+
+impl Now {
+    /// Where `time` lies on the monotonic clock, if true time does not step.
+    fn instant_of(self, time: Time) -> Instant {
+        Instant(self.instant.0.saturating_add(time.ms_since(self.time).saturating_mul(1000)))
+    }
+}
+
+/// The first window of the minute that holds `epoch`.
+fn minute_of(epoch: Epoch) -> Epoch {
+    epoch - epoch.rem_euclid(60)
+}

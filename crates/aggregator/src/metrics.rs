@@ -1,0 +1,54 @@
+//! What a replica counts about itself.
+
+use floodwall_node::Monitor;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub deltas: Counter,
+    pub duplicate_deltas: Counter,
+    pub delta_bytes: Counter,
+    pub entries: Counter,
+    pub records: Counter,
+    pub blocks_too_old: Counter,
+    pub blocks_refused: Counter,
+    pub crossings: Counter,
+    pub windows_complete: Counter,
+    pub windows_partial: Counter,
+    pub windows_revised: Counter,
+    pub windows_copied: Counter,
+    pub windows_held: Gauge,
+    pub silent_collectors: Gauge,
+    pub siblings: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn register(&self, monitor: &Monitor) {
+        let counters = [
+            ("deltas", "Deltas merged", &self.deltas),
+            ("duplicate_deltas", "Deltas that had been merged before", &self.duplicate_deltas),
+            ("delta_bytes", "Bytes of sketch entries merged", &self.delta_bytes),
+            ("entries", "Sketch entries merged", &self.entries),
+            ("records", "Flow records that the merged deltas stand for", &self.records),
+            ("blocks_too_old", "Sketch blocks for windows that are gone", &self.blocks_too_old),
+            ("blocks_refused", "Sketch blocks that were malformed or ahead of time", &self.blocks_refused),
+            ("crossings", "Crossings of a limit proved, not counting repeats", &self.crossings),
+            ("windows_complete", "Windows that became complete", &self.windows_complete),
+            ("windows_partial", "Windows that settled as partial", &self.windows_partial),
+            ("windows_revised", "Complete windows that a late record changed", &self.windows_revised),
+            ("windows_copied", "Windows copied from another replica", &self.windows_copied),
+        ];
+        for (name, help, counter) in counters {
+            monitor.register(&format!("aggregator_{name}"), help, counter.clone());
+        }
+        let gauges = [
+            ("windows_held", "Windows in memory", &self.windows_held),
+            ("silent_collectors", "Collectors that this replica does not hear", &self.silent_collectors),
+            ("siblings", "Other replicas of the shard that this one hears", &self.siblings),
+        ];
+        for (name, help, gauge) in gauges {
+            monitor.register(&format!("aggregator_{name}"), help, gauge.clone());
+        }
+    }
+}

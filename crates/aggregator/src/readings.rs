@@ -1,0 +1,208 @@
+//! Tells the controllers how every ruled target of the shard fared in each second.
+//!
+//! A second is read about two seconds after its end, whether or not its window has settled, and again each
+//! time that the settled window changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwall_detect::Traffic;
+use floodwall_model::{Epoch, Instant, Missing, ShardId, Volume};
+use floodwall_wire::delta::Sighting;
+use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::replica::FloodShares;
+use ipnet::IpNet;
+
+use crate::siblings::Siblings;
+use crate::streams::{CollectorId, Streams, Unclosed};
+use crate::watch::Watch;
+use crate::window::{Lack, Window};
+use crate::windows::Windows;
+
+/// A settled window is read this long after its end, which gives its sightings time to arrive.
+const READ_SETTLED: Duration = Duration::from_millis(1500);
+/// An open one waits a little longer, since most settle by then and need only one reading.
+const READ_OPEN: Duration = Duration::from_millis(2400);
+/// The least time between two readings of one second.
+const READ_AGAIN: Duration = Duration::from_secs(1);
+/// How many seconds before its first reading a new rule's flood is looked for.
+const LOOK_BACK: Epoch = 4;
+/// The most seconds read in one poll, so that a backlog of them does not hold up detection.
+const SECONDS_PER_POLL: usize = 2;
+/// The most reasons that one reading gives for its allowance.
+const MAX_MISSING: usize = 8;
+
+/// What a reading is made from, beside the window itself.
+pub(crate) struct Sources<'a> {
+    pub(crate) shard: ShardId,
+    pub(crate) streams: &'a Streams,
+    pub(crate) siblings: &'a Siblings,
+    pub(crate) now: Instant,
+}
+
+struct Read {
+    version: u64,
+    at: Instant,
+}
+
+pub(crate) struct Readings {
+    watches: BTreeMap<IpNet, Watch>,
+    /// Windows that end before this lack deltas that went to the replica's previous life.
+    whole_from: Instant,
+    read: BTreeMap<Epoch, Read>,
+    /// Open seconds that were read while a target's late traffic was unknown, now that it is known.
+    second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
+    rules_known: bool,
+}
+
+impl Readings {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            watches: BTreeMap::new(),
+            whole_from: now + READ_SETTLED,
+            read: BTreeMap::new(),
+            second_looks: BTreeMap::new(),
+            rules_known: false,
+        }
+    }
+
+    pub(crate) fn rules_known(&self) -> bool {
+        self.rules_known
+    }
+
+    pub(crate) fn watches(&self, target: &IpNet) -> bool {
+        self.watches.contains_key(target)
+    }
+
+    /// Sets the targets that this shard reads. `witnessed` is whether it has seen the new ones' floods start.
+    pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, witnessed: bool) {
+        let mut old = std::mem::take(&mut self.watches);
+        let witnessed = witnessed && self.rules_known;
+        let watch = |target| (target, old.remove(&target).unwrap_or_else(|| Watch::new(witnessed)));
+        self.watches = targets.into_iter().map(watch).collect();
+        self.rules_known = true;
+    }
+
+    pub(crate) fn handle_sighting(&mut self, collector: CollectorId, sighting: Sighting) {
+        if let Some(watch) = self.watches.get_mut(&sighting.target) {
+            watch.handle_sighting(collector, sighting.epoch, sighting.detail);
+        }
+    }
+
+    pub(crate) fn export_shares(&self, streams: &Streams) -> Vec<FloodShares> {
+        self.watches.iter().map(|(target, watch)| watch.export(*target, streams)).collect()
+    }
+
+    pub(crate) fn handle_shares(&mut self, shares: Vec<FloodShares>, streams: &mut Streams) {
+        for theirs in shares {
+            if let Some(watch) = self.watches.get_mut(&theirs.target) {
+                watch.absorb(theirs, streams);
+            }
+        }
+    }
+
+    /// Forgets which of the windows that are gone have been read.
+    pub(crate) fn forget_gone(&mut self, windows: &Windows) {
+        self.read.retain(|epoch, _| windows.ledgers.contains_key(epoch));
+        self.watches.values_mut().for_each(|watch| watch.forget_before(windows.horizon()));
+    }
+
+    fn is_due(&self, epoch: Epoch, window: &Window, now: Instant) -> bool {
+        match self.read.get(&epoch) {
+            None if window.is_pending() => now - window.ends_at >= READ_OPEN,
+            None => now - window.ends_at >= READ_SETTLED,
+            Some(_) if window.is_pending() => false,
+            Some(read) => read.version != window.version && now - read.at >= READ_AGAIN,
+        }
+    }
+
+    pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Vec<Evidence> {
+        let Windows { live, ledgers, .. } = windows;
+        let due: Vec<Epoch> = ledgers
+            .iter()
+            .rev()
+            .filter(|(epoch, window)| {
+                window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources.now)
+            })
+            .map(|(epoch, _)| *epoch)
+            .take(SECONDS_PER_POLL)
+            .collect();
+        let mut evidence = Vec::new();
+        for epoch in due.into_iter().rev() {
+            let window = &ledgers[&epoch];
+            let first_time =
+                self.read.insert(epoch, Read { version: window.version, at: sources.now }).is_none();
+            let mut readings = Vec::new();
+            for (target, watch) in &mut self.watches {
+                if watch.first_read.is_none() && first_time {
+                    watch.first_read = Some(epoch);
+                    for earlier in epoch - LOOK_BACK..epoch {
+                        watch.raise_peaks(&live.reading(*target, earlier).collectors);
+                    }
+                }
+                let late_was_unknown = watch.late().is_none();
+                readings.push(read(*target, watch, (epoch, window), live, sources));
+                if late_was_unknown && watch.late().is_some() {
+                    let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
+                    for (epoch, _) in open {
+                        self.second_looks.entry(*epoch).or_default().insert(*target);
+                    }
+                }
+            }
+            evidence.extend((!readings.is_empty()).then_some(Evidence::Readings { epoch, readings }));
+        }
+        for _ in 0..SECONDS_PER_POLL {
+            let Some((epoch, targets)) = self.second_looks.pop_first() else { break };
+            let Some(window) = ledgers.get(&epoch) else { continue };
+            let readings = targets
+                .into_iter()
+                .filter_map(|target| {
+                    Some(read(target, self.watches.get_mut(&target)?, (epoch, window), live, sources))
+                })
+                .collect();
+            evidence.push(Evidence::Readings { epoch, readings });
+        }
+        evidence
+    }
+}
+
+fn read(
+    target: IpNet,
+    watch: &mut Watch,
+    (epoch, window): (Epoch, &Window),
+    traffic: &Traffic,
+    sources: &Sources,
+) -> Reading {
+    let seen = traffic.reading(target, epoch);
+    watch.raise_peaks(&seen.collectors);
+    if watch.first_read.is_some_and(|first| first <= epoch) {
+        watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window.is_pending());
+    }
+    let (allowance, missing) = allowance(watch, window, sources);
+    Reading { target, seen: seen.classes, allowance, missing, detail: watch.take_detail(epoch) }
+}
+
+/// What the records that a window lacks could have carried of one flood, and which lacks those are.
+fn allowance(watch: &Watch, window: &Window, sources: &Sources) -> (Option<Volume>, Vec<Missing>) {
+    // Readings come from what detection has seen, which a copy from a sibling does not add to.
+    let mut sum = window.total.within(window.detected).then_some(Volume::ZERO);
+    let mut missing = Vec::new();
+    let mut late = Some(watch.late());
+    for lack in &window.lacks {
+        let worth = match lack {
+            Lack::Unclosed(_, Unclosed::Waiting) => late.take().unwrap_or(Some(Volume::ZERO)),
+            // If only this replica is cut off from the collector, it may never have seen the flood's share.
+            Lack::Unclosed(collector, Unclosed::Silent)
+                if !sources.siblings.confirm_silence(sources.streams.name(*collector), sources.now) =>
+            {
+                None
+            }
+            _ => watch.worth(lack, sources.streams),
+        };
+        if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {
+            missing.push(lack.describe(sources.streams, sources.shard));
+        }
+        sum = sum.zip(worth).map(|(sum, worth)| sum + worth);
+    }
+    (sum, missing)
+}

@@ -1,0 +1,184 @@
+//! Which deltas this replica has merged, and how far each collector has come.
+//!
+//! A delta's identity is its collector, incarnation and sequence number. Each stream keeps the set of numbers
+//! merged, as ranges, so deltas may come in any order and any number of times.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_wire::delta::{Ack, Delta, Incarnation};
+use rangemap::RangeSet;
+
+use crate::Now;
+
+/// A collector sends at least four deltas a second. After this long without a new one it counts as dead.
+pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+/// How long a hole in a stream is expected to be filled by a resend.
+const RESEND_WAIT: Duration = Duration::from_secs(10);
+/// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
+const MAX_RANGES: usize = 256;
+
+/// This process's short name for a collector.
+pub(crate) type CollectorId = u16;
+pub(crate) type StreamId = (CollectorId, Incarnation);
+
+/// Why a collector's close of a window is not here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unclosed {
+    /// It runs, and waits for its exporters.
+    Waiting,
+    /// It runs, but some of what it has read has not reached this replica yet.
+    Behind,
+    /// It has closed later windows, so this close is in a delta that this replica lacks.
+    Lost,
+    /// It started after the window did.
+    NotListening,
+    Silent,
+}
+
+struct Stream {
+    merged: RangeSet<u64>,
+    first_window: Epoch,
+    closed_through: Epoch,
+    read_at: Time,
+    seen_through: Time,
+    /// When its highest sequence number last rose.
+    advanced_at: Instant,
+    hole_opened_at: Option<Instant>,
+    /// The newest window that any of its deltas has named.
+    newest_window: Epoch,
+    ack_due: bool,
+}
+
+impl Stream {
+    fn is_live(&self, now: Instant) -> bool {
+        now - self.advanced_at < SILENCE
+    }
+
+    fn expects_resend(&self, now: Instant) -> bool {
+        self.merged.len() > 1 && self.hole_opened_at.is_some_and(|at| now - at < RESEND_WAIT)
+    }
+}
+
+struct Collector {
+    name: NodeName,
+    streams: BTreeMap<Incarnation, Stream>,
+    ever_heard: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    ids: BTreeMap<NodeName, CollectorId>,
+    collectors: Vec<Collector>,
+}
+
+impl Streams {
+    pub(crate) fn id(&mut self, name: &NodeName) -> CollectorId {
+        if let Some(id) = self.ids.get(name) {
+            return *id;
+        }
+        let id = CollectorId::try_from(self.collectors.len()).expect("fewer than 65,536 collectors");
+        self.ids.insert(name.clone(), id);
+        self.collectors.push(Collector { name: name.clone(), streams: BTreeMap::new(), ever_heard: false });
+        id
+    }
+
+    pub(crate) fn name(&self, id: CollectorId) -> &NodeName {
+        &self.collectors[usize::from(id)].name
+    }
+
+    pub(crate) fn ever_heard(&self, id: CollectorId) -> bool {
+        self.collectors[usize::from(id)].ever_heard
+    }
+
+    /// Notes a delta. Returns false if it has been seen before.
+    pub(crate) fn admit(&mut self, id: CollectorId, delta: &Delta, now: Now) -> bool {
+        let Some(after) = delta.sequence.checked_add(1) else { return false };
+        let collector = &mut self.collectors[usize::from(id)];
+        collector.ever_heard = true;
+        let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| Stream {
+            merged: RangeSet::new(),
+            first_window: delta.first_window,
+            closed_through: Epoch::MIN,
+            read_at: delta.read_at,
+            seen_through: delta.seen_through,
+            advanced_at: now.instant,
+            hole_opened_at: None,
+            newest_window: Epoch::MIN,
+            ack_due: false,
+        });
+        stream.ack_due = true;
+        if stream.merged.contains(&delta.sequence) {
+            return false;
+        }
+        let next = stream.merged.last().map_or(0, |range| range.end);
+        if delta.sequence > next {
+            stream.hole_opened_at = Some(now.instant);
+        }
+        if delta.sequence >= next {
+            stream.advanced_at = now.instant;
+            stream.first_window = delta.first_window;
+            stream.read_at = delta.read_at;
+            stream.seen_through = delta.seen_through;
+            // Not a maximum over all deltas: after a step back in time, closes start again lower down.
+            let closes = delta.closes.iter().map(|close| close.epoch);
+            stream.closed_through = closes.fold(stream.closed_through, Epoch::max).min(delta.read_at.epoch());
+        }
+        let blocks = delta.blocks.iter().map(|block| block.epoch);
+        stream.newest_window = blocks.fold(stream.newest_window.max(now.time.epoch()), Epoch::max);
+        stream.merged.insert(delta.sequence..after);
+        if stream.merged.len() > MAX_RANGES {
+            let starts: Vec<u64> = stream.merged.iter().take(2).map(|range| range.start).collect();
+            stream.merged.insert(starts[0]..starts[1]);
+        }
+        true
+    }
+
+    pub(crate) fn merged(&self, (id, incarnation): StreamId) -> Option<&RangeSet<u64>> {
+        self.collectors[usize::from(id)].streams.get(&incarnation).map(|stream| &stream.merged)
+    }
+
+    fn live(&self, id: CollectorId, now: Instant) -> impl Iterator<Item = &Stream> {
+        self.collectors[usize::from(id)].streams.values().filter(move |stream| stream.is_live(now))
+    }
+
+    pub(crate) fn is_silent(&self, id: CollectorId, now: Instant) -> bool {
+        self.live(id, now).next().is_none()
+    }
+
+    /// How far a collector's exporters have reported. `None` if it is silent.
+    pub(crate) fn seen_through(&self, id: CollectorId, now: Instant) -> Option<Time> {
+        self.live(id, now).map(|stream| stream.seen_through).max()
+    }
+
+    pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {
+        match self.live(id, now).min_by_key(|stream| stream.first_window) {
+            None => Unclosed::Silent,
+            Some(stream) if stream.first_window > epoch => Unclosed::NotListening,
+            Some(stream) if stream.closed_through >= epoch => Unclosed::Lost,
+            Some(stream) if stream.read_at.epoch() <= epoch + 1 || stream.expects_resend(now) => {
+                Unclosed::Behind
+            }
+            Some(_) => Unclosed::Waiting,
+        }
+    }
+
+    /// An acknowledgement for each stream that has sent anything since the last call.
+    pub(crate) fn take_acks(&mut self) -> impl Iterator<Item = (NodeName, Ack)> {
+        self.collectors.iter_mut().flat_map(|Collector { name, streams, .. }| {
+            streams.iter_mut().filter(|(_, stream)| stream.ack_due).map(|(incarnation, stream)| {
+                stream.ack_due = false;
+                (name.clone(), Ack { incarnation: *incarnation, merged: stream.merged.clone() })
+            })
+        })
+    }
+
+    /// Forgets the dead streams that are in no window from `horizon` on. If one of their deltas comes again,
+    /// its blocks are too old to be merged.
+    pub(crate) fn forget_before(&mut self, horizon: Epoch, now: Instant) {
+        for collector in &mut self.collectors {
+            collector.streams.retain(|_, stream| stream.newest_window >= horizon || stream.is_live(now));
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! What a replica knows of the flood behind one rule, and so what missing records could have carried.
+//!
+//! With 400 routers some datagram is lost every second, so a rule cannot be held for every partial window.
+//! Nor may it go while the only collector that saw its flood is dead. The allowance settles both: each thing
+//! that a window lacks is worth the most that its exporter or collector has carried of this flood in a second,
+//! times the part of that second which is lacking.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+
+use floodwall_model::{Epoch, Volume};
+use floodwall_wire::delta::{Detail, Gap};
+use floodwall_wire::replica::{FloodShares, Share};
+use ipnet::IpNet;
+
+use crate::streams::{CollectorId, Streams, Unclosed};
+use crate::window::Lack;
+
+/// How many settled seconds the estimate of late traffic looks back on.
+const LATE_SAMPLES: usize = 5;
+/// The longest that each list in a reading's detail gets.
+const DETAIL_ENTRIES: usize = 8;
+/// How many seconds' sightings wait for their reading.
+const DETAIL_SECONDS: usize = 4;
+
+pub(crate) struct Watch {
+    /// False if the rule is older than this replica and all that it has learned from.
+    witnessed: bool,
+    shares: BTreeMap<CollectorId, Share>,
+    /// The first reading of each second that was still open then.
+    first_readings: BTreeMap<Epoch, Volume>,
+    /// For the last few settled seconds, how much arrived after the first reading.
+    late: VecDeque<Volume>,
+    details: BTreeMap<Epoch, Detail>,
+    /// The first second that was read for this rule.
+    pub(crate) first_read: Option<Epoch>,
+}
+
+fn max(a: Volume, b: Volume) -> Volume {
+    a.zip(b, u64::max)
+}
+
+fn raise(exporters: &mut Vec<(IpAddr, Volume)>, address: IpAddr, volume: Volume) {
+    match exporters.binary_search_by_key(&address, |(address, _)| *address) {
+        Ok(index) => exporters[index].1 = max(exporters[index].1, volume),
+        Err(index) => exporters.insert(index, (address, volume)),
+    }
+}
+
+/// Adds up equal keys and keeps the heaviest.
+fn heaviest<K: Ord>(entries: Vec<(K, Volume)>) -> Vec<(K, Volume)> {
+    let mut sums = BTreeMap::<K, Volume>::new();
+    for (key, volume) in entries {
+        *sums.entry(key).or_default() += volume;
+    }
+    let mut entries: Vec<_> = sums.into_iter().collect();
+    entries.sort_by_key(|(_, volume)| std::cmp::Reverse(volume.packets));
+    entries.truncate(DETAIL_ENTRIES);
+    entries
+}
+
+impl Watch {
+    pub(crate) fn new(witnessed: bool) -> Self {
+        Self {
+            witnessed,
+            shares: BTreeMap::new(),
+            first_readings: BTreeMap::new(),
+            late: VecDeque::new(),
+            details: BTreeMap::new(),
+            first_read: None,
+        }
+    }
+
+    pub(crate) fn handle_sighting(&mut self, collector: CollectorId, epoch: Epoch, sighted: Detail) {
+        let share = self.shares.entry(collector).or_default();
+        for (address, volume) in &sighted.exporters {
+            raise(&mut share.exporters, *address, *volume);
+        }
+        let detail = self.details.entry(epoch).or_default();
+        detail.exporters.extend(sighted.exporters);
+        detail.source_ports.extend(sighted.source_ports);
+        detail.destination_ports.extend(sighted.destination_ports);
+        detail.source_networks.extend(sighted.source_networks);
+        if self.details.len() > DETAIL_SECONDS {
+            self.details.pop_first();
+        }
+    }
+
+    /// Takes the newest detail up to `epoch`, and drops any older.
+    pub(crate) fn take_detail(&mut self, epoch: Epoch) -> Detail {
+        let later = self.details.split_off(&(epoch + 1));
+        let (_, detail) = std::mem::replace(&mut self.details, later).pop_last().unwrap_or_default();
+        Detail {
+            exporters: heaviest(detail.exporters),
+            source_ports: heaviest(detail.source_ports),
+            destination_ports: heaviest(detail.destination_ports),
+            source_networks: heaviest(detail.source_networks),
+        }
+    }
+
+    /// Notes what each collector carried in one second.
+    pub(crate) fn raise_peaks(&mut self, collectors: &[(CollectorId, Volume)]) {
+        for (collector, volume) in collectors {
+            let share = self.shares.entry(*collector).or_default();
+            share.peak = max(share.peak, *volume);
+        }
+    }
+
+    /// Notes a reading, to learn how much of this flood comes from slow exporters.
+    pub(crate) fn note_reading(&mut self, epoch: Epoch, seen: Volume, pending: bool) {
+        if pending {
+            self.first_readings.entry(epoch).or_insert(seen);
+            return;
+        }
+        let late = match self.first_readings.remove(&epoch) {
+            Some(first) => seen.zip(first, u64::saturating_sub),
+            None if self.first_readings.is_empty() => Volume::ZERO,
+            None => return,
+        };
+        self.late.push_back(late);
+        if self.late.len() > LATE_SAMPLES {
+            self.late.pop_front();
+        }
+    }
+
+    pub(crate) fn forget_before(&mut self, horizon: Epoch) {
+        self.first_readings = self.first_readings.split_off(&horizon);
+    }
+
+    /// How much more an open second may yet receive. `None` until one second under the rule has settled.
+    pub(crate) fn late(&self) -> Option<Volume> {
+        self.late.iter().copied().reduce(max)
+    }
+
+    /// What a missing collector, or a gap at one, could have carried. `None` if this replica cannot tell.
+    pub(crate) fn worth(&self, lack: &Lack, streams: &Streams) -> Option<Volume> {
+        match lack {
+            Lack::Gap(collector, gap) => self.worth_of_gap(*collector, gap),
+            Lack::Unclosed(_, Unclosed::Waiting) | Lack::Alone => Some(Volume::ZERO),
+            Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
+                (self.witnessed || streams.ever_heard(*collector)).then(|| self.collector_peak(*collector))
+            }
+            Lack::Unclosed(_, Unclosed::Lost) | Lack::Short(_) | Lack::OtherPlan(_) => None,
+        }
+    }
+
+    fn collector_peak(&self, collector: CollectorId) -> Volume {
+        self.shares.get(&collector).map_or(Volume::ZERO, |share| share.peak)
+    }
+
+    fn worth_of_gap(&self, collector: CollectorId, gap: &Gap) -> Option<Volume> {
+        let peak = match (gap.exporter, self.shares.get(&collector)) {
+            (Some(address), Some(share)) => {
+                // Collectors report by exporter only once they know of the rule. What the flood carried
+                // before that, and no longer does, could have come through any of them.
+                let sighted: Volume = share.exporters.iter().map(|(_, volume)| *volume).sum();
+                let own = share.exporters.iter().find(|(exporter, _)| *exporter == address);
+                let unexplained = share.peak.zip(sighted, u64::saturating_sub);
+                own.map_or(Volume::ZERO, |(_, volume)| *volume) + unexplained
+            }
+            _ => self.collector_peak(collector),
+        };
+        // An exporter that has been silent since before this replica started may have carried anything.
+        if !self.witnessed && gap.part >= 1.0 && peak == Volume::ZERO {
+            return None;
+        }
+        let part = if gap.part.is_nan() { 1.0 } else { f64::from(gap.part.clamp(0.0, 1.0)) };
+        let scale = |amount: u64| (amount as f64 * part).ceil() as u64;
+        Some(Volume { packets: scale(peak.packets), bytes: scale(peak.bytes) })
+    }
+
+    pub(crate) fn export(&self, target: IpNet, streams: &Streams) -> FloodShares {
+        let named = |(id, share): (&CollectorId, &Share)| (streams.name(*id).clone(), share.clone());
+        FloodShares {
+            target,
+            witnessed: self.witnessed,
+            late: self.late(),
+            collectors: self.shares.iter().map(named).collect(),
+        }
+    }
+
+    /// Learns from a sibling. Peaks only rise, so learning twice or in any order is harmless.
+    pub(crate) fn absorb(&mut self, theirs: FloodShares, streams: &mut Streams) {
+        self.witnessed |= theirs.witnessed;
+        if self.late.is_empty() {
+            self.late.extend(theirs.late);
+        }
+        for (name, theirs) in theirs.collectors {
+            let share = self.shares.entry(streams.id(&name)).or_default();
+            share.peak = max(share.peak, theirs.peak);
+            for (address, volume) in theirs.exporters {
+                raise(&mut share.exporters, address, volume);
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One window's ledger: what each stream has brought to it, and so whether it is complete.
+//!
+//! A collector is accounted for when its close is here and the close's total equals what this replica has
+//! merged from that stream. That test does not depend on the order of arrival, and it fails alike for a lost
+//! delta, a lost spool and a replica that was not there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_model::{Count, Epoch, Instant, Missing, MissingKind, ShardId};
+use floodwall_sketch::Block;
+use floodwall_wire::delta::{Close, Gap, Incarnation};
+use floodwall_wire::query::Status;
+use floodwall_wire::replica::{Contribution, Standing};
+use rangemap::RangeSet;
+
+use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
+
+/// How long after its end a window stays open for what may merely be on its way.
+const GRACE: Duration = Duration::from_millis(3200);
+
+/// One reason why a window is not complete.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Lack {
+    /// The collector closed the window and said that it lacks this.
+    Gap(CollectorId, Gap),
+    Unclosed(CollectorId, Unclosed),
+    /// What was merged does not add up to the collector's close.
+    Short(CollectorId),
+    /// The collector counted under other customers or shards than the window's.
+    OtherPlan(CollectorId),
+    /// No other replica has been heard since the window ended.
+    Alone,
+}
+
+impl Lack {
+    /// Whether a running collector has yet to have its say.
+    pub(crate) fn is_awaited(&self) -> bool {
+        matches!(self, Self::Unclosed(_, Unclosed::Waiting | Unclosed::Behind))
+    }
+
+    fn is_certain(&self) -> bool {
+        matches!(self, Self::Gap(..))
+    }
+
+    pub(crate) fn describe(&self, streams: &Streams, shard: ShardId) -> Missing {
+        let collector = |id: &CollectorId, reason: &str| Missing {
+            kind: MissingKind::Collector,
+            name: streams.name(*id).to_string(),
+            reason: reason.to_owned(),
+        };
+        match self {
+            Self::Gap(_, Gap { exporter: Some(address), reason, .. }) => {
+                Missing { kind: MissingKind::Exporter, name: address.to_string(), reason: reason.clone() }
+            }
+            Self::Gap(id, gap) => collector(id, &gap.reason),
+            Self::Unclosed(id, Unclosed::Waiting | Unclosed::Behind) => {
+                collector(id, "has not closed it yet")
+            }
+            Self::Unclosed(id, Unclosed::NotListening) => collector(id, "was not listening throughout"),
+            Self::Unclosed(id, Unclosed::Silent) => collector(id, "is not heard from"),
+            Self::Unclosed(id, Unclosed::Lost) | Self::Short(id) => collector(id, "deltas are missing"),
+            Self::OtherPlan(id) => collector(id, "counted under another configuration"),
+            Self::Alone => Missing {
+                kind: MissingKind::Shard,
+                name: shard.to_string(),
+                reason: "only one replica is reachable".to_owned(),
+            },
+        }
+    }
+}
+
+/// What a window is judged against.
+pub(crate) struct Circumstances<'a> {
+    pub(crate) now: Instant,
+    /// The version of the window's plan, and that plan's collectors.
+    pub(crate) plan: u64,
+    pub(crate) collectors: &'a [CollectorId],
+    pub(crate) streams: &'a Streams,
+    pub(crate) sibling_heard_at: Option<Instant>,
+    /// False just after this replica's own start or pause, when silence says nothing about the others.
+    pub(crate) attentive: bool,
+}
+
+pub(crate) struct Window {
+    /// On the monotonic clock, so that a step of true time neither ages a window nor holds it open.
+    pub(crate) ends_at: Instant,
+    pub(crate) contributions: BTreeMap<StreamId, Contribution>,
+    /// Set if the counts came from a sibling: the deltas that were already in them.
+    pub(crate) copied: Option<BTreeMap<StreamId, RangeSet<u64>>>,
+    pub(crate) total: Count,
+    /// The part of `total` that this replica's detection has seen.
+    pub(crate) detected: Count,
+    pub(crate) status: Status,
+    pub(crate) revised: bool,
+    pub(crate) lacks: Vec<Lack>,
+    /// When its counts, closes or status last changed.
+    pub(crate) changed_at: Instant,
+    /// Rises with each change, so that those who pass it on can tell that they are behind.
+    pub(crate) version: u64,
+    judged: Option<u64>,
+    accounted: u32,
+}
+
+impl Window {
+    pub(crate) fn new(ends_at: Instant, now: Instant) -> Self {
+        Self {
+            ends_at,
+            contributions: BTreeMap::new(),
+            copied: None,
+            total: Count::ZERO,
+            detected: Count::ZERO,
+            status: Status::Open,
+            revised: false,
+            lacks: Vec::new(),
+            changed_at: now,
+            version: 0,
+            judged: None,
+            accounted: 0,
+        }
+    }
+
+    pub(crate) fn touch(&mut self, now: Instant) {
+        self.changed_at = now;
+        self.version += 1;
+    }
+
+    /// Whether the counts copied from a sibling already hold this delta.
+    pub(crate) fn copy_includes(&self, stream: StreamId, sequence: u64) -> bool {
+        self.copied.as_ref().and_then(|copied| copied.get(&stream)).is_some_and(|set| set.contains(&sequence))
+    }
+
+    pub(crate) fn add_block(&mut self, stream: StreamId, block: &Block, now: Instant) {
+        let contribution = self.contributions.entry(stream).or_default();
+        let (lowest, highest) = contribution.plans.unwrap_or((block.plan, block.plan));
+        contribution.plans = Some((lowest.min(block.plan), highest.max(block.plan)));
+        contribution.merged += block.total;
+        self.total += block.total;
+        self.revised |= self.status == Status::Complete && block.total != Count::ZERO;
+        self.touch(now);
+    }
+
+    pub(crate) fn add_close(&mut self, stream: StreamId, sequence: u64, close: Close, now: Instant) {
+        let contribution = self.contributions.entry(stream).or_default();
+        if contribution.close.as_ref().is_none_or(|(held, _)| *held <= sequence) {
+            contribution.close = Some((sequence, close));
+            self.touch(now);
+        }
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        Standing {
+            complete: self.status == Status::Complete,
+            accounted: self.accounted,
+            packets: self.total.packets,
+            records: self.total.records,
+        }
+    }
+
+    /// Whether more is expected. A partial window can be, when a collector that was silent has returned.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
+    }
+
+    /// Whether a lack is worth telling: an open window is expected to lack the closes of running collectors.
+    pub(crate) fn is_missing(&self, lack: &Lack) -> bool {
+        self.status != Status::Open || !(lack.is_awaited() || *lack == Lack::Alone)
+    }
+
+    /// Brings `status` and `lacks` up to date. Status only ever moves from open to partial to complete.
+    pub(crate) fn judge(&mut self, epoch: Epoch, around: &Circumstances) {
+        let unchanged = self.judged == Some(self.version);
+        let at_rest = self.status != Status::Open && self.lacks.iter().all(Lack::is_certain);
+        if around.now < self.ends_at || (unchanged && at_rest) {
+            return;
+        }
+        let mut lacks = Vec::new();
+        self.accounted = 0;
+        for collector in around.collectors {
+            self.accounted += u32::from(self.account_for(*collector, epoch, around, &mut lacks));
+        }
+        if around.sibling_heard_at.is_none_or(|at| at < self.ends_at) {
+            lacks.push(Lack::Alone);
+        }
+        let overdue = around.attentive && around.now - self.ends_at >= GRACE;
+        let status = if self.status == Status::Complete || lacks.is_empty() {
+            lacks.clear();
+            Status::Complete
+        } else if lacks.iter().all(Lack::is_certain) || (overdue && !lacks.iter().any(Lack::is_awaited)) {
+            Status::Partial
+        } else {
+            self.status
+        };
+        if status != self.status {
+            self.touch(around.now);
+        }
+        (self.status, self.lacks, self.judged) = (status, lacks, Some(self.version));
+    }
+
+    /// Adds what the window lacks of one collector. Returns whether it has all that the collector has.
+    fn account_for(
+        &self,
+        id: CollectorId,
+        epoch: Epoch,
+        around: &Circumstances,
+        lacks: &mut Vec<Lack>,
+    ) -> bool {
+        let (mut closed, mut short, mut other_plan) = (false, false, false);
+        for (_, contribution) in self.contributions.range((id, 0)..=(id, Incarnation::MAX)) {
+            other_plan |= contribution.plans.is_some_and(|plans| plans != (around.plan, around.plan));
+            if let Some((_, close)) = &contribution.close {
+                closed = true;
+                other_plan |= close.plan != around.plan;
+                short |= close.total != contribution.merged;
+                lacks.extend(close.gaps.iter().map(|gap| Lack::Gap(id, gap.clone())));
+            }
+        }
+        if !closed {
+            lacks.push(Lack::Unclosed(id, around.streams.why_unclosed(id, epoch, around.now)));
+        } else if short {
+            lacks.push(Lack::Short(id));
+        }
+        if other_plan {
+            lacks.push(Lack::OtherPlan(id));
+        }
+        closed && !short
+    }
+}

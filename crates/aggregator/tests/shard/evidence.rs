@@ -1,0 +1,132 @@
+use floodwall_wire::delta::Gap;
+
+use crate::harness::{HOST_PPS, REPLICAS, ROUTER, Shard, victim};
+
+/// Twice the limit.
+const FLOOD: u64 = 2 * HOST_PPS;
+
+/// A shard whose first collector carried a flood that is now ruled, and no longer exported.
+async fn after_flood() -> Shard {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(1.0).await;
+    shard.block_victim();
+    shard.run(4.0).await;
+    shard.collectors[0].flood = 0;
+    shard.run(5.0).await;
+    shard
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_replica_proves_a_flood_at_once_and_repeats_it_until_it_is_ruled() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(0.6).await;
+    shard.collectors[0].flood = 0;
+    for replica in REPLICAS {
+        assert!(
+            shard.crossings.iter().any(|(from, crossing)| from == replica && crossing.target == victim())
+        );
+    }
+    shard.run(3.0).await;
+    shard.crossings.clear();
+    shard.run(1.0).await;
+    assert!(!shard.crossings.is_empty());
+    shard.block_victim();
+    shard.run(0.1).await;
+    shard.crossings.clear();
+    shard.run(2.0).await;
+    assert_eq!(shard.crossings, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unanswered_crossing_stops_after_ten_seconds() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(1.0).await;
+    shard.collectors[0].flood = 0;
+    shard.run(11.0).await;
+    shard.crossings.clear();
+    shard.run(2.0).await;
+    assert_eq!(shard.crossings, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_and_resends_never_add_up_to_a_flood() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = HOST_PPS * 8 / 10 / 20;
+    for replica in REPLICAS {
+        shard.run(3.0).await;
+        shard.restart(replica);
+        shard.run(1.0).await;
+        shard.collectors[0].resend_all();
+    }
+    shard.run(3.0).await;
+    assert_eq!(shard.crossings, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_collector_is_worth_its_peak_share_of_the_flood() {
+    for (dead, worth) in [(0, FLOOD), (1, 0)] {
+        let mut shard = after_flood().await;
+        assert_eq!(shard.allowance(3), Some(0));
+        shard.collectors[dead].running = false;
+        shard.run(10.0).await;
+        assert_eq!(shard.allowance(4), Some(worth));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_worth_its_part_of_its_own_exporters_share() {
+    let other = [192, 0, 2, 2].into();
+    for (exporter, part, worth) in [(ROUTER, 1.0 / 1000.0, 5), (ROUTER, 1.0, FLOOD), (other, 1.0, 0)] {
+        let mut shard = after_flood().await;
+        shard.collectors[0].gaps = vec![Gap { exporter: Some(exporter), reason: "lost".into(), part }];
+        shard.run(6.0).await;
+        assert_eq!(shard.allowance(3), Some(worth));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_replica_learns_the_shares_and_says_so_when_nobody_knows_them() {
+    let mut shard = after_flood().await;
+    shard.collectors[0].running = false;
+    shard.restart("a");
+    shard.run(10.0).await;
+    assert_eq!(shard.allowance(4), Some(FLOOD));
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(10.0).await;
+    assert_eq!(shard.allowance(4), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_alone_is_cut_off_from_a_collector_cannot_tell() {
+    let mut shard = after_flood().await;
+    shard.collectors[1].reaches = vec!["b", "c"];
+    shard.run(10.0).await;
+    assert_eq!(shard.allowance(4), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_exporter_that_carries_none_of_the_flood_delays_no_reading() {
+    let mut shard = after_flood().await;
+    shard.collectors[0].wait = 60;
+    shard.run(30.0).await;
+    assert_eq!(shard.allowance(4), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_comes_late_is_allowed_for_in_open_seconds() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 11;
+    shard.block_victim();
+    for second in 0..30 {
+        let at = shard.world.now().plus_ms(-10_000);
+        shard.collectors[0].add(victim().addr(), at, FLOOD);
+        shard.run(1.0).await;
+        if second > 5 {
+            assert!(shard.allowance(4).is_none_or(|allowance| allowance == FLOOD), "second {second}");
+        }
+    }
+    assert_eq!(shard.allowance(4), Some(FLOOD));
+}

@@ -1,0 +1,317 @@
+//! Three real replicas on a simulated network, between scripted collectors and a scripted controller.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{
+    Action, Class, ClassSet, Count, Crossing, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row,
+    Time, Volume,
+};
+use floodwall_node::memory::{World, member};
+use floodwall_node::{Downlink, Env, Event, Monitor, Net, RuleSet};
+use floodwall_sketch::{Sample, Sketcher, Summary};
+use floodwall_wire::Message;
+use floodwall_wire::delta::{Close, Delta, Detail, Gap, Sighting};
+use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::query::{Part, Query, Reply, Request};
+use ipnet::IpNet;
+use tokio::task::JoinHandle;
+
+pub(crate) const REPLICAS: [&str; 3] = ["a", "b", "c"];
+pub(crate) const VICTIM: &str = "198.18.0.7/32";
+pub(crate) const ROUTER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+pub(crate) const HOST_PPS: u64 = 2000;
+/// The packets that the two collectors together bring to a bystander in each second.
+pub(crate) const BACKGROUND: u64 = 2 * 20 * 10;
+
+pub(crate) fn victim() -> IpNet {
+    VICTIM.parse().unwrap()
+}
+
+pub(crate) fn packets(part: &Part) -> u64 {
+    Summary::decode(&part.summary).unwrap().total().packets
+}
+
+/// Sends a delta every 50 ms.
+pub(crate) struct Collector {
+    env: Env,
+    sketcher: Sketcher,
+    incarnation: u64,
+    first_window: Epoch,
+    closed_through: Epoch,
+    totals: BTreeMap<Epoch, Count>,
+    pub(crate) sent: Vec<Delta>,
+    pub(crate) running: bool,
+    /// The replicas that its deltas reach. It resends nothing by itself.
+    pub(crate) reaches: Vec<&'static str>,
+    /// Packets to the victim in each delta, all through `ROUTER`.
+    pub(crate) flood: u64,
+    /// How many seconds after its end a window is closed.
+    pub(crate) wait: Epoch,
+    pub(crate) gaps: Vec<Gap>,
+}
+
+impl Collector {
+    fn new(env: Env, plans: &Plans, incarnation: u64, now: Time) -> Self {
+        Self {
+            env,
+            sketcher: Sketcher::new(plans.clone()),
+            incarnation,
+            first_window: now.epoch() + 1,
+            closed_through: now.epoch(),
+            totals: BTreeMap::new(),
+            sent: Vec::new(),
+            running: true,
+            reaches: REPLICAS.to_vec(),
+            flood: 0,
+            wait: 1,
+            gaps: Vec::new(),
+        }
+    }
+
+    pub(crate) fn add(&mut self, dst: IpAddr, at: Time, packets: u64) {
+        for _ in 0..packets {
+            let sample = Sample {
+                dst,
+                class: Class::Udp,
+                trusted: false,
+                start: at,
+                end: at,
+                packets: 1,
+                bytes: 100,
+                rate: 1,
+            };
+            self.sketcher.add(&sample);
+        }
+    }
+
+    pub(crate) fn resend_all(&self) {
+        for delta in &self.sent {
+            self.env.net.broadcast(REPLICAS, &Message::Delta(delta.clone()));
+        }
+    }
+
+    fn step(&mut self, now: Time) {
+        while self.env.inbox.try_recv().is_some() {}
+        if !self.running {
+            return;
+        }
+        self.add([198, 18, 9, 9].into(), now, 10);
+        self.add(victim().addr(), now, self.flood);
+        let blocks: Vec<_> = self.sketcher.take(now.epoch()).into_iter().map(|(_, block)| block).collect();
+        let mut closing: Vec<_> = (self.closed_through + 1..now.epoch() - self.wait).collect();
+        for block in &blocks {
+            *self.totals.entry(block.epoch).or_default() += block.total;
+            closing.extend(
+                (self.first_window..=self.closed_through).contains(&block.epoch).then_some(block.epoch),
+            );
+        }
+        self.closed_through = closing.iter().copied().fold(self.closed_through, Epoch::max);
+        let close = |epoch: &Epoch| Close {
+            epoch: *epoch,
+            plan: 1,
+            total: self.totals.get(epoch).copied().unwrap_or_default(),
+            gaps: self.gaps.clone(),
+        };
+        let second = Volume { packets: self.flood * 20, bytes: self.flood * 2000 };
+        let detail = Detail { exporters: vec![(ROUTER, second)], ..Detail::default() };
+        let sighting = Sighting { target: victim(), epoch: now.epoch() - 1, detail };
+        let delta = Delta {
+            incarnation: self.incarnation,
+            sequence: self.sent.len() as u64,
+            read_at: now,
+            first_window: self.first_window,
+            seen_through: now,
+            blocks,
+            closes: closing.iter().map(close).collect(),
+            sightings: Vec::from_iter((self.flood > 0 && now.slice() == 0).then_some(sighting)),
+        };
+        self.env.net.broadcast(self.reaches.iter().copied(), &Message::Delta(delta.clone()));
+        self.sent.push(delta);
+    }
+}
+
+pub(crate) struct Shard {
+    pub(crate) world: World,
+    pub(crate) collectors: Vec<Collector>,
+    pub(crate) crossings: Vec<(String, Crossing)>,
+    /// The newest reading of the victim by each replica in each second.
+    pub(crate) readings: BTreeMap<(String, Epoch), Reading>,
+    plans: Plans,
+    replicas: BTreeMap<&'static str, (JoinHandle<()>, Monitor)>,
+    controller: Downlink,
+    net: Net,
+    answer: Option<Reply>,
+    steps: tokio::time::Interval,
+    incarnations: u64,
+}
+
+impl Shard {
+    /// Returns five seconds after the start.
+    pub(crate) async fn start() -> Self {
+        let mut members = vec![member("controller", Role::Controller, None)];
+        members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
+        members.extend(["x", "y"].map(|name| member(name, Role::Collector, None)));
+        let limit = |pps| Limit { pps, bps: u64::MAX };
+        let limits = Limits {
+            host: limit(HOST_PPS),
+            subnet: limit(1 << 30),
+            prefix: limit(1 << 30),
+            by_class: vec![],
+        };
+        let prefix = "198.18.0.0/16".parse().unwrap();
+        let row = Row {
+            customer: "acme".into(),
+            prefix,
+            limits,
+            action: Action::Drop,
+            alert_only: false,
+            blackhole: false,
+        };
+        let world = World::new(1, members.clone());
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: vec![row].into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let plans = Plans::new(Arc::new(plan));
+        let env = world.env("controller");
+        let (net, steps) = (env.net.clone(), env.clock.ticker(Duration::from_millis(50)));
+        let mut controller = Downlink::new(env);
+        controller.publish_plans(plans.clone());
+        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
+        let collectors =
+            ["x", "y"].map(|name| Collector::new(world.env(name), &plans, 0, world.now())).into();
+        let mut shard = Self {
+            world,
+            collectors,
+            crossings: Vec::new(),
+            readings: BTreeMap::new(),
+            plans,
+            replicas: BTreeMap::new(),
+            controller,
+            net,
+            answer: None,
+            steps,
+            incarnations: 0,
+        };
+        REPLICAS.into_iter().for_each(|name| shard.restart(name));
+        shard.run(5.0).await;
+        shard
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.world.now().epoch()
+    }
+
+    pub(crate) fn kill(&mut self, name: &str) {
+        self.world.crash(name);
+        if let Some((task, _)) = self.replicas.remove(name) {
+            assert!(!task.is_finished(), "{name} had stopped by itself");
+            task.abort();
+        }
+    }
+
+    pub(crate) fn restart(&mut self, name: &'static str) {
+        self.kill(name);
+        let env = self.world.env(name);
+        let monitor = env.monitor.clone();
+        self.replicas.insert(name, (tokio::spawn(floodwall_aggregator::run(env)), monitor));
+    }
+
+    pub(crate) fn restart_collector(&mut self, index: usize) {
+        self.incarnations += 1;
+        self.collectors[index] = Collector::new(
+            self.world.env(["x", "y"][index]),
+            &self.plans,
+            self.incarnations,
+            self.world.now(),
+        );
+    }
+
+    pub(crate) fn monitor(&self, name: &str) -> &Monitor {
+        &self.replicas[name].1
+    }
+
+    pub(crate) fn block_victim(&mut self) {
+        let filter = Filter {
+            rule_id: "rule".into(),
+            target: victim(),
+            classes: ClassSet::ALL,
+            except: Vec::new(),
+            action: Action::Drop,
+            blackhole: false,
+        };
+        self.controller.publish_rules(RuleSet { version: 2, filters: [("rule".into(), filter)].into() });
+    }
+
+    pub(crate) async fn run(&mut self, seconds: f64) {
+        let end = tokio::time::Instant::now() + Duration::from_secs_f64(seconds);
+        while tokio::time::Instant::now() < end {
+            self.next().await;
+        }
+    }
+
+    /// Runs until so many seconds into a minute that has not begun yet, and returns that minute.
+    pub(crate) async fn run_into_next_minute(&mut self, seconds: Epoch) -> Epoch {
+        let start = self.epoch() / 60 * 60 + 60;
+        self.run((start + seconds - self.epoch()) as f64).await;
+        start
+    }
+
+    async fn next(&mut self) {
+        let event = tokio::select! {
+            biased;
+            _ = self.steps.tick() => {
+                let now = self.world.now();
+                return self.collectors.iter_mut().for_each(|collector| collector.step(now));
+            }
+            event = self.controller.next() => event,
+        };
+        let Event::Message(from, message) = event else { return };
+        match message {
+            Message::Answer(answer) => self.answer = Some(answer.reply),
+            Message::Evidence(Evidence::Crossings(crossings)) => {
+                self.crossings
+                    .extend(crossings.into_iter().map(|crossing| (from.name.to_string(), crossing)));
+            }
+            Message::Evidence(Evidence::Readings { epoch, readings }) => {
+                self.readings
+                    .extend(readings.into_iter().map(|reading| ((from.name.to_string(), epoch), reading)));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) async fn ask(&mut self, replica: &str, request: Request) -> Reply {
+        assert!(
+            self.net.send(replica, &Message::Query(Query { id: 0, request })),
+            "{replica} is not connected"
+        );
+        let deadline = self.epoch() + 10;
+        loop {
+            self.next().await;
+            assert!(self.epoch() < deadline, "{replica} does not answer");
+            if let Some(reply) = self.answer.take() {
+                return reply;
+            }
+        }
+    }
+
+    pub(crate) async fn part(&mut self, replica: &str, request: Request) -> Part {
+        match self.ask(replica, request.clone()).await {
+            Reply::Part(part) => part,
+            other => panic!("{replica} answered {request:?} with {other:?}"),
+        }
+    }
+
+    /// The allowance, in packets, that replica `a` gave the victim so many seconds ago.
+    pub(crate) fn allowance(&self, seconds_ago: Epoch) -> Option<u64> {
+        self.readings[&("a".to_owned(), self.epoch() - seconds_ago)].allowance.map(|volume| volume.packets)
+    }
+}

@@ -1,0 +1,6 @@
+//! One shard as its collectors and controllers see it, through faults, in simulated time.
+
+mod evidence;
+mod harness;
+mod minutes;
+mod windows;

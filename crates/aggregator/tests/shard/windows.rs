@@ -1,0 +1,188 @@
+use floodwall_model::{Epoch, MissingKind, Time};
+use floodwall_wire::delta::Gap;
+use floodwall_wire::query::Request::{Latest, Window};
+use floodwall_wire::query::{Part, Reply, Status};
+
+use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim};
+
+async fn assert_complete(shard: &mut Shard, replica: &str, epochs: std::ops::Range<Epoch>) {
+    for epoch in epochs {
+        let part = shard.part(replica, Window(epoch)).await;
+        let found = (part.status, packets(&part), part.revised);
+        assert_eq!(found, (Status::Complete, BACKGROUND, false), "{replica} at {epoch}: {:?}", part.missing);
+    }
+}
+
+fn missing(part: &Part) -> Vec<(MissingKind, &str)> {
+    assert_eq!(part.status, Status::Partial);
+    part.missing.iter().map(|missing| (missing.kind, &*missing.name)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_is_open_then_complete_then_gone() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    assert_eq!(shard.ask("a", Latest).await, Reply::Latest(epoch - 1));
+    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Open);
+    for never in [epoch + 2, epoch - 30, 0, Epoch::MIN, Epoch::MAX] {
+        assert_eq!(shard.ask("a", Window(never)).await, Reply::NotFound);
+    }
+    shard.run(3.0).await;
+    assert_complete(&mut shard, "a", epoch..epoch + 1).await;
+    shard.run(119.0).await;
+    assert_complete(&mut shard, "a", epoch..epoch + 1).await;
+    shard.run(70.0).await;
+    shard.collectors[0].resend_all();
+    shard.run(1.0).await;
+    assert_eq!(shard.ask("a", Window(epoch)).await, Reply::NotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_deltas_make_a_window_partial_until_they_are_resent_and_then_count_once() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].reaches.clear();
+    shard.run(0.3).await;
+    shard.collectors[0].reaches = REPLICAS.to_vec();
+    shard.run(4.6).await;
+    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
+    shard.collectors[0].resend_all();
+    shard.collectors[0].resend_all();
+    shard.run(0.5).await;
+    assert_complete(&mut shard, "a", epoch - 2..epoch + 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_collector_is_named_in_exactly_the_windows_that_it_did_not_close() {
+    let mut shard = Shard::start().await;
+    let died = shard.epoch();
+    shard.collectors[1].running = false;
+    shard.run(4.9).await;
+    assert_eq!(missing(&shard.part("a", Window(died)).await), [(MissingKind::Collector, "y")]);
+    let returned = shard.epoch();
+    shard.restart_collector(1);
+    shard.run(1.0).await;
+    shard.run(6.0).await;
+    assert_complete(&mut shard, "a", died - 3..died - 1).await;
+    assert_eq!(missing(&shard.part("a", Window(returned)).await), [(MissingKind::Collector, "y")]);
+    assert_complete(&mut shard, "a", returned + 2..returned + 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_collector_dead_latest_stops_and_windows_are_partial() {
+    let mut shard = Shard::start().await;
+    shard.run(0.5).await;
+    let died = shard.epoch();
+    shard.collectors.iter_mut().for_each(|collector| collector.running = false);
+    shard.run(8.0).await;
+    assert_eq!(shard.ask("a", Latest).await, Reply::Latest(died));
+    assert_eq!(missing(&shard.part("a", Window(died + 2)).await).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_names_its_exporter() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: "sequence gap".into(), part: 0.1 }];
+    shard.run(3.0).await;
+    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Exporter, "192.0.2.1")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_after_completion_is_counted_and_marks_the_window_revised() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.run(20.0).await;
+    shard.collectors[0].add(victim().addr(), Time::start_of(epoch), 1);
+    shard.run(0.2).await;
+    let part = shard.part("a", Window(epoch)).await;
+    assert_eq!((part.status, part.revised, packets(&part)), (Status::Complete, true, BACKGROUND + 1));
+    assert!(shard.monitor("a").metrics().contains("aggregator_windows_revised_total 1\n"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_exporter_keeps_windows_open_past_two_minutes() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].wait = 300;
+    shard.run(250.0).await;
+    shard.restart("a");
+    shard.run(40.0).await;
+    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Open);
+    shard.run(60.0).await;
+    assert_complete(&mut shard, "a", epoch..epoch + 40).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarting_each_replica_in_turn_loses_nothing_and_doubles_nothing() {
+    let mut shard = Shard::start().await;
+    let first = shard.epoch();
+    shard.run(20.0).await;
+    for replica in REPLICAS {
+        shard.restart(replica);
+        assert!(!shard.monitor(replica).is_ready());
+        while !shard.monitor(replica).is_ready() {
+            shard.run(0.05).await;
+        }
+        assert_complete(&mut shard, replica, first..first + 18).await;
+        shard.collectors.iter().for_each(|collector| collector.resend_all());
+    }
+    let last = shard.epoch();
+    shard.run(5.0).await;
+    for replica in REPLICAS {
+        assert_complete(&mut shard, replica, first..last + 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_deltas_repairs_itself_from_its_siblings() {
+    let mut shard = Shard::start().await;
+    let first = shard.epoch();
+    shard.collectors[0].reaches = vec!["b", "c"];
+    shard.run(10.0).await;
+    shard.collectors[0].reaches = REPLICAS.to_vec();
+    shard.run(5.0).await;
+    assert_complete(&mut shard, "a", first..first + 11).await;
+    shard.collectors[0].resend_all();
+    shard.run(1.0).await;
+    assert_complete(&mut shard, "a", first..first + 11).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_replica_keeps_old_windows_complete_and_names_the_shard_in_new_ones() {
+    let mut shard = Shard::start().await;
+    shard.kill("b");
+    shard.kill("c");
+    let epoch = shard.epoch();
+    shard.run(6.0).await;
+    assert_complete(&mut shard, "a", epoch - 3..epoch - 2).await;
+    assert_eq!(missing(&shard.part("a", Window(epoch + 1)).await), [(MissingKind::Shard, "0")]);
+    shard.restart("b");
+    shard.run(4.0).await;
+    assert_complete(&mut shard, "b", epoch - 3..epoch + 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_restarts_alone_answers_nothing() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    REPLICAS.into_iter().for_each(|replica| shard.kill(replica));
+    shard.restart("a");
+    shard.run(10.0).await;
+    assert!(!shard.monitor("a").is_ready());
+    assert!(matches!(shard.ask("a", Window(epoch - 2)).await, Reply::Unavailable(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_three_restart_at_once_and_show_no_window_silently_low() {
+    let mut shard = Shard::start().await;
+    shard.run(0.5).await;
+    let epoch = shard.epoch();
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(2.0).await;
+    assert!(REPLICAS.iter().all(|replica| shard.monitor(replica).is_ready()));
+    shard.run(5.0).await;
+    assert_eq!(shard.ask("a", Window(epoch - 4)).await, Reply::NotFound);
+    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Partial);
+    assert_complete(&mut shard, "a", epoch + 2..epoch + 5).await;
+}

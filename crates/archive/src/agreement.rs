@@ -1,0 +1,183 @@
+//! How three replicas agree on the bytes of one minute, although any of them may forget.
+//!
+//! Replicas can hold different versions of a minute, and once one is called saved it must never change. That
+//! is single-decree Paxos, but for one thing: Paxos trusts an acceptor's disk, and a replica cannot tell its
+//! own disk from an empty one or an old copy. If A and B have saved X, and B returns wiped while A is cut off,
+//! plain Paxos lets B and C save Y.
+//!
+//! So a replica vouches for its memory only if it has run since before the minute ended, when no vote could
+//! have been cast yet. The first phase needs two promises that vouch, or all three: with at most one disk
+//! lost, either set holds a replica that still knows of X. Promises are not written down at all. Instead an
+//! `Accept` names the life of the process that promised, and a later life ignores it.
+//!
+//! If no promise carries a vote, the proposer is free to choose, and takes the most complete candidate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwall_model::{Instant, NodeName};
+use floodwall_wire::minutes::{Ballot, Candidate, Life, Promise, Step, Vote};
+
+const REPLICAS: usize = 3;
+const MAJORITY: usize = 2;
+/// Replicas take turns in the order of their names, so that they seldom compete.
+const TURN: Duration = Duration::from_millis(1500);
+/// A partial minute waits this long for what it lacks, since it cannot be mended once it is saved.
+const PARTIAL_WAIT: Duration = Duration::from_secs(4);
+/// How long a proposer that has enough promises waits for the last, which may bring a better candidate.
+const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
+/// How long an attempt lasts at least. A refused one is tried again after a `TURN`.
+const ATTEMPT: Duration = Duration::from_secs(3);
+
+/// This replica, as far as one minute is concerned.
+pub(crate) struct Voter {
+    pub(crate) life: Life,
+    /// Its place among the replicas, from zero.
+    pub(crate) turn: u32,
+    /// It has run since before the minute ended, and has lost no record of it since.
+    pub(crate) remembers: bool,
+    /// It still waits for windows of the minute, and so may yet have the best candidate.
+    pub(crate) unsettled: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// To every replica, this one included.
+    Broadcast(Step),
+    Send(NodeName, Step),
+    /// Sync this vote, and only then tell the proposer that it is accepted.
+    Sync {
+        vote: Vote,
+        proposer: NodeName,
+    },
+    /// Two replicas have synced these bytes.
+    Chosen(Bytes),
+}
+
+enum Attempt {
+    Preparing { ballot: Ballot, since: Instant, promises: BTreeMap<NodeName, Promise> },
+    Accepting { vote: Vote, accepted: BTreeSet<NodeName> },
+}
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    promised: Ballot,
+    vote: Option<Vote>,
+    candidate: Option<Candidate>,
+    attempt: Option<Attempt>,
+    highest_round: u64,
+    next_attempt: Option<Instant>,
+}
+
+impl Agreement {
+    /// Takes up a vote found on disk.
+    pub(crate) fn resume(vote: Vote) -> Self {
+        Self { promised: vote.ballot, vote: Some(vote), ..Self::default() }
+    }
+
+    pub(crate) fn candidate(&self) -> Option<&Candidate> {
+        self.candidate.as_ref()
+    }
+
+    /// The bytes most likely to be saved.
+    pub(crate) fn likeliest(&self) -> Option<&Bytes> {
+        self.vote
+            .as_ref()
+            .map(|vote| &vote.value)
+            .or(self.candidate.as_ref().map(|candidate| &candidate.value))
+    }
+
+    pub(crate) fn offer(&mut self, candidate: Candidate) {
+        if self.candidate.as_ref().is_none_or(|held| held.merit <= candidate.merit) {
+            self.candidate = Some(candidate);
+        }
+    }
+
+    /// Starts an attempt when one is due, and moves it on when it has waited long enough.
+    pub(crate) fn poll(&mut self, me: &Voter, now: Instant) -> Vec<Action> {
+        let actions = self.propose(now);
+        if !actions.is_empty() || self.likeliest().is_none() {
+            return actions;
+        }
+        let complete = self.candidate.as_ref().is_some_and(|candidate| candidate.merit.complete);
+        let wait = TURN * me.turn + if complete { Duration::ZERO } else { PARTIAL_WAIT };
+        if now < *self.next_attempt.get_or_insert(now + wait) {
+            return Vec::new();
+        }
+        self.highest_round = self.highest_round.max(self.promised.round) + 1;
+        let ballot = Ballot { round: self.highest_round, proposer: me.life };
+        self.attempt = Some(Attempt::Preparing { ballot, since: now, promises: BTreeMap::new() });
+        self.next_attempt = Some(now + ATTEMPT + TURN * me.turn);
+        vec![Action::Broadcast(Step::Prepare(ballot))]
+    }
+
+    pub(crate) fn handle(&mut self, from: &NodeName, step: Step, me: &Voter, now: Instant) -> Vec<Action> {
+        match (step, &mut self.attempt) {
+            (Step::Prepare(ballot), _) => vec![Action::Send(from.clone(), self.promise(ballot, me))],
+            (Step::Accept { life, vote }, _) if life == me.life && vote.ballot == self.promised => {
+                self.vote = Some(vote.clone());
+                vec![Action::Sync { vote, proposer: from.clone() }]
+            }
+            (Step::Promise(promise), Some(Attempt::Preparing { ballot, promises, .. }))
+                if promise.ballot == *ballot =>
+            {
+                promises.insert(from.clone(), promise);
+                self.propose(now)
+            }
+            (Step::Refuse { ballot: refused, promised }, Some(Attempt::Preparing { ballot, .. }))
+                if refused == *ballot =>
+            {
+                self.highest_round = self.highest_round.max(promised.round);
+                self.attempt = None;
+                self.next_attempt = Some(now + TURN * (1 + me.turn));
+                Vec::new()
+            }
+            (Step::Accepted(ballot), Some(Attempt::Accepting { vote, accepted }))
+                if ballot == vote.ballot =>
+            {
+                accepted.insert(from.clone());
+                Vec::from_iter((accepted.len() >= MAJORITY).then(|| Action::Chosen(vote.value.clone())))
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn promise(&mut self, ballot: Ballot, me: &Voter) -> Step {
+        if ballot < self.promised || (me.unsettled && self.likeliest().is_none()) {
+            return Step::Refuse { ballot, promised: self.promised };
+        }
+        self.promised = ballot;
+        Step::Promise(Promise {
+            ballot,
+            life: me.life,
+            remembers: me.remembers,
+            vote: self.vote.clone(),
+            candidate: self.candidate.clone(),
+        })
+    }
+
+    /// Moves to the second phase, if the promises so far allow it.
+    fn propose(&mut self, now: Instant) -> Vec<Action> {
+        let Some(Attempt::Preparing { ballot, since, promises }) = &self.attempt else { return Vec::new() };
+        let vouching = promises.values().filter(|promise| promise.remembers).count();
+        if promises.len() < REPLICAS && (vouching < MAJORITY || now - *since < STRAGGLER_WAIT) {
+            return Vec::new();
+        }
+        let votes = promises.values().filter_map(|promise| promise.vote.as_ref());
+        let candidates = promises.values().filter_map(|promise| promise.candidate.as_ref());
+        let voted = votes.max_by_key(|vote| vote.ballot).map(|vote| &vote.value);
+        let best = candidates.max_by_key(|candidate| candidate.merit).map(|candidate| &candidate.value);
+        let Some(value) = voted.or(best) else { return Vec::new() };
+        let vote = Vote { ballot: *ballot, value: value.clone() };
+        let accept = |(name, promise): (&NodeName, &Promise)| {
+            Action::Send(name.clone(), Step::Accept { life: promise.life, vote: vote.clone() })
+        };
+        let actions = promises.iter().map(accept).collect();
+        self.attempt = Some(Attempt::Accepting { vote, accepted: BTreeSet::new() });
+        actions
+    }
+}
+
+#[cfg(test)]
+mod tests;

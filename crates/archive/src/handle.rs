@@ -1,0 +1,284 @@
+//! Runs the keeper and the queries where they may block, so that no disk ever holds up detection.
+
+use std::collections::BTreeSet;
+use std::error::Error as _;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Member, NodeName, Plan};
+use floodwall_node::{Clock, Disk, Frame, Monitor, Net};
+use floodwall_wire::Message;
+use floodwall_wire::minutes::{Exchange, Life};
+use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
+use prometheus_client::metrics::gauge::Gauge;
+use serde::Serialize;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use crate::Error;
+use crate::keeper::{Input, Keeper, View};
+use crate::minute::{Draft, Minute};
+use crate::store::{self, Store};
+
+const TICK: Duration = Duration::from_millis(250);
+/// The least time between two attempts to open the database.
+const REOPEN: Duration = Duration::from_secs(2);
+/// The most inputs that wait for a slow disk. Siblings repeat themselves, so theirs are dropped at half of it.
+const QUEUE: usize = 1024;
+/// The most queries at work at once. More are refused, and go to another replica.
+const QUERIES: usize = 16;
+
+/// The archive's part of a health report.
+#[derive(Clone, Debug, Serialize)]
+pub struct Health {
+    /// It has fetched the minutes that its siblings had saved when it started.
+    pub caught_up: bool,
+    pub saved_minutes: i64,
+    pub unsaved_minutes: i64,
+    /// Why the last write failed, until a minute is saved again.
+    pub failure: Option<String>,
+}
+
+/// A handle on a replica's archive. No method blocks.
+pub struct Archive {
+    me: Member,
+    inputs: mpsc::Sender<Input>,
+    view: watch::Receiver<View>,
+    unsettled: BTreeSet<Epoch>,
+    disk: Disk,
+    queries: Arc<Semaphore>,
+}
+
+/// The parts of a node that the archive works with.
+pub struct Surroundings {
+    pub me: Member,
+    pub net: Net,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub monitor: Monitor,
+}
+
+fn unavailable(reason: &str) -> Reply {
+    Reply::Unavailable(reason.to_owned())
+}
+
+impl Archive {
+    /// Returns the handle, and the future that does the work for as long as the handle lives.
+    pub fn start(life: Life, around: Surroundings, plan: &Plan) -> (Self, impl Future<Output = ()> + use<>) {
+        let (inputs, inbox) = mpsc::channel(QUEUE);
+        let (publish, view) = watch::channel(View::default());
+        let keeper = Keeper::new(around.me.name.clone(), life, around.clock.instant(), around.clock.now());
+        let archive = Self {
+            me: around.me.clone(),
+            inputs,
+            view,
+            unsettled: BTreeSet::new(),
+            disk: around.disk.clone(),
+            queries: Arc::new(Semaphore::new(QUERIES)),
+        };
+        archive.set_plan(plan);
+        (archive, keep(keeper, around, inbox, publish))
+    }
+
+    fn tell(&self, input: Input) -> bool {
+        self.inputs.try_send(input).is_ok()
+    }
+
+    pub fn set_plan(&self, plan: &Plan) {
+        let replicas = plan.members.iter().filter(|member| member.shard == self.me.shard);
+        let replicas = replicas.map(|member| member.name.clone()).collect();
+        self.tell(Input::Plan { replicas, retention_days: plan.policy.retention_days });
+    }
+
+    /// Says for which minutes a draft is still to come. The archive lets nobody save those yet.
+    pub fn set_unsettled(&mut self, minutes: BTreeSet<Epoch>) {
+        if minutes != self.unsettled && self.tell(Input::Unsettled(minutes.clone())) {
+            self.unsettled = minutes;
+        }
+    }
+
+    /// Offers a settled minute to be saved. If a lesser one is saved already, that is marked superseded.
+    pub fn handle_draft(&self, draft: Draft) {
+        let minute = draft.start;
+        if !self.tell(Input::Draft(draft)) {
+            tracing::error!(minute, "the disk is too far behind to take a minute");
+        }
+    }
+
+    /// Says that records came for a minute whose windows are gone.
+    pub fn handle_late(&self, minute: Epoch, collector: NodeName, resent: bool) {
+        if self.inputs.capacity() > QUEUE / 2 {
+            self.tell(Input::Late { minute, collector, resent });
+        }
+    }
+
+    pub fn handle_sibling(&self, from: NodeName, exchange: Exchange) {
+        if self.inputs.capacity() > QUEUE / 2 {
+            self.tell(Input::Sibling(from, exchange));
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        health(&self.view.borrow())
+    }
+
+    /// Answers for a minute: as saved if it is, or else from the `recent` windows.
+    pub fn minute(
+        &self,
+        start: Epoch,
+        recent: impl FnOnce() -> Option<Draft>,
+        respond: impl FnOnce(Reply) + Send + 'static,
+    ) {
+        let view = self.view.borrow().clone();
+        if start.rem_euclid(60) != 0 {
+            respond(Reply::NotFound);
+        } else if view.inventory.saved.contains(&start) {
+            let Some(store) = view.store else {
+                return respond(unavailable("the replica's disk has failed"));
+            };
+            let (superseded, inputs) = (view.inventory.superseded.contains(&start), self.inputs.clone());
+            self.query(respond, move || {
+                let read = store.read(start).inspect_err(|_| drop(inputs.try_send(Input::Suspect(start))));
+                Ok(Reply::Part(read?.1.into_part(true, superseded)))
+            });
+        } else if view.saved_elsewhere.contains(&start) {
+            respond(unavailable("the replica has yet to fetch that minute"));
+        } else if let Some(value) = view.unsaved.get(&start).cloned() {
+            self.query(respond, move || {
+                Ok(Reply::Part(Minute::decode(start, &value)?.into_part(false, false)))
+            });
+        } else if let Some(draft) = recent() {
+            self.query(respond, move || Ok(Reply::Part(Minute::render(&draft)?.into_part(false, false))));
+        } else if view.unsaved_elsewhere.contains(&start) || view.may_lack(start) {
+            respond(unavailable("only another replica can have that minute"));
+        } else {
+            respond(Reply::NotFound);
+        }
+    }
+
+    pub fn series(
+        &self,
+        subject: Subject,
+        starts: Range<Epoch>,
+        respond: impl FnOnce(Reply) + Send + 'static,
+    ) {
+        self.scan(starts, respond, move |store, starts| store.series(&subject, starts).map(Reply::Series));
+    }
+
+    pub fn peaks(&self, starts: Range<Epoch>, respond: impl FnOnce(Reply) + Send + 'static) {
+        self.scan(starts, respond, |store, starts| store.peaks(starts).map(Reply::Peaks));
+    }
+
+    fn scan(
+        &self,
+        starts: Range<Epoch>,
+        respond: impl FnOnce(Reply) + Send + 'static,
+        scan: impl FnOnce(&Store, Range<Epoch>) -> Result<Reply, Error> + Send + 'static,
+    ) {
+        let view = self.view.borrow();
+        if starts.is_empty() || starts.end.saturating_sub(starts.start) > MAX_MINUTES * 60 {
+            return respond(unavailable("the range is empty or longer than a day"));
+        }
+        match view.store.clone() {
+            Some(store) if view.caught_up && !view.saved_elsewhere.overlaps(&starts) => {
+                self.query(respond, move || scan(&store, starts));
+            }
+            _ => respond(unavailable("the replica has yet to fetch some of those minutes")),
+        }
+    }
+
+    fn query(
+        &self,
+        respond: impl FnOnce(Reply) + Send + 'static,
+        work: impl FnOnce() -> Result<Reply, Error> + Send + 'static,
+    ) {
+        let Ok(permit) = self.queries.clone().try_acquire_owned() else {
+            return respond(unavailable("the replica is busy with other queries"));
+        };
+        drop(self.disk.offload(move || {
+            respond(work().unwrap_or_else(|error| Reply::Unavailable(error.to_string())));
+            drop(permit);
+        }));
+    }
+}
+
+fn health(view: &View) -> Health {
+    Health {
+        caught_up: view.caught_up,
+        saved_minutes: view.inventory.saved.iter().map(|range| (range.end - range.start) / 60).sum(),
+        unsaved_minutes: view.unsaved.len() as i64,
+        failure: view.failure.clone(),
+    }
+}
+
+async fn open(disk: &Disk, keeper: &mut Keeper) {
+    let opened = match disk.open(store::NAME, store::FORMAT).await {
+        Ok(database) => disk.offload(move || Store::open(database)).await.map_err(|error| error.to_string()),
+        Err(error) => Err(error.source().map_or(error.to_string(), |cause| format!("{error}: {cause}"))),
+    };
+    match opened {
+        Ok((store, contents)) => keeper.handle_opened(store, contents),
+        Err(failure) => keeper.handle_failure(failure),
+    }
+}
+
+async fn keep(
+    mut keeper: Keeper,
+    around: Surroundings,
+    mut inbox: mpsc::Receiver<Input>,
+    publish: watch::Sender<View>,
+) {
+    let Surroundings { net, clock, disk, monitor, .. } = around;
+    let gauge = |name, help| {
+        let gauge = Gauge::<i64>::default();
+        monitor.register(name, help, gauge.clone());
+        gauge
+    };
+    let saved = gauge("archive_saved_minutes", "Saved minutes on this replica's disk");
+    let unsaved = gauge("archive_unsaved_minutes", "Settled minutes that wait to be saved");
+    let damaged = gauge("archive_damaged_minutes", "Saved minutes found damaged since the start");
+    let failing = gauge("archive_failing", "Whether the last write failed, as on a full disk");
+    let mut ticker = clock.ticker(TICK);
+    let mut next_open = clock.instant();
+    loop {
+        if keeper.needs_store() && clock.instant() >= next_open {
+            next_open = clock.instant() + REOPEN;
+            open(&disk, &mut keeper).await;
+        }
+        let mut batch = Vec::new();
+        tokio::select! {
+            biased;
+            received = inbox.recv_many(&mut batch, QUEUE) => if received == 0 { return },
+            _ = ticker.tick() => {}
+        }
+        let (net, clock) = (net.clone(), clock.clone());
+        let view;
+        (keeper, view) = disk
+            .offload(move || {
+                let flush = |keeper: &mut Keeper| {
+                    while let Some((to, exchange)) = keeper.poll_send() {
+                        net.send_bulk(&to, &Frame::new(&Message::Minutes(exchange)));
+                    }
+                };
+                for input in batch {
+                    keeper.handle(input, clock.instant());
+                    flush(&mut keeper);
+                }
+                keeper.handle_tick(clock.instant(), clock.now());
+                flush(&mut keeper);
+                let view = keeper.view(clock.now());
+                (keeper, view)
+            })
+            .await;
+        let health = health(&view);
+        saved.set(health.saved_minutes);
+        unsaved.set(health.unsaved_minutes);
+        damaged.set(view.damaged as i64);
+        failing.set(health.failure.is_some().into());
+        // Closing a failed database writes to it, so its last handle is dropped where that may block.
+        let old = publish.send_replace(view);
+        if keeper.needs_store() {
+            disk.offload(move || drop(old)).await;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Saved minutes: the three replicas of a shard agree on each one's bytes, keep them, and repair each other.
+//!
+//! `agreement` decides what a minute is, `keeper` applies that to the `store` and repairs it, and [`Archive`]
+//! runs them away from the thread that detects floods.
+
+mod agreement;
+mod handle;
+mod keeper;
+mod minute;
+mod repair;
+mod sealed;
+mod store;
+
+pub use handle::{Archive, Health, Surroundings};
+pub use minute::Draft;
+
+/// Why the archive cannot do something.
+#[derive(Debug, thiserror::Error)]
+enum Error {
+    /// Most often a full disk.
+    #[error("the disk failed: {0}")]
+    Disk(#[from] redb::Error),
+    #[error("a record fails its checksum or has an unknown format")]
+    Damaged,
+}

@@ -1,0 +1,127 @@
+//! One shard's minute: made from its windows, and stored as the bytes that the replicas agree on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use floodwall_model::{Epoch, Missing, ShardId};
+use floodwall_sketch::Summary;
+use floodwall_wire::minutes::{Candidate, Merit};
+use floodwall_wire::query::{Part, Peak, Status};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::sealed::{seal, unseal};
+
+/// How many windows are decoded at once, which bounds the memory that adding them up takes.
+const SECONDS_AT_ONCE: usize = 6;
+
+/// The windows of a minute, as one replica has them.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub start: Epoch,
+    /// Some of its windows are open, or still to come.
+    pub open: bool,
+    pub seconds: Vec<Part>,
+    /// Set if a window that should be among `seconds` is not.
+    pub absent: Option<Missing>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Minute {
+    start: Epoch,
+    pub(crate) status: Status,
+    /// Each node or exporter once, with the first of its reasons.
+    pub(crate) missing: Vec<Missing>,
+    revised: bool,
+    pub(crate) shards: ShardId,
+    pub(crate) merit: Merit,
+    pub(crate) peaks: Vec<Peak>,
+    summary: Bytes,
+}
+
+/// The epochs of the minute that starts at `start`.
+pub(crate) fn span(start: Epoch) -> Range<Epoch> {
+    start..start + 60
+}
+
+/// Raises a row's entry to `peak`, unit by unit.
+pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, mut peak: Peak) {
+    if let Some(held) = peaks.get(&peak.row).filter(|held| held.customer == peak.customer) {
+        peak.host = peak.host.zip(held.host, u64::max);
+        peak.subnet = peak.subnet.zip(held.subnet, u64::max);
+        peak.prefix = peak.prefix.zip(held.prefix, u64::max);
+    }
+    peaks.insert(peak.row, peak);
+}
+
+fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
+    let customers: BTreeMap<IpNet, &str> = second.rows().map(|(customer, row, _)| (row, customer)).collect();
+    second.peaks().filter_map(move |(row, peak)| {
+        let customer = (*customers.get(&row)?).to_owned();
+        Some(Peak {
+            customer,
+            row,
+            host: peak.host.volume(),
+            subnet: peak.subnet.volume(),
+            prefix: peak.prefix.volume(),
+        })
+    })
+}
+
+impl Minute {
+    pub(crate) fn render(draft: &Draft) -> Result<Self, Error> {
+        let (mut sum, mut peaks) = (Summary::default(), BTreeMap::new());
+        for parts in draft.seconds.chunks(SECONDS_AT_ONCE) {
+            let seconds = parts.iter().map(|part| Summary::decode(&part.summary).map_err(|_| Error::Damaged));
+            let seconds = seconds.collect::<Result<Vec<_>, _>>()?;
+            seconds.iter().flat_map(peaks_of).for_each(|peak| raise_peak(&mut peaks, peak));
+            sum = Summary::sum(seconds.iter().chain([&sum]));
+        }
+        let mut missing: Vec<_> =
+            draft.seconds.iter().flat_map(|part| &part.missing).chain(&draft.absent).collect();
+        missing.sort_by_key(|missing| (missing.kind, &missing.name));
+        missing.dedup_by_key(|missing| (missing.kind, &missing.name));
+        let complete_seconds = draft.seconds.iter().filter(|part| part.status == Status::Complete).count();
+        let status = match (draft.open, complete_seconds == draft.seconds.len() && draft.absent.is_none()) {
+            (true, _) => Status::Open,
+            (false, true) => Status::Complete,
+            (false, false) => Status::Partial,
+        };
+        Ok(Self {
+            start: draft.start,
+            status,
+            missing: missing.into_iter().cloned().collect(),
+            revised: draft.seconds.iter().any(|part| part.revised),
+            shards: draft.seconds.iter().map(|part| part.shards).max().unwrap_or_default(),
+            merit: Merit {
+                complete: status == Status::Complete,
+                packets: sum.total().packets,
+                records: sum.total().records,
+                complete_seconds: complete_seconds as u8,
+            },
+            peaks: peaks.into_values().collect(),
+            summary: sum.for_archive().encode(),
+        })
+    }
+
+    pub(crate) fn into_candidate(self) -> Candidate {
+        Candidate { merit: self.merit, value: seal(&self) }
+    }
+
+    /// Checks that `value` is whole, and is the minute that starts at `start`.
+    pub(crate) fn decode(start: Epoch, value: &[u8]) -> Result<Self, Error> {
+        let minute: Self = unseal(value)?;
+        if minute.start == start { Ok(minute) } else { Err(Error::Damaged) }
+    }
+
+    pub(crate) fn summary(&self) -> Result<Summary, Error> {
+        Summary::decode(&self.summary).map_err(|_| Error::Damaged)
+    }
+
+    pub(crate) fn into_part(self, saved: bool, superseded: bool) -> Part {
+        let Self { status, missing, revised, shards, summary, .. } = self;
+        Part { status, missing, revised, saved, superseded, shards, summary }
+    }
+}

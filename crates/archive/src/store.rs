@@ -1,0 +1,224 @@
+//! The archive's tables.
+//!
+//! A minute is stored whole, as the agreed bytes. Reading a day of those to draw one customer would mean
+//! decoding hundreds of megabytes, so each replica also derives an index: a small head for each minute, and
+//! its rows dealt into buckets by customer. A series reads one head and one bucket for each minute.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_model::{Count, Epoch};
+use floodwall_wire::minutes::{Inventory, Merit, Vote};
+use floodwall_wire::query::{Peak, Point, Subject};
+use ipnet::IpNet;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::minute::{Minute, raise_peak, span};
+use crate::sealed::{seal, unseal};
+
+pub(crate) const NAME: &str = "minutes";
+pub(crate) const FORMAT: u32 = 1;
+
+const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");
+const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
+const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
+const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
+const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
+const PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("peaks");
+
+/// With 5,000 customers on one shard, a bucket is about a page.
+const BUCKETS: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    carrier: Point,
+    merit: Merit,
+}
+
+type Bucket = Vec<(String, IpNet, [Count; 6])>;
+
+fn bucket_of(customer: &str) -> u8 {
+    (xxh3_64(customer.as_bytes()) % BUCKETS) as u8
+}
+
+fn add(sum: [Count; 6], counts: [Count; 6]) -> [Count; 6] {
+    std::array::from_fn(|protocol| sum[protocol] + counts[protocol])
+}
+
+/// What a store held when it was opened.
+pub(crate) struct Contents {
+    pub(crate) inventory: Inventory,
+    pub(crate) votes: Vec<(Epoch, Vote)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Store(Arc<Database>);
+
+impl Store {
+    pub(crate) fn open(database: Arc<Database>) -> Result<(Self, Contents), Error> {
+        let store = Self(database);
+        let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
+        if store.0.begin_read()?.open_table(HEADS).is_err() {
+            store.write(|transaction| {
+                for table in [MINUTES, VOTES, HEADS, PEAKS] {
+                    transaction.open_table(table)?;
+                }
+                transaction.open_table(SUPERSEDED)?;
+                transaction.open_table(ROWS)?;
+                Ok(())
+            })?;
+        }
+        let transaction = store.0.begin_read()?;
+        for entry in transaction.open_table(HEADS)?.iter()? {
+            contents.inventory.saved.insert(span(entry?.0.value()));
+        }
+        for entry in transaction.open_table(SUPERSEDED)?.iter()? {
+            contents.inventory.superseded.insert(span(entry?.0.value()));
+        }
+        for entry in transaction.open_table(VOTES)?.iter()? {
+            // A damaged vote is a forgotten one, which agreement allows for.
+            let (start, vote) = entry?;
+            contents.votes.extend(unseal(vote.value()).ok().map(|vote| (start.value(), vote)));
+        }
+        Ok((store, contents))
+    }
+
+    /// Returns once the change is synced.
+    fn write(&self, change: impl FnOnce(&WriteTransaction) -> Result<(), Error>) -> Result<(), Error> {
+        let mut transaction = self.0.begin_write()?;
+        // Otherwise a restart after a crash walks a month of minutes.
+        transaction.set_quick_repair(true);
+        change(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub(crate) fn vote(&self, start: Epoch, vote: &Vote) -> Result<(), Error> {
+        self.write(|transaction| {
+            transaction.open_table(VOTES)?.insert(start, &*seal(vote))?;
+            Ok(())
+        })
+    }
+
+    /// Stores the agreed bytes of a minute, and indexes them.
+    pub(crate) fn save(&self, start: Epoch, value: &[u8]) -> Result<(), Error> {
+        let minute = Minute::decode(start, value)?;
+        let mut carrier = Point {
+            epoch: start,
+            status: minute.status,
+            shards: minute.shards,
+            by_protocol: [Count::ZERO; 6],
+        };
+        let mut buckets = vec![Bucket::new(); BUCKETS as usize];
+        for (customer, prefix, counts) in minute.summary()?.rows() {
+            carrier.by_protocol = add(carrier.by_protocol, counts);
+            buckets[usize::from(bucket_of(customer))].push((customer.to_owned(), prefix, counts));
+        }
+        self.write(|transaction| {
+            transaction.open_table(MINUTES)?.insert(start, value)?;
+            transaction.open_table(VOTES)?.remove(start)?;
+            transaction.open_table(HEADS)?.insert(start, &*seal(&Head { carrier, merit: minute.merit }))?;
+            transaction.open_table(PEAKS)?.insert(start, &*seal(&minute.peaks))?;
+            let mut rows = transaction.open_table(ROWS)?;
+            for (number, bucket) in (0..).zip(&buckets).filter(|(_, bucket)| !bucket.is_empty()) {
+                rows.insert((start, number), &*seal(bucket))?;
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn supersede(&self, starts: &[Epoch]) -> Result<(), Error> {
+        self.write(|transaction| {
+            let mut table = transaction.open_table(SUPERSEDED)?;
+            for start in starts {
+                table.insert(start, ())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Deletes everything about the minutes that start before `end`.
+    pub(crate) fn delete_before(&self, end: Epoch) -> Result<(), Error> {
+        self.write(|transaction| {
+            for table in [MINUTES, VOTES, HEADS, PEAKS] {
+                transaction.open_table(table)?.retain_in(..end, |_, _| false)?;
+            }
+            transaction.open_table(SUPERSEDED)?.retain_in(..end, |_, ()| false)?;
+            Ok(transaction.open_table(ROWS)?.retain_in(..(end, 0), |_, _| false)?)
+        })
+    }
+
+    /// The agreed bytes of a minute that the inventory lists, and what they say.
+    pub(crate) fn read(&self, start: Epoch) -> Result<(Bytes, Minute), Error> {
+        let table = self.0.begin_read()?.open_table(MINUTES)?;
+        let value = Bytes::copy_from_slice(table.get(start)?.ok_or(Error::Damaged)?.value());
+        let minute = Minute::decode(start, &value)?;
+        Ok((value, minute))
+    }
+
+    /// Checks every record of a minute.
+    pub(crate) fn verify(&self, start: Epoch) -> Result<(), Error> {
+        self.read(start)?;
+        self.merit(start)?;
+        self.peaks(span(start))?;
+        for entry in self.0.begin_read()?.open_table(ROWS)?.range((start, 0)..(start + 1, 0))? {
+            unseal::<Bucket>(entry?.1.value())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn merit(&self, start: Epoch) -> Result<Merit, Error> {
+        let table = self.0.begin_read()?.open_table(HEADS)?;
+        Ok(unseal::<Head>(table.get(start)?.ok_or(Error::Damaged)?.value())?.merit)
+    }
+
+    pub(crate) fn series(&self, subject: &Subject, starts: Range<Epoch>) -> Result<Vec<Point>, Error> {
+        let transaction = self.0.begin_read()?;
+        let rows = transaction.open_table(ROWS)?;
+        let wanted = match subject {
+            Subject::Carrier => None,
+            Subject::Customer(customer) => Some((customer, None)),
+            Subject::Row { customer, prefix } => Some((customer, Some(*prefix))),
+        };
+        let mut points = Vec::new();
+        for entry in transaction.open_table(HEADS)?.range(starts)? {
+            let mut point = unseal::<Head>(entry?.1.value())?.carrier;
+            if let Some((customer, prefix)) = wanted {
+                let bucket = rows.get((point.epoch, bucket_of(customer)))?;
+                let bucket: Bucket = bucket.map_or(Ok(Bucket::new()), |bytes| unseal(bytes.value()))?;
+                point.by_protocol = bucket
+                    .into_iter()
+                    .filter(|(name, row, _)| name == customer && prefix.is_none_or(|prefix| prefix == *row))
+                    .fold([Count::ZERO; 6], |sum, (.., counts)| add(sum, counts));
+            }
+            points.push(point);
+        }
+        Ok(points)
+    }
+
+    pub(crate) fn peaks(&self, starts: Range<Epoch>) -> Result<Vec<Peak>, Error> {
+        let mut peaks = BTreeMap::new();
+        for entry in self.0.begin_read()?.open_table(PEAKS)?.range(starts)? {
+            for peak in unseal::<Vec<Peak>>(entry?.1.value())? {
+                raise_peak(&mut peaks, peak);
+            }
+        }
+        Ok(peaks.into_values().collect())
+    }
+}
+
+/// The database has an error type for each kind of call, and `?` converts only one step.
+macro_rules! disk_errors {
+    ($($error:ident),*) => {$(
+        impl From<redb::$error> for Error {
+            fn from(error: redb::$error) -> Self {
+                Self::Disk(error.into())
+            }
+        }
+    )*};
+}
+disk_errors!(TransactionError, TableError, StorageError, CommitError);
