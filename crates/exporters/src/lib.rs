@@ -1,6 +1,25 @@
-//! What a collector knows of its routers.
-#![allow(dead_code)]
+//! What a collector knows of its routers. Nothing here does I/O or reads a clock.
+//!
+//! Datagrams go in, with their source and time of arrival. Out come the records that count, each once, in
+//! true time and with its sampling rate; a verdict on each window once it has had its time; and each
+//! exporter's health. [`Exporters`] is the way in.
 
+mod clock;
+mod duplicates;
+mod exporter;
+mod exporters;
+mod gaps;
+mod health;
+mod held;
+mod pace;
+mod sequence;
 mod settings;
+mod sift;
+mod span;
+mod stream;
+mod timeline;
+mod windows;
 
+pub use exporters::{Exporters, Flow, Refusal};
 pub use settings::{Router, Settings, SettingsError};
+pub use windows::Verdict;

@@ -1,0 +1,360 @@
+//! Where one of a router's clocks stands against ours.
+//!
+//! Each datagram gives a *residual*: its arrival less the reading in its header. That is the clock's offset
+//! plus the datagram's delay, plus up to a second if the header has whole seconds. Neither extra is ever
+//! negative, so the offset is the least recent residual.
+//!
+//! The hard part is a residual that jumps. A clock set back by 3 s and an exporter that stalls for 3 s both
+//! raise it by 3 s, and taking the stall for a step would squeeze its backlog into a burst. So:
+//!
+//! - A *fall* is believed at once, since nothing arrives before it is sent.
+//! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
+//!   Delay cannot do that.
+//! - Any other rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the
+//!   doubt. A step shows as a rise that holds level, with no pause in arrivals to explain it.
+//!
+//! After a first datagram or a step the estimate is still falling, and records placed by it would pile up
+//! on those that follow. The clock is then *settling*, and its stream holds records back.
+
+use std::collections::VecDeque;
+
+use crate::sequence::Order;
+use crate::span::{Ms, SECOND, Span};
+
+/// A smaller change of offset is drift or jitter.
+const STEP: Ms = 80;
+/// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
+const CREEP: Ms = 30;
+const CALM: Ms = 200;
+/// A whole-second clock ticks within this time, or is not going to.
+const LONGEST_TICK: Ms = 1_200;
+const LONGEST_SETTLING: Ms = 2_000;
+/// The offset is the least residual of this many rounds, each a second or longer.
+const ROUNDS: usize = 3;
+const LONGEST_ROUND: Ms = 15_000;
+/// A delay that has not drained by now is taken for a step after all.
+const LONGEST_DOUBT: Ms = 20_000;
+/// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
+const LONGEST_REORDERING: Ms = 5_000;
+/// Records stamped before a step can be exported this long after it.
+const STEP_MEMORY: Ms = 180_000;
+/// Time already given to records is taken back at a tenth of real time, so traffic at 0.9 times a limit
+/// stays under it.
+const SLEW_RATIO: Ms = 10;
+
+/// What one datagram says of a clock.
+pub(crate) struct Reading {
+    pub(crate) header: i64,
+    /// The latest flow end in the datagram. It shows how far into a whole second the header was written.
+    pub(crate) latest_flow_end: Option<i64>,
+    pub(crate) arrived: Ms,
+    pub(crate) order: Order,
+}
+
+/// The best sample of a round.
+#[derive(Clone, Copy)]
+struct Round {
+    began: Ms,
+    datagrams: u32,
+    low: Ms,
+    /// By how much `low` may be too high because the header has whole seconds.
+    slack: Ms,
+    longest_pause: Ms,
+}
+
+impl Round {
+    fn new(began: Ms) -> Self {
+        Self { began, datagrams: 0, low: Ms::MAX, slack: 0, longest_pause: 0 }
+    }
+}
+
+struct Settling {
+    since: Ms,
+    fell_at: Ms,
+    fell_to: Ms,
+    ticked: bool,
+}
+
+struct Doubt {
+    since: Ms,
+    /// Arrivals paused for long enough to explain it.
+    after_pause: bool,
+}
+
+/// The offset that held until a step.
+#[derive(Clone, Copy)]
+pub(crate) struct Era {
+    pub(crate) offset: Ms,
+    pub(crate) ended: Ms,
+}
+
+pub(crate) struct Clock {
+    offset: Ms,
+    slack: Ms,
+    first: (i64, Ms),
+    newest: i64,
+    newest_arrived: Ms,
+    /// The last arrival with a reading below `newest`. The current whole second began after it.
+    ticked_after: Ms,
+    /// It has been seen to advance. Some exporters send a constant.
+    runs: bool,
+    whole_seconds: bool,
+    odd_steps: u8,
+    round: Round,
+    rounds: VecDeque<Round>,
+    settling: Option<Settling>,
+    doubt: Option<Doubt>,
+    previous: Option<Era>,
+    /// Until then, the offset in use is above the estimate: see [`SLEW_RATIO`].
+    slewing_until: Ms,
+}
+
+impl Clock {
+    pub(crate) fn new(header: i64, arrived: Ms) -> Self {
+        let offset = arrived - header;
+        Self {
+            offset,
+            slack: SECOND,
+            first: (header, arrived),
+            newest: header,
+            newest_arrived: arrived,
+            ticked_after: arrived - SECOND,
+            runs: false,
+            whole_seconds: header % SECOND == 0,
+            odd_steps: 0,
+            round: Round::new(arrived),
+            rounds: VecDeque::new(),
+            settling: Some(Settling { since: arrived, fell_at: arrived, fell_to: offset, ticked: false }),
+            doubt: None,
+            previous: None,
+            slewing_until: arrived,
+        }
+    }
+
+    /// A 32-bit uptime as the nearest reading that does not wrap.
+    pub(crate) fn unwrap(&self, uptime: u32) -> i64 {
+        self.newest + i64::from(uptime.wrapping_sub(self.newest as u32) as i32)
+    }
+
+    /// How far behind the newest reading this one is.
+    pub(crate) fn age(&self, header: i64) -> Ms {
+        self.newest - header
+    }
+
+    /// How long after its reading a header may have been written.
+    pub(crate) fn grain(&self) -> Ms {
+        if self.whole_seconds && self.runs { SECOND - 1 } else { 0 }
+    }
+
+    pub(crate) fn has_whole_seconds(&self) -> bool {
+        self.whole_seconds
+    }
+
+    /// Monotonic time less this clock's reading.
+    pub(crate) fn offset(&self) -> Ms {
+        self.offset
+    }
+
+    /// By how much the offset may be wrong, the path's own delay aside.
+    pub(crate) fn precision(&self) -> Ms {
+        if self.runs { self.slack } else { SECOND }
+    }
+
+    pub(crate) fn is_settling(&self) -> bool {
+        self.settling.is_some()
+    }
+
+    /// Since when its datagrams have been late for a reason not yet known.
+    pub(crate) fn doubted_since(&self) -> Option<Ms> {
+        self.doubt.as_ref().map(|doubt| doubt.since)
+    }
+
+    pub(crate) fn previous_era(&self, now: Ms) -> Option<Era> {
+        self.previous.filter(|era| now - era.ended < STEP_MEMORY)
+    }
+
+    /// Whether this in-order reading shows that the clock was set back.
+    pub(crate) fn steps_back(&self, header: i64, arrived: Ms, order: Order) -> bool {
+        let ran_back = match order {
+            Order::Next => header < self.newest,
+            Order::Restart => true,
+            Order::Unknown => self.age(header) > LONGEST_REORDERING,
+            Order::Late => false,
+        };
+        self.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
+    }
+
+    /// The offset by which to place the records of a datagram that was observed earlier.
+    pub(crate) fn offset_for(&self, header: i64, arrived: Ms) -> Ms {
+        let residual = arrived - header;
+        if !self.runs {
+            return residual;
+        }
+        match self.previous {
+            // Sent before a step, and overtaken.
+            Some(era)
+                if arrived - era.ended < LONGEST_REORDERING
+                    && (-STEP..=self.grain() + LONGEST_REORDERING).contains(&(residual - era.offset))
+                    && !(-STEP..=self.grain() + STEP).contains(&(residual - self.offset))
+                    && (residual - era.offset).abs() < (residual - self.offset).abs() =>
+            {
+                era.offset
+            }
+            _ => self.offset + (self.slewing_until - arrived).clamp(0, SECOND * SLEW_RATIO) / SLEW_RATIO,
+        }
+    }
+
+    /// Takes in a datagram. If that reveals a step, returns when the datagrams it affects were sent.
+    pub(crate) fn observe(&mut self, reading: &Reading) -> Option<Span> {
+        let &Reading { header, arrived, order, .. } = reading;
+        let stepped_back = self.steps_back(header, arrived, order);
+        if order == Order::Late || (header < self.newest && !stepped_back) {
+            return None;
+        }
+        let last_arrived = self.newest_arrived;
+        self.advance(header, arrived);
+        let (residual, slack) = self.residual(reading);
+
+        let mut step = None;
+        if stepped_back {
+            step = Some(Span::between(last_arrived - self.grain(), arrived));
+            self.begin_era(residual, slack, arrived);
+            self.settle_again(arrived);
+        } else if residual < self.offset {
+            step = self.fall(residual, slack, reading, last_arrived);
+        }
+        if residual - slack - self.offset <= STEP {
+            self.doubt = None;
+        }
+        self.round.datagrams += 1;
+        self.round.longest_pause = self.round.longest_pause.max(arrived - last_arrived);
+        if residual < self.round.low {
+            (self.round.low, self.round.slack) = (residual, slack);
+        }
+        self.handle_time(arrived);
+        step.or_else(|| self.end_round(arrived))
+    }
+
+    /// Ends the settling if its time has come.
+    pub(crate) fn handle_time(&mut self, now: Ms) {
+        let Some(settling) = &self.settling else { return };
+        let waited = now - settling.since;
+        let pinned = self.runs && (settling.ticked || !self.whole_seconds);
+        let calm = now - settling.fell_at >= CALM;
+        if waited >= LONGEST_SETTLING || (calm && (pinned || waited >= LONGEST_TICK)) {
+            self.settling = None;
+        }
+    }
+
+    /// Moves to a new reading, and learns from the step whether the clock runs and how finely.
+    fn advance(&mut self, header: i64, arrived: Ms) {
+        let step = header - self.newest;
+        if step != 0 {
+            if step % SECOND != 0 {
+                // One odd step is what the wrap of a whole-second uptime looks like.
+                self.odd_steps = self.odd_steps.saturating_add(1);
+                self.whole_seconds &= self.odd_steps < 2;
+            } else {
+                self.odd_steps = 0;
+                self.whole_seconds |= step == SECOND && arrived - self.newest_arrived < SECOND / 2;
+            }
+            self.ticked_after = self.newest_arrived;
+            if let Some(settling) = &mut self.settling {
+                settling.ticked = true;
+            }
+        }
+        (self.newest, self.newest_arrived) = (header, arrived);
+        let advanced = header - self.first.0;
+        self.runs |= advanced >= CALM / 2 && 2 * advanced >= arrived - self.first.1;
+    }
+
+    /// The residual, and by how much whole seconds may have raised it.
+    fn residual(&self, reading: &Reading) -> (Ms, Ms) {
+        let residual = reading.arrived - reading.header;
+        if !self.whole_seconds {
+            return (residual, 0);
+        }
+        // The header was written after its flows ended. Some flows end in the future, though, so believe
+        // no more than arrivals allow.
+        let most = (reading.arrived - self.ticked_after).clamp(0, SECOND - 1);
+        let into_second = reading.latest_flow_end.map_or(0, |end| end.saturating_sub(reading.header));
+        let into_second = if into_second < SECOND { into_second.clamp(0, most) } else { 0 };
+        (residual - into_second, most - into_second)
+    }
+
+    fn fall(&mut self, residual: Ms, slack: Ms, reading: &Reading, last_arrived: Ms) -> Option<Span> {
+        let arrived = reading.arrived;
+        let fall = self.offset - residual;
+        if let Some(settling) = &mut self.settling {
+            if settling.fell_to - residual > CREEP {
+                (settling.fell_at, settling.fell_to) = (arrived, residual);
+            }
+            if self.previous.is_some_and(|era| era.offset - residual > SECOND - STEP) {
+                self.slewing_until = arrived;
+            }
+        } else if fall > STEP && self.runs {
+            // A whole-second clock shows a step of under a second only at its next tick. Until then,
+            // records were placed too late, though never after their arrival.
+            if self.whole_seconds && fall < SECOND {
+                let lag = reading.latest_flow_end.map_or(0, |end| arrived.saturating_sub(end) - residual);
+                self.slewing_until = arrived + lag.clamp(0, fall) * SLEW_RATIO;
+            }
+            if fall > STEP + self.slack {
+                let until = (self.slewing_until - STEP / 2 * SLEW_RATIO).max(arrived);
+                self.begin_era(residual, slack, arrived);
+                self.settle_again(arrived);
+                return Some(Span::between(last_arrived - self.grain(), until));
+            }
+        }
+        (self.offset, self.slack) = (residual, slack);
+        None
+    }
+
+    fn begin_era(&mut self, offset: Ms, slack: Ms, now: Ms) {
+        self.previous = Some(Era { offset: self.offset, ended: now });
+        (self.offset, self.slack) = (offset, slack);
+        self.round = Round::new(now);
+        self.rounds.clear();
+        self.doubt = None;
+    }
+
+    fn settle_again(&mut self, now: Ms) {
+        self.settling = Some(Settling { since: now, fell_at: now, fell_to: self.offset, ticked: false });
+    }
+
+    /// Lets the offset rise: a little for drift, or a lot if a doubt proves to be a step.
+    fn end_round(&mut self, now: Ms) -> Option<Span> {
+        let round = self.round;
+        let enough = if self.whole_seconds { 40 } else { 4 };
+        if now - round.began < if round.datagrams >= enough { SECOND } else { LONGEST_ROUND } {
+            return None;
+        }
+        self.round = Round::new(now);
+        if self.rounds.len() == ROUNDS {
+            self.rounds.pop_front();
+        }
+        self.rounds.push_back(round);
+
+        let best = *self.rounds.iter().min_by_key(|round| round.low)?;
+        let excess = round.low - round.slack - self.offset;
+        if excess <= STEP || !self.runs {
+            // Slack can make up most of a rise, and then it says nothing about the clock.
+            if best.low - self.offset <= STEP || !self.runs {
+                (self.offset, self.slack) = (best.low, best.slack);
+            }
+            return None;
+        }
+        let pauses = || self.rounds.iter().map(|round| round.longest_pause);
+        let usual_pause = if self.rounds.len() > 1 { pauses().min()? } else { 0 };
+        let after_pause = pauses().max()? - usual_pause >= excess / 2;
+        let doubt = self.doubt.get_or_insert(Doubt { since: round.began - SECOND, after_pause });
+        let level = self.rounds.len() == ROUNDS
+            && self.rounds.iter().all(|round| round.low - round.slack - best.low <= STEP * 3 / 4);
+        if (level && !doubt.after_pause) || now - doubt.since > LONGEST_DOUBT {
+            let since = doubt.since - (best.low - self.offset).min(SECOND);
+            self.begin_era(best.low, best.slack, now);
+            return Some(Span::between(since, now));
+        }
+        None
+    }
+}

@@ -1,0 +1,301 @@
+//! One router: its streams, and what it has sent that cannot be counted yet.
+
+use std::collections::BTreeMap;
+
+use floodwall_flow::{Datagram, Decoder, Format, Skip, StreamId};
+use floodwall_model::ExporterCounters;
+
+use crate::Flow;
+use crate::gaps::{Lack, Marks, Reason};
+use crate::held::{Held, Unfinished};
+use crate::pace::LONGEST_LAG;
+use crate::settings::Router;
+use crate::sift::Rates;
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::stream::{Context, GONE, Stream};
+use crate::windows::{KEPT, Outlet};
+
+/// Beyond this, the stream that has been quiet the longest makes room.
+const MAX_STREAMS: usize = 1_024;
+/// A stream that stays silent this long while its exporter goes on sending has ended.
+const STREAM_LAPSE: Ms = 10 * SECOND;
+/// The least time between two attempts to decode held datagrams.
+const RETRY: Ms = 200;
+
+pub(crate) struct Exporter {
+    pub(crate) router: Router,
+    pub(crate) streams: BTreeMap<StreamId, Stream>,
+    pub(crate) counters: ExporterCounters,
+    pub(crate) rates: Rates,
+    pub(crate) first_heard: Ms,
+    pub(crate) last_heard: Ms,
+    pub(crate) held: Held,
+    /// Faults that belong to no stream that is still here.
+    marks: Marks,
+    /// A template or an option has come since held datagrams were last tried.
+    learned: bool,
+    retried_at: Ms,
+    /// The earliest sending time whose lack has changed since windows were last reviewed.
+    changed_from: Option<Ms>,
+}
+
+impl Exporter {
+    pub(crate) fn new(router: Router, now: Ms) -> Self {
+        Self {
+            router,
+            streams: BTreeMap::new(),
+            counters: ExporterCounters::default(),
+            rates: Rates::new(),
+            first_heard: now,
+            last_heard: now,
+            held: Held::default(),
+            marks: Marks::default(),
+            learned: false,
+            retried_at: LONG_AGO,
+            changed_from: None,
+        }
+    }
+
+    pub(crate) fn set_router(&mut self, router: Router) {
+        (self.router, self.learned) = (router, true);
+    }
+
+    /// A moment at the collector, less the path's delay. This exporter's streams know no other time.
+    pub(crate) fn local(&self, moment: Ms) -> Ms {
+        moment - Ms::from(self.router.path_delay_ms)
+    }
+
+    /// Notes a datagram that could not be decoded at all.
+    pub(crate) fn handle_undecodable(&mut self, port: u16, arrived: Ms) {
+        self.counters.unusable += 1;
+        // Junk from another port is not this router's export. If it was, a sequence gap will say so.
+        let arrived = self.local(arrived);
+        if let Some((_, stream)) = self.streams.iter_mut().find(|(id, _)| id.source.port() == port)
+            && stream.sequence.is_broken()
+        {
+            stream.marks.add(Reason::Unusable, Span::at(arrived), 1.0 / stream.pace.per_second().datagrams);
+        }
+    }
+
+    /// Makes sure that a datagram has a stream.
+    pub(crate) fn open_stream<F>(&mut self, datagram: &Datagram, arrived: Ms, outlet: &mut Outlet<'_, F>)
+    where
+        F: FnMut(&Flow<'_>),
+    {
+        let id = datagram.header.stream;
+        // NAT can move a stream to another port.
+        let moved = self.streams.iter().find(|(old, stream)| {
+            StreamId { source: id.source, ..**old } == id
+                && stream.sequence.expects(&stream.numbers(datagram))
+        });
+        let moved = moved.map(|(old, _)| *old).and_then(|old| self.streams.remove(&old));
+        if self.streams.len() >= MAX_STREAMS
+            && let Some((&quietest, _)) = self.streams.iter().min_by_key(|(_, stream)| stream.pace.last_heard)
+            && let Some(mut stream) = self.streams.remove(&quietest)
+        {
+            stream.release(&mut Context { router: &self.router, counters: &mut self.counters, outlet });
+            let heard = Span::between(stream.pace.first_heard, stream.pace.last_heard);
+            self.marks.add(Reason::TooManyExporters, heard, 1.0);
+        }
+        self.streams.insert(id, moved.unwrap_or_else(|| Stream::new(datagram, self.local(arrived))));
+    }
+
+    /// Takes in a datagram whose stream is open.
+    pub(crate) fn handle_datagram<F: FnMut(&Flow<'_>)>(
+        &mut self,
+        datagram: &mut Datagram,
+        payload: &[u8],
+        arrived: Ms,
+        remembers_since: Ms,
+        outlet: &mut Outlet<'_, F>,
+    ) {
+        self.last_heard = self.last_heard.max(arrived);
+        let arrived = self.local(arrived);
+        let id = datagram.header.stream;
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        if stream.is_stale_copy(datagram, arrived, remembers_since) {
+            self.counters.duplicate_datagrams += 1;
+            return;
+        }
+        self.counters.datagrams += 1;
+        self.learned |= datagram.template_records + datagram.options_records > 0;
+
+        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        let sent = stream.observe(datagram, arrived, &mut cx);
+        let sifted = self.rates.sift(&mut datagram.records, &self.router, arrived);
+        cx.counters.filtered_records += sifted.filtered as u64;
+        cx.counters.sampling_rate_changes += sifted.new_rates;
+        stream.pass_on(datagram, arrived, &mut cx);
+
+        let part = 1.0 / stream.pace.per_second().datagrams;
+        note_unusable(datagram, sent, part, stream, &mut self.counters);
+        let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
+        if unknown_sets > 0 || sifted.unrated > 0 {
+            let (payload, records) = (payload.to_vec(), datagram.records.clone());
+            let unfinished = Unfinished { stream: id, payload, arrived, sent, part, records, unknown_sets };
+            // Only templated formats can say later what they left out.
+            if matches!(id.format, Format::NetflowV9 | Format::Ipfix) {
+                self.held.push(unfinished, outlet.held_bytes);
+                self.give_up_overdue(arrived, outlet.held_bytes);
+            } else {
+                self.give_up(&unfinished);
+            }
+        }
+    }
+
+    fn give_up_overdue(&mut self, now: Ms, held_bytes: &mut usize) {
+        while let Some(unfinished) = self.held.pop_overdue(now, held_bytes) {
+            self.give_up(&unfinished);
+        }
+    }
+
+    fn give_up(&mut self, unfinished: &Unfinished) {
+        self.counters.unknown_templates += u64::from(unfinished.unknown_sets);
+        self.counters.unknown_rate_records += unfinished.unrated() as u64;
+        self.marks.add(unfinished.reason(), unfinished.sent, unfinished.part);
+    }
+
+    /// Passes on whatever held records can now be counted. `scratch` is only a buffer.
+    pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(
+        &mut self,
+        now: Ms,
+        decoder: &mut Decoder,
+        scratch: &mut Datagram,
+        outlet: &mut Outlet<'_, F>,
+    ) {
+        let now = self.local(now);
+        if self.learned && now - self.retried_at >= RETRY {
+            self.learned = false;
+            for _ in 0..self.held.len() {
+                self.retried_at = now;
+                let Some(unfinished) = self.held.pop(outlet.held_bytes) else { break };
+                self.retry(unfinished, decoder, scratch, outlet);
+            }
+        }
+        self.give_up_overdue(now, outlet.held_bytes);
+        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        self.streams.values_mut().for_each(|stream| stream.handle_time(now, &mut cx));
+    }
+
+    fn retry<F: FnMut(&Flow<'_>)>(
+        &mut self,
+        mut unfinished: Unfinished,
+        decoder: &mut Decoder,
+        datagram: &mut Datagram,
+        outlet: &mut Outlet<'_, F>,
+    ) {
+        let decoded = decoder.decode(unfinished.stream.source, &unfinished.payload, datagram).is_ok();
+        self.rates.sift(&mut datagram.records, &self.router, unfinished.arrived);
+        let news = unfinished.news(&mut datagram.records).filter(|_| decoded);
+        let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.stream)) else {
+            return self.give_up(&unfinished);
+        };
+        unfinished.records = std::mem::replace(&mut datagram.records, news);
+        let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
+        if unknown_sets < unfinished.unknown_sets {
+            // It may have held options that an earlier one is waiting for.
+            self.learned |= datagram.options_records > 0;
+            stream.sequence.fill(&stream.numbers(datagram));
+            note_unusable(datagram, unfinished.sent, unfinished.part, stream, &mut self.counters);
+        }
+        unfinished.unknown_sets = unknown_sets;
+        stream.timeline.observe_stamps(datagram);
+        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        stream.pass_on(datagram, unfinished.arrived, &mut cx);
+        if unknown_sets > 0 || unfinished.unrated() > 0 {
+            self.held.push(unfinished, outlet.held_bytes);
+        } else {
+            self.note_change(unfinished.sent.from);
+        }
+    }
+
+    fn note_change(&mut self, from: Ms) {
+        self.changed_from = Some(self.changed_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// Lets go of everything held, before this exporter is forgotten.
+    pub(crate) fn dismiss<F: FnMut(&Flow<'_>)>(mut self, outlet: &mut Outlet<'_, F>) {
+        while self.held.pop(outlet.held_bytes).is_some() {}
+        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        self.streams.values_mut().for_each(|stream| stream.release(&mut cx));
+    }
+
+    /// Ends streams that have lapsed or been replaced, and forgets the past.
+    pub(crate) fn tidy(&mut self, now: Ms) {
+        let now = self.local(now);
+        let flowing =
+            || self.streams.values().filter(|stream| stream.carries_flows).map(|stream| &stream.pace);
+        let newest_born = flowing().map(|pace| pace.first_heard).max().unwrap_or(LONG_AGO);
+        let newest_heard = flowing().map(|pace| pace.last_heard).max().unwrap_or(LONG_AGO);
+        for stream in self.streams.values_mut() {
+            let last = stream.pace.last_heard;
+            if newest_born > last && stream.is_silent(now) {
+                stream.expected_until = stream.expected_until.min(newest_born);
+            } else if newest_heard - last > STREAM_LAPSE {
+                stream.expected_until = stream.expected_until.min(last + SECOND);
+            }
+            stream.tidy(now, &mut self.counters);
+        }
+        let keep_from = now - KEPT - LONGEST_LAG;
+        self.streams.retain(|_, stream| stream.expected_until >= keep_from);
+        self.marks.forget_before(keep_from);
+    }
+
+    pub(crate) fn is_gone(&self, now: Ms) -> bool {
+        now - self.last_heard > GONE
+    }
+
+    /// The streams that windows wait for. One that sends only options may send them rarely.
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = &Stream> {
+        let any_flows = self.streams.values().any(|stream| stream.carries_flows);
+        self.streams.values().filter(move |stream| stream.carries_flows || !any_flows)
+    }
+
+    pub(crate) fn lag(&self) -> Ms {
+        self.awaited().map(|stream| stream.lag(&self.router)).max().unwrap_or(0)
+    }
+
+    pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {
+        self.awaited().all(|stream| stream.lets_close(window, self.local(now), &self.router))
+    }
+
+    pub(crate) fn lack(&self, window: Span, now: Ms) -> Lack {
+        let mut lack = Lack::default();
+        for stream in self.awaited() {
+            stream.lack_of_progress(window, self.local(now), &self.router, &mut lack);
+        }
+        for stream in self.streams.values() {
+            let carrying = stream.carrying(window, &self.router);
+            stream.sequence.lack(carrying, &mut lack);
+            stream.marks.lack(carrying, &mut lack);
+        }
+        // The lag of records that could not be read is not known.
+        let carrying = Span { from: window.from, to: window.to + self.lag().max(SECOND) };
+        self.held.lack(carrying, &mut lack);
+        self.marks.lack(carrying, &mut lack);
+        lack
+    }
+
+    /// The earliest traffic for which a lack may have been made good since this was last asked.
+    pub(crate) fn take_changed_from(&mut self) -> Option<Ms> {
+        let streams = self.streams.values_mut().filter_map(|stream| stream.sequence.take_changed_from());
+        let sent = streams.chain(self.changed_from.take()).min()?;
+        Some(sent - self.lag() - 2 * SECOND)
+    }
+}
+
+fn note_unusable(
+    datagram: &Datagram,
+    sent: Span,
+    part: f32,
+    stream: &mut Stream,
+    counters: &mut ExporterCounters,
+) {
+    let hiding =
+        datagram.skips.iter().filter(|(skip, _)| skip.hides_traffic() && *skip != Skip::UnknownTemplate);
+    let unusable: u64 = hiding.map(|(_, count)| u64::from(count)).sum();
+    if unusable > 0 {
+        counters.unusable += unusable;
+        stream.marks.add(Reason::Unusable, sent, part);
+    }
+}

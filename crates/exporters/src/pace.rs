@@ -1,0 +1,124 @@
+//! The habits of one stream: how often it sends, and how old its records are by then.
+
+use std::collections::VecDeque;
+
+use crate::span::{Ms, SECOND};
+
+/// A lag is remembered for between one and two of these: long enough for the longest flows to recur.
+const LAG_MEMORY: Ms = 150 * SECOND;
+/// No window waits longer than this for any exporter.
+pub(crate) const LONGEST_LAG: Ms = 150 * SECOND;
+const ROUNDS: usize = 8;
+
+/// The greatest of the values seen lately.
+pub(crate) struct RecentMax {
+    memory: Ms,
+    since: Ms,
+    current: Ms,
+    previous: Ms,
+}
+
+impl RecentMax {
+    fn new(memory: Ms, now: Ms) -> Self {
+        Self { memory, since: now, current: 0, previous: 0 }
+    }
+
+    fn observe(&mut self, value: Ms, now: Ms) {
+        if now - self.since >= self.memory {
+            (self.since, self.previous, self.current) = (now, self.current, 0);
+        }
+        self.current = self.current.max(value);
+    }
+
+    pub(crate) fn get(&self) -> Ms {
+        self.current.max(self.previous)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub(crate) datagrams: f32,
+    /// Sequence numbers used.
+    pub(crate) numbers: f32,
+    pub(crate) records: f32,
+}
+
+pub(crate) struct Pace {
+    pub(crate) first_heard: Ms,
+    pub(crate) last_heard: Ms,
+    /// The longest time from a flow's start to the sending of its record: over minutes, and over a second
+    /// or two.
+    pub(crate) lag: RecentMax,
+    pub(crate) present_lag: RecentMax,
+    /// A round lasts until the first datagram a second or more after its start.
+    round_began: Ms,
+    round: Tally,
+    round_pause: Ms,
+    pauses: VecDeque<Ms>,
+    usual_pause: Ms,
+    last_round: Tally,
+}
+
+impl Pace {
+    pub(crate) fn new(now: Ms) -> Self {
+        Self {
+            first_heard: now,
+            last_heard: now,
+            lag: RecentMax::new(LAG_MEMORY, now),
+            present_lag: RecentMax::new(SECOND, now),
+            round_began: now,
+            round: Tally::default(),
+            round_pause: 0,
+            pauses: VecDeque::new(),
+            usual_pause: SECOND,
+            last_round: Tally::default(),
+        }
+    }
+
+    pub(crate) fn observe(&mut self, arrived: Ms, numbers: u32, records: u32) {
+        self.round_pause = self.round_pause.max(arrived - self.last_heard);
+        self.last_heard = self.last_heard.max(arrived);
+        if arrived - self.round_began >= SECOND {
+            self.end_round(arrived);
+        }
+        self.round.datagrams += 1.0;
+        self.round.numbers += numbers as f32;
+        self.round.records += records as f32;
+    }
+
+    fn end_round(&mut self, now: Ms) {
+        let seconds = (now - self.round_began) as f32 / SECOND as f32;
+        let Tally { datagrams, numbers, records } = std::mem::take(&mut self.round);
+        self.last_round =
+            Tally { datagrams: datagrams / seconds, numbers: numbers / seconds, records: records / seconds };
+        self.round_began = now;
+        if self.pauses.len() == ROUNDS {
+            self.pauses.pop_front();
+        }
+        self.pauses.push_back(std::mem::take(&mut self.round_pause));
+        // Not the longest: an outage or two must not become what is usual.
+        let mut sorted = Vec::from(self.pauses.clone());
+        sorted.sort_unstable();
+        self.usual_pause = sorted[(sorted.len() - 1) * 2 / 3];
+    }
+
+    pub(crate) fn observe_lag(&mut self, lag: Ms, now: Ms) {
+        self.lag.observe(lag.min(LONGEST_LAG), now);
+        self.present_lag.observe(lag, now);
+    }
+
+    /// What it sends in a second. Datagrams and numbers are at least one, so that they can divide.
+    pub(crate) fn per_second(&self) -> Tally {
+        let tally = if self.pauses.is_empty() { self.round } else { self.last_round };
+        Tally { datagrams: tally.datagrams.max(1.0), numbers: tally.numbers.max(1.0), ..tally }
+    }
+
+    pub(crate) fn usual_pause(&self) -> Ms {
+        self.usual_pause
+    }
+
+    /// Whether a pause of this length is well past its usual one.
+    pub(crate) fn is_silence(&self, pause: Ms) -> bool {
+        pause > SECOND + 2 * self.usual_pause
+    }
+}

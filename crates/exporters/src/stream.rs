@@ -1,0 +1,275 @@
+//! One sequence of datagrams from an exporter: a line card, a process or an sFlow sub-agent.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use floodwall_flow::{Datagram, Format, SampleSource, Skip, Timeouts};
+use floodwall_model::ExporterCounters;
+
+use crate::gaps::{Lack, Marks, Reason};
+use crate::pace::{LONGEST_LAG, Pace};
+use crate::sequence::{Numbers, Order, Sequence};
+use crate::settings::{MAX_ACTIVE_TIMEOUT_S, Router};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::timeline::Timeline;
+use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
+
+pub(crate) const WARM_UP: Ms = 5 * SECOND;
+/// Windows stop waiting for an exporter that has been silent this long.
+pub(crate) const GONE: Ms = 600 * SECOND;
+/// The cap on a flow's span when no active timeout is known.
+const DEFAULT_SPAN: Ms = 120 * SECOND;
+/// How much longer than its exporter's lag a window waits.
+const SLACK: Ms = SECOND;
+/// A window that a prompt exporter has not moved past closes as partial this long after its end.
+const PATIENCE: Ms = 3_500;
+/// How far a record may be placed from its true time.
+const MARGIN: Ms = 50;
+/// Records that a collector holds while clocks settle, about 10 MiB. Beyond that they are placed as they come.
+const MAX_HELD_RECORDS: usize = 100_000;
+/// sFlow data sources whose drop counters are watched, in one stream.
+const MAX_SAMPLE_SOURCES: usize = 1_024;
+
+/// What a stream needs of its exporter and collector to pass records on.
+pub(crate) struct Context<'a, 'o, F> {
+    pub(crate) router: &'a Router,
+    pub(crate) counters: &'a mut ExporterCounters,
+    pub(crate) outlet: &'a mut Outlet<'o, F>,
+}
+
+pub(crate) struct Stream {
+    pub(crate) sequence: Sequence,
+    pub(crate) timeline: Timeline,
+    pub(crate) pace: Pace,
+    pub(crate) marks: Marks,
+    /// It has carried traffic, and not only options or interface counters.
+    pub(crate) carries_flows: bool,
+    /// Windows after this expect nothing more of it.
+    pub(crate) expected_until: Ms,
+    timeouts: Timeouts,
+    /// Everything sent before this has arrived or left a hole.
+    sent_through: Ms,
+    /// When it last ended a silence. A backlog may follow, in any order.
+    resumed_at: Ms,
+    awaiting_clock: VecDeque<(Datagram, Ms)>,
+    agent_drops: BTreeMap<u64, (u32, Ms)>,
+}
+
+impl Stream {
+    pub(crate) fn new(datagram: &Datagram, arrived: Ms) -> Self {
+        Self {
+            sequence: Sequence::new(datagram.header.sequence, arrived),
+            timeline: Timeline::new(&datagram.header, arrived),
+            pace: Pace::new(arrived),
+            marks: Marks::default(),
+            carries_flows: false,
+            expected_until: arrived + GONE,
+            timeouts: Timeouts::default(),
+            sent_through: LONG_AGO,
+            resumed_at: LONG_AGO,
+            awaiting_clock: VecDeque::new(),
+            agent_drops: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn numbers(&self, datagram: &Datagram) -> Numbers {
+        let counts_records = matches!(datagram.header.stream.format, Format::NetflowV5 | Format::Ipfix);
+        Numbers {
+            sequence: datagram.header.sequence,
+            step: datagram.sequence_step(),
+            own_records: counts_records.then_some(datagram.flow_records),
+            templates: datagram.template_records,
+            overtaken: (1..GONE).contains(&self.timeline.age(&datagram.header)),
+        }
+    }
+
+    /// Whether this is a copy of a datagram too old for its bytes to be remembered.
+    pub(crate) fn is_stale_copy(&self, datagram: &Datagram, arrived: Ms, remembers_since: Ms) -> bool {
+        let numbers = self.numbers(datagram);
+        numbers.overtaken
+            && self.timeline.sent(&datagram.header, arrived).from < remembers_since
+            && self.sequence.repeats(&numbers, arrived)
+    }
+
+    /// Takes in a datagram's header and counters, and returns when it was sent.
+    pub(crate) fn observe<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Span
+    where
+        F: FnMut(&crate::Flow<'_>),
+    {
+        let numbers = self.numbers(datagram);
+        let order = self.sequence.order(&numbers, arrived);
+        if !self.awaiting_clock.is_empty() && self.timeline.steps_back(&datagram.header, arrived, order) {
+            self.release(cx);
+        }
+        if let Some(affected) = self.timeline.observe(datagram, arrived, order)
+            && order != Order::Restart
+        {
+            self.marks.add(Reason::ClockStep, affected, 1.0);
+            cx.counters.clock_steps += 1;
+        }
+        if self.pace.is_silence(arrived - self.pace.last_heard) {
+            self.resumed_at = arrived;
+        }
+        self.pace.observe(arrived, numbers.step.unwrap_or(0), datagram.flow_records);
+        self.expected_until = self.pace.last_heard + GONE;
+        self.timeouts = datagram.timeouts;
+        self.carries_flows |= datagram.flow_records > 0 || datagram.skips.get(Skip::UnknownTemplate) > 0;
+
+        let sent = self.timeline.sent(&datagram.header, arrived);
+        self.sequence.observe(&numbers, order, arrived, sent, self.pace.per_second().numbers);
+        cx.counters.restarts += u64::from(order == Order::Restart && !self.sequence.is_broken());
+        if order != Order::Late {
+            if arrived - self.resumed_at >= SLACK {
+                self.sent_through = self.sent_through.max(sent.from);
+            }
+            self.watch_agent_drops(&datagram.sample_sources, sent, cx.counters);
+        }
+        sent
+    }
+
+    fn watch_agent_drops(&mut self, sources: &[SampleSource], sent: Span, counters: &mut ExporterCounters) {
+        // A source's last sample in a datagram has its newest count.
+        for source in sources.chunk_by(|a, b| a.id == b.id).filter_map(<[_]>::last) {
+            let room = self.agent_drops.len() < MAX_SAMPLE_SOURCES;
+            if let Some(last) = self.agent_drops.get_mut(&source.id) {
+                let dropped = source.drops.wrapping_sub(last.0) as i32;
+                if dropped > 0 {
+                    let part = dropped as f32 / self.pace.per_second().records.max(1.0);
+                    self.marks.add(Reason::AgentDrops, Span::between(last.1, sent.to), part);
+                    counters.agent_drops += dropped as u64;
+                }
+                *last = (source.drops, sent.from);
+            } else if room {
+                self.agent_drops.insert(source.id, (source.drops, sent.from));
+            }
+        }
+    }
+
+    /// Passes on a datagram's records, or holds them until the clock has settled.
+    pub(crate) fn pass_on<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
+    where
+        F: FnMut(&crate::Flow<'_>),
+    {
+        if datagram.records.is_empty() {
+            return;
+        }
+        if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
+            *cx.outlet.held_records += datagram.records.len();
+            self.awaiting_clock.push_back((datagram.clone(), arrived));
+        } else {
+            self.release(cx);
+            self.place(datagram, arrived, cx);
+        }
+    }
+
+    pub(crate) fn handle_time<F: FnMut(&crate::Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
+        self.timeline.handle_time(now);
+        if !self.timeline.is_settling() {
+            self.release(cx);
+        }
+    }
+
+    pub(crate) fn release<F: FnMut(&crate::Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+        if self.awaiting_clock.is_empty() {
+            return;
+        }
+        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
+            *cx.outlet.held_records -= datagram.records.len();
+            self.place(&datagram, arrived, cx);
+        }
+    }
+
+    fn place<F: FnMut(&crate::Flow<'_>)>(
+        &mut self,
+        datagram: &Datagram,
+        arrived: Ms,
+        cx: &mut Context<'_, '_, F>,
+    ) {
+        let longest_span = self.active_timeout(cx.router).unwrap_or(DEFAULT_SPAN);
+        let placer = self.timeline.placer(datagram, arrived, longest_span, self.lag(cx.router));
+        let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
+        for record in &datagram.records {
+            let Some(rate) = record.sampling_rate else { continue };
+            let (span, timed) = placer.place(record.times);
+            earliest = earliest.min(span.from);
+            placed += 1;
+            untimed += u64::from(!timed);
+            late += u64::from(cx.outlet.emit(&datagram.header.stream, record, span, rate.get()));
+        }
+        cx.counters.records += placed;
+        cx.counters.untimed_records += untimed;
+        cx.counters.late_records += late;
+        // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
+        let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
+        let lag = if unforeseen { arrived - earliest } else { placer.sent.to - earliest };
+        self.pace.observe_lag(lag, arrived);
+    }
+
+    /// Counts losses and forgets what no window can ask about any more.
+    pub(crate) fn tidy(&mut self, now: Ms, counters: &mut ExporterCounters) {
+        let keep_from = now - KEPT - LONGEST_LAG;
+        counters.lost += self.sequence.take_lost(now, keep_from);
+        self.marks.forget_before(keep_from);
+    }
+
+    fn active_timeout(&self, router: &Router) -> Option<Ms> {
+        let seconds = router.active_timeout_s.map(u32::from).or(self.timeouts.active_s.filter(|s| *s > 0))?;
+        Some(Ms::from(seconds.min(MAX_ACTIVE_TIMEOUT_S)) * SECOND)
+    }
+
+    /// How long after traffic passes its record may be sent: the longest declared or recently seen.
+    pub(crate) fn lag(&self, router: &Router) -> Ms {
+        let idle = self.timeouts.idle_s.filter(|_| router.active_timeout_s.is_none());
+        let declared = self.active_timeout(router).max(idle.map(|seconds| Ms::from(seconds) * SECOND));
+        declared.unwrap_or(0).max(self.pace.lag.get()).min(LONGEST_LAG)
+    }
+
+    pub(crate) fn wait(&self, router: &Router) -> Ms {
+        (self.lag(router) + SLACK).max(SHORTEST_WAIT)
+    }
+
+    pub(crate) fn is_silent(&self, now: Ms) -> bool {
+        self.pace.is_silence(now - self.pace.last_heard)
+    }
+
+    /// When the datagrams that carry a window's traffic were sent.
+    pub(crate) fn carrying(&self, window: Span, router: &Router) -> Span {
+        Span { from: window.from - MARGIN, to: window.to + self.lag(router) + MARGIN }
+    }
+
+    /// Whether it has shown that nothing more of a window is to come.
+    fn has_passed(&self, window: Span, router: &Router) -> bool {
+        let through = self.timeline.doubted_since().map_or(self.sent_through, |at| at.min(self.sent_through));
+        let carrying = self.carrying(window, router);
+        through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
+    }
+
+    /// Whether a window has waited long enough for this stream.
+    pub(crate) fn lets_close(&self, window: Span, now: Ms, router: &Router) -> bool {
+        let waited = now - window.to;
+        if window.from >= self.expected_until {
+            return true;
+        }
+        if waited < self.wait(router) || (!self.awaiting_clock.is_empty() && waited < PATIENCE) {
+            return false;
+        }
+        let next_datagram = if self.is_silent(now) { 0 } else { self.pace.usual_pause() * 5 / 4 + SLACK / 2 };
+        self.has_passed(window, router) || waited >= PATIENCE.max(self.lag(router) + next_datagram)
+    }
+
+    /// Adds what a window lacks for want of this stream's datagrams, as opposed to faults in them.
+    pub(crate) fn lack_of_progress(&self, window: Span, now: Ms, router: &Router, lack: &mut Lack) {
+        let warm_up = Span { from: self.pace.first_heard, to: self.pace.first_heard + WARM_UP - SECOND };
+        if warm_up.overlaps(Span { from: window.from, ..self.carrying(window, router) }) {
+            lack.add(Reason::WarmingUp, 1.0);
+        }
+        if !self.has_passed(window, router) {
+            lack.add(if self.is_silent(now) { Reason::Silent } else { Reason::Delayed }, 1.0);
+        }
+    }
+
+    /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
+    pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
+        let through = self.awaiting_clock.front().map_or(self.sent_through, |(_, arrived)| *arrived);
+        (self.carries_flows && !self.is_silent(now)).then(|| through - self.pace.present_lag.get())
+    }
+}
