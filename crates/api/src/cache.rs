@@ -1,0 +1,144 @@
+//! A bounded cache in which many readers share one load, and seldom wait for it.
+//!
+//! A value is served as it is while fresh. After that it is still served for a short while, during which one
+//! background task loads its successor. Only a value older than that makes its readers wait, and they all
+//! wait for the same load. Loads run as tasks of their own, so a reader who hangs up cancels nothing.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use tokio::time::Instant;
+
+/// How long a value serves, counted from the end of its load.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Life {
+    /// It is not loaded again before this.
+    pub(crate) fresh: Duration,
+    /// It is not served after this.
+    pub(crate) usable: Duration,
+}
+
+impl Life {
+    pub(crate) const FOREVER: Self = Self { fresh: Duration::MAX, usable: Duration::MAX };
+
+    pub(crate) const fn millis(fresh: u64, usable: u64) -> Self {
+        Self { fresh: Duration::from_millis(fresh), usable: Duration::from_millis(usable) }
+    }
+}
+
+pub(crate) struct Cache<K, V> {
+    capacity: usize,
+    slots: Mutex<BTreeMap<K, Arc<Mutex<Slot<V>>>>>,
+}
+
+struct Slot<V> {
+    loaded: Option<(V, Life, Instant)>,
+    loading: Option<Shared<BoxFuture<'static, V>>>,
+    read_at: Instant,
+}
+
+impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
+    pub(crate) fn new(capacity: usize) -> Self {
+        Self { capacity, slots: Mutex::default() }
+    }
+
+    /// The value for `key`. `load` is given the value that it replaces.
+    pub(crate) async fn get<F>(&self, key: &K, load: impl FnOnce(Option<V>) -> F) -> V
+    where
+        F: Future<Output = (V, Life)> + Send + 'static,
+    {
+        let shared = self.slot(key);
+        let loading = {
+            let mut slot = shared.lock().unwrap();
+            slot.read_at = Instant::now();
+            let held = slot.loaded.clone();
+            let within = |span: fn(Life) -> Duration| {
+                held.clone().filter(|(_, life, at)| at.elapsed() < span(*life)).map(|(value, ..)| value)
+            };
+            if let Some(value) = within(|life| life.fresh) {
+                return value;
+            }
+            let previous = held.clone().map(|(value, ..)| value);
+            let loading = slot.loading.get_or_insert_with(|| start(shared.clone(), load(previous)));
+            if let Some(value) = within(|life| life.usable) {
+                return value;
+            }
+            loading.clone()
+        };
+        loading.await
+    }
+
+    /// When the cache is full, the quarter that was read longest ago goes, so eviction is cheap on average.
+    fn slot(&self, key: &K) -> Arc<Mutex<Slot<V>>> {
+        let mut slots = self.slots.lock().unwrap();
+        if let Some(slot) = slots.get(key) {
+            return slot.clone();
+        }
+        if slots.len() >= self.capacity {
+            let mut ages: Vec<_> =
+                slots.iter().map(|(key, slot)| (slot.lock().unwrap().read_at, key.clone())).collect();
+            ages.sort();
+            ages.iter().take(self.capacity.div_ceil(4)).for_each(|(_, key)| _ = slots.remove(key));
+        }
+        let slot = Slot { loaded: None, loading: None, read_at: Instant::now() };
+        slots.entry(key.clone()).or_insert(Arc::new(Mutex::new(slot))).clone()
+    }
+}
+
+fn start<V: Clone + Send + Sync + 'static>(
+    slot: Arc<Mutex<Slot<V>>>,
+    load: impl Future<Output = (V, Life)> + Send + 'static,
+) -> Shared<BoxFuture<'static, V>> {
+    let loading = async move {
+        let (value, life) = load.await;
+        let mut slot = slot.lock().unwrap();
+        (slot.loaded, slot.loading) = (Some((value.clone(), life, Instant::now())), None);
+        value
+    };
+    let loading = loading.boxed().shared();
+    tokio::spawn(loading.clone());
+    loading
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Counts its own loads, each of which takes 10 ms.
+    async fn read(cache: &Cache<u32, u32>, key: u32) -> u32 {
+        let load = |previous: Option<u32>| async move {
+            sleep(Duration::from_millis(10)).await;
+            (previous.unwrap_or(0) + 1, Life::millis(100, 200))
+        };
+        cache.get(&key, load).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn readers_share_a_load_and_wait_only_when_the_value_is_too_old() {
+        let cache = Cache::new(4);
+        assert_eq!(join_all((0..50).map(|_| read(&cache, 0))).await, [1; 50]);
+        sleep(Duration::from_millis(150)).await;
+        assert_eq!(read(&cache, 0).await, 1);
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(read(&cache, 0).await, 2);
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(read(&cache, 0).await, 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_cache_keeps_what_is_being_read() {
+        let cache = Cache::new(4);
+        for key in 1..20 {
+            read(&cache, 0).await;
+            read(&cache, key).await;
+        }
+        assert!(read(&cache, 0).await > 1);
+        assert!(cache.slots.lock().unwrap().len() <= 4);
+    }
+}

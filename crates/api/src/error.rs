@@ -1,0 +1,78 @@
+//! Every failure is a status code and `{"error": "..."}`.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use floodwall_rules::Refusal;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The longest of axum's own rejections that is passed on.
+const LONGEST_REJECTION: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request is malformed.
+    #[error("{0}")]
+    Invalid(String),
+    /// It no longer exists, or never did.
+    #[error("{0}")]
+    NotFound(String),
+    /// The request is understood, and will not be done.
+    #[error("{0}")]
+    Refused(String),
+    /// It cannot be answered rightly just now. Another controller, or a later try, may do better.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    pub(crate) fn catching_up() -> Self {
+        Self::Unavailable("this controller is catching up".into())
+    }
+}
+
+impl From<floodwall_controller::Error> for Error {
+    fn from(error: floodwall_controller::Error) -> Self {
+        use floodwall_controller::Error::{Refused, Unavailable};
+        match error {
+            Unavailable(_) => Self::Unavailable(error.to_string()),
+            Refused(Refusal::NoSuchRule(_) | Refusal::NotSuppressed(_)) => Self::NotFound(error.to_string()),
+            _ => Self::Refused(error.to_string()),
+        }
+    }
+}
+
+/// The body of every answer whose status is 400 or above.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    pub error: String,
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::Refused(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(Failure { error: self.to_string() })).into_response()
+    }
+}
+
+/// Gives axum's plain-text rejections (a bad query, a body too large, an unknown path) the same form.
+pub(crate) async fn as_json(response: Response) -> Response {
+    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if is_json || !response.status().is_client_error() {
+        return response;
+    }
+    let (mut head, body) = response.into_parts();
+    let error = match axum::body::to_bytes(body, LONGEST_REJECTION).await {
+        Ok(text) if !text.is_empty() => String::from_utf8_lossy(&text).into(),
+        _ => head.status.to_string(),
+    };
+    head.headers.remove(header::CONTENT_TYPE);
+    head.headers.remove(header::CONTENT_LENGTH);
+    (head, Json(Failure { error })).into_response()
+}

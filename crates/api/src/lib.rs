@@ -1,0 +1,106 @@
+//! The HTTP API that every controller serves, whether or not it leads.
+//!
+//! [`traffic`] answers questions about windows and minutes from the aggregators. [`routes`] holds the
+//! handlers and the JSON that they speak, from which the OpenAPI document is generated.
+
+mod cache;
+mod error;
+pub mod routes;
+mod schema;
+pub mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use floodwall_config::Config;
+use floodwall_controller::Handle;
+use floodwall_model::{Plan, Plans, Time};
+use floodwall_node::http::Tokens;
+use floodwall_wire::query::{Reply, Request};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, PartialSchema};
+use utoipa_axum::router::OpenApiRouter;
+
+pub use self::error::{Error, Failure};
+use self::traffic::{Aggregators, Traffic};
+
+/// The largest request body, except for a reload: ten thousand IPv6 targets with room to spare.
+const BODY_LIMIT: usize = 1 << 20;
+
+/// What the handlers share.
+#[derive(Clone)]
+pub struct Api {
+    controller: Handle,
+    traffic: Arc<Traffic<Handle>>,
+    /// The files that this controller started from.
+    config: Arc<Config>,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "floodwall", description = "Times are Unix milliseconds, and epochs are Unix seconds."),
+    components(schemas(Failure)),
+    security(("token" = []))
+)]
+struct Document;
+
+impl Api {
+    pub fn new(controller: Handle, config: Config) -> Self {
+        Self { traffic: Traffic::new(controller.clone()), controller, config: config.into() }
+    }
+
+    /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
+    pub fn router(self, tokens: &Tokens) -> Router {
+        let (routes, mut document) =
+            OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("token", bearer);
+        describe_failures(&mut document);
+        tokens
+            .protect(routes)
+            .route("/api/v1/openapi.json", get(Json(Arc::new(document))))
+            .layer(DefaultBodyLimit::max(BODY_LIMIT))
+            .layer(middleware::map_response(error::as_json))
+            .with_state(self)
+    }
+
+    /// The plan under which the present second is counted.
+    fn plan(&self) -> Result<Arc<Plan>, Error> {
+        let plans = self.controller.plans().ok_or_else(Error::catching_up)?;
+        Ok(plans.at(self.controller.now().epoch()).clone())
+    }
+}
+
+/// Every operation fails in the same form.
+fn describe_failures(document: &mut utoipa::openapi::OpenApi) {
+    let failure = utoipa::openapi::ResponseBuilder::new()
+        .description(
+            "400 malformed, 401 or 403 wrong token, 404 no such thing, 422 refused, 503 no right answer now",
+        )
+        .content("application/json", utoipa::openapi::Content::new(Some(Failure::schema())))
+        .build();
+    for path in document.paths.paths.values_mut() {
+        for operation in
+            [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+}
+
+impl Aggregators for Handle {
+    fn now(&self) -> Time {
+        Handle::now(self)
+    }
+
+    fn plans(&self) -> Option<Plans> {
+        Handle::plans(self)
+    }
+
+    fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {
+        Handle::ask(self, replica, request, timeout)
+    }
+}

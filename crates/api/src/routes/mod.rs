@@ -1,0 +1,63 @@
+//! The handlers, each beside the JSON that it reads and writes.
+
+pub mod cluster;
+pub mod customers;
+pub mod explain;
+pub mod rule;
+pub mod rules;
+pub mod traffic;
+
+use axum::body::Bytes;
+use axum::extract::DefaultBodyLimit;
+use floodwall_config::parse_network;
+use ipnet::IpNet;
+use serde::de::DeserializeOwned;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{Api, Error};
+
+/// A customer file of a million rows fits.
+const RELOAD_BODY_LIMIT: usize = 128 << 20;
+/// How many rows an answer has if the request does not say.
+const DEFAULT_LIMIT: usize = 100;
+
+pub(crate) fn all() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(cluster::reload))
+        .layer(DefaultBodyLimit::max(RELOAD_BODY_LIMIT))
+        .routes(routes!(traffic::window))
+        .routes(routes!(traffic::counts))
+        .routes(routes!(traffic::minute))
+        .routes(routes!(traffic::seconds))
+        .routes(routes!(traffic::minutes))
+        .routes(routes!(traffic::peaks))
+        .routes(routes!(rules::list, rules::block))
+        .routes(routes!(rules::history))
+        .routes(routes!(rules::show, rules::withdraw))
+        .routes(routes!(rules::alerts))
+        .routes(routes!(rules::pause))
+        .routes(routes!(rules::unsuppress))
+        .routes(routes!(customers::lookup))
+        .routes(routes!(customers::search))
+        .routes(routes!(explain::explain))
+        .routes(routes!(cluster::status))
+        .routes(routes!(cluster::exporters))
+}
+
+/// Reads a JSON body whatever its content type says, as `curl -d` does not say JSON.
+fn json<T: DeserializeOwned>(body: &Bytes) -> Result<T, Error> {
+    serde_json::from_slice(body).map_err(|error| Error::Invalid(format!("the request's body: {error}")))
+}
+
+fn network(text: &str) -> Result<IpNet, Error> {
+    parse_network(text).map_err(Error::Invalid)
+}
+
+/// The most rows to give for a request's `limit`, where zero means all.
+fn most(limit: Option<usize>) -> usize {
+    match limit.unwrap_or(DEFAULT_LIMIT) {
+        0 => usize::MAX,
+        limit => limit,
+    }
+}

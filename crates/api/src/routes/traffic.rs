@@ -1,0 +1,259 @@
+//! Windows, minutes and series.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use floodwall_model::{Epoch, Protocol, Volume};
+use floodwall_sketch::{By, Scope};
+use floodwall_wire::query::{MAX_MINUTES, Subject};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{json, most, network};
+use crate::traffic::{Breakdown, Period, Report, Series, View};
+use crate::{Api, Error, schema};
+
+const MOST_TARGETS: usize = 10_000;
+/// Windows are kept for two minutes.
+const MOST_SECONDS: i64 = 120;
+const MOST_ROWS_A_POINT: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Filters {
+    /// `customer` (the default), `prefix`, `subnet`, `host` or `protocol`.
+    #[param(value_type = Option<String>)]
+    by: Option<By>,
+    /// Only this protocol's traffic: `tcp`, `udp`, `icmp`, `gre`, `esp` or `other`.
+    #[param(value_type = Option<String>)]
+    protocol: Option<Protocol>,
+    /// Only this customer's traffic.
+    customer: Option<String>,
+    /// Only the traffic to this network or address.
+    within: Option<String>,
+    /// The most rows: 100 by default, and 0 for all.
+    limit: Option<usize>,
+}
+
+impl Filters {
+    fn breakdown(self) -> Result<Breakdown, Error> {
+        let scope = match (self.customer, self.within) {
+            (None, None) => Scope::All,
+            (Some(customer), None) => Scope::Customer(customer),
+            (None, Some(within)) => Scope::Network(network(&within)?),
+            (Some(_), Some(_)) => return Err(Error::Invalid("give `customer` or `within`, not both".into())),
+        };
+        Ok(Breakdown {
+            by: self.by.unwrap_or(By::Customer),
+            protocol: self.protocol,
+            scope,
+            limit: most(self.limit),
+        })
+    }
+}
+
+/// One second's traffic, the most packets first.
+#[utoipa::path(get, path = "/windows/{epoch}", tag = "traffic", responses((status = OK, body = Report)),
+    params(("epoch" = String, Path, description = "A Unix second, or `latest`"), Filters))]
+pub(super) async fn window(
+    State(api): State<Api>,
+    Path(epoch): Path<String>,
+    Query(filters): Query<Filters>,
+) -> Result<Json<Report>, Error> {
+    let breakdown = filters.breakdown()?;
+    Ok(report(&api, &*named_window(&api, &epoch).await?, &breakdown).await)
+}
+
+/// One minute's traffic, the most packets first.
+#[utoipa::path(get, path = "/minutes/{epoch}", tag = "traffic", responses((status = OK, body = Report)),
+    params(("epoch" = i64, Path, description = "A multiple of 60"), Filters))]
+pub(super) async fn minute(
+    State(api): State<Api>,
+    Path(epoch): Path<Epoch>,
+    Query(filters): Query<Filters>,
+) -> Result<Json<Report>, Error> {
+    if epoch % 60 != 0 {
+        return Err(Error::Invalid(format!("a minute starts at a multiple of 60, which {epoch} is not")));
+    }
+    let breakdown = filters.breakdown()?;
+    Ok(report(&api, &*api.traffic.view(Period::Minute(epoch)).await?, &breakdown).await)
+}
+
+async fn report(api: &Api, view: &View, breakdown: &Breakdown) -> Json<Report> {
+    let rows = view.rows(breakdown).await.json.clone();
+    Json(view.report(rows, api.traffic.now()))
+}
+
+async fn named_window(api: &Api, epoch: &str) -> Result<Arc<View>, Error> {
+    match epoch.parse() {
+        Ok(epoch) => api.traffic.view(Period::Window(epoch)).await,
+        Err(_) if epoch == "latest" => api.traffic.latest().await,
+        Err(_) => Err(Error::Invalid(format!("{epoch:?} is neither a Unix second nor `latest`"))),
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Targets {
+    /// Up to 10,000 addresses and networks.
+    targets: Vec<String>,
+    #[schema(value_type = Option<String>)]
+    protocol: Option<Protocol>,
+}
+
+/// One second's traffic to each of some targets, heavy or not, in the order given.
+#[utoipa::path(post, path = "/windows/{epoch}/counts", tag = "traffic", request_body = Targets,
+    params(("epoch" = String, Path, description = "A Unix second, or `latest`")),
+    responses((status = OK, body = Report)))]
+pub(super) async fn counts(
+    State(api): State<Api>,
+    Path(epoch): Path<String>,
+    body: Bytes,
+) -> Result<Json<Report>, Error> {
+    let Targets { targets, protocol } = json(&body)?;
+    if targets.len() > MOST_TARGETS {
+        return Err(Error::Invalid(format!("{} targets are more than {MOST_TARGETS}", targets.len())));
+    }
+    let targets = targets.iter().map(|target| network(target)).collect::<Result<_, _>>()?;
+    let view = named_window(&api, &epoch).await?;
+    let rows = view.clone().counts(targets, protocol).await?;
+    Ok(Json(view.report(rows, api.traffic.now())))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SecondsQuery {
+    /// The first second. By default a minute before `to`, and at most two minutes before.
+    from: Option<Epoch>,
+    /// The second after the last. By default the present one.
+    to: Option<Epoch>,
+    /// As for a window, but `protocol` by default.
+    #[param(value_type = Option<String>)]
+    by: Option<By>,
+    #[param(value_type = Option<String>)]
+    protocol: Option<Protocol>,
+    customer: Option<String>,
+    within: Option<String>,
+    /// The most rows in each point: 10 by default, and up to 100.
+    limit: Option<usize>,
+}
+
+/// A breakdown for each of the recent seconds.
+#[utoipa::path(get, path = "/series/seconds", tag = "traffic", params(SecondsQuery),
+    responses((status = OK, body = Series)))]
+pub(super) async fn seconds(
+    State(api): State<Api>,
+    Query(query): Query<SecondsQuery>,
+) -> Result<Json<Series>, Error> {
+    let SecondsQuery { from, to, by, protocol, customer, within, limit } = query;
+    let filters =
+        Filters { by: by.or(Some(By::Protocol)), protocol, customer, within, limit: limit.or(Some(10)) };
+    let breakdown = filters.breakdown()?;
+    if breakdown.limit > MOST_ROWS_A_POINT {
+        return Err(Error::Invalid(format!("a series' limit is from 1 to {MOST_ROWS_A_POINT}")));
+    }
+    Ok(Json(api.traffic.seconds(&breakdown, span(&api, from, to, 60, MOST_SECONDS)?).await))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MinutesQuery {
+    /// A Unix second. By default an hour before `to`, and at most a day before.
+    from: Option<Epoch>,
+    /// By default the present.
+    to: Option<Epoch>,
+    #[param(value_type = Option<String>)]
+    protocol: Option<Protocol>,
+    /// Only this customer's traffic.
+    customer: Option<String>,
+    /// Only the traffic of the customer file's row with this prefix.
+    prefix: Option<String>,
+}
+
+/// Each saved minute's traffic by protocol.
+#[utoipa::path(get, path = "/series/minutes", tag = "traffic", params(MinutesQuery),
+    responses((status = OK, body = Series)))]
+pub(super) async fn minutes(
+    State(api): State<Api>,
+    Query(query): Query<MinutesQuery>,
+) -> Result<Json<Series>, Error> {
+    let subject = match (query.customer, query.prefix.as_deref().map(network).transpose()?) {
+        (None, None) => Subject::Carrier,
+        (Some(customer), None) => Subject::Customer(customer),
+        (Some(customer), Some(prefix)) => Subject::Row { customer, prefix },
+        (None, Some(prefix)) => {
+            let plan = api.plan()?;
+            let row = plan.customers.inside(prefix).next().filter(|row| row.prefix == prefix);
+            let row = row.ok_or_else(|| Error::NotFound(format!("no row has the prefix {prefix}")))?;
+            Subject::Row { customer: row.customer.clone(), prefix }
+        }
+    };
+    let epochs = span(&api, query.from, query.to, 3600, 60 * MAX_MINUTES)?;
+    Ok(Json(api.traffic.minutes(subject, query.protocol, epochs).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PeaksQuery {
+    /// A Unix second. By default, and at most, a day before `to`.
+    from: Option<Epoch>,
+    /// By default the present.
+    to: Option<Epoch>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Peaks {
+    /// A row that moved from one shard to another is here twice.
+    pub peaks: Vec<Peak>,
+}
+
+/// The most that one second brought to any host of a row, to any of its subnets, and to all of it.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Peak {
+    pub customer: String,
+    #[schema(value_type = String)]
+    pub row: IpNet,
+    #[schema(value_type = schema::Volume)]
+    pub host: Volume,
+    #[schema(value_type = schema::Volume)]
+    pub subnet: Volume,
+    #[schema(value_type = schema::Volume)]
+    pub prefix: Volume,
+}
+
+/// Each row's busiest seconds in the saved minutes.
+#[utoipa::path(get, path = "/peaks", tag = "traffic", params(PeaksQuery), responses((status = OK, body = Peaks)))]
+pub(super) async fn peaks(
+    State(api): State<Api>,
+    Query(query): Query<PeaksQuery>,
+) -> Result<Json<Peaks>, Error> {
+    let day = 60 * MAX_MINUTES;
+    let peaks = api.traffic.peaks(span(&api, query.from, query.to, day, day)?).await?.into_iter();
+    let peaks = peaks.map(|crate::traffic::Peak { customer, row, host, subnet, prefix }| Peak {
+        customer,
+        row,
+        host,
+        subnet,
+        prefix,
+    });
+    Ok(Json(Peaks { peaks: peaks.collect() }))
+}
+
+fn span(
+    api: &Api,
+    from: Option<Epoch>,
+    to: Option<Epoch>,
+    usual: i64,
+    longest: i64,
+) -> Result<Range<Epoch>, Error> {
+    let to = to.unwrap_or(api.traffic.now().epoch());
+    let from = from.unwrap_or(to.saturating_sub(usual));
+    if !(0..=longest).contains(&to.saturating_sub(from)) {
+        return Err(Error::Invalid(format!("`from` must be between 0 and {longest} seconds before `to`")));
+    }
+    Ok(from..to)
+}

@@ -1,0 +1,224 @@
+//! The replicas here are scripted, so that each test can state exactly who says what and when.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use floodwall_config::{LimitTable, Source, parse_customers};
+use floodwall_model::{Class, Count, Member, Missing, MissingKind, Plan, Plans, Policy, Role};
+use floodwall_sketch::{By, Cell, Kind, Line, Scope, Summary, Tally};
+use floodwall_wire::query::{self, Subject};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const NOW: Epoch = 6010;
+const WINDOW: Period = Period::Window(6000);
+const MINUTE: Period = Period::Minute(5940);
+
+/// Two shards, whose replicas are named `0a` to `1c`. One with no reply set is paused.
+#[derive(Clone, Default)]
+struct Script {
+    replies: Arc<Mutex<BTreeMap<String, Reply>>>,
+    questions: Arc<Mutex<usize>>,
+}
+
+impl Script {
+    fn set(&self, replicas: &str, reply: Reply) {
+        self.replies.lock().unwrap().extend(replicas.split(' ').map(|name| (name.into(), reply.clone())));
+    }
+}
+
+impl Aggregators for Script {
+    fn now(&self) -> Time {
+        Time::start_of(NOW)
+    }
+
+    fn plans(&self) -> Option<Plans> {
+        let member = |name: &str| Member {
+            name: name.into(),
+            role: Role::Aggregator,
+            peer: String::new(),
+            http: String::new(),
+            shard: name[..1].parse().ok(),
+        };
+        let customers = Source { path: "customers.csv".into(), text: "customer,prefix\na,10.0.0.0/8".into() };
+        Some(Plans::new(Arc::new(Plan {
+            version: 1,
+            from: 0,
+            customers: parse_customers(&customers, &LimitTable::default()).unwrap(),
+            shards: 2,
+            members: ["0a", "0b", "0c", "1a", "1b", "1c"].map(member).into(),
+            policy: Policy::default(),
+        })))
+    }
+
+    async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
+        *self.questions.lock().unwrap() += 1;
+        let reply = self.replies.lock().unwrap().get(replica).cloned();
+        sleep(if reply.is_some() { Duration::from_millis(1) } else { timeout }).await;
+        match (request, reply) {
+            (_, None) => down(),
+            (Request::Latest, Some(_)) => {
+                Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
+            }
+            (_, Some(reply)) => reply,
+        }
+    }
+}
+
+fn down() -> Reply {
+    Reply::Unavailable("down".into())
+}
+
+/// A part in which shard `n` has one customer, `cN`, with this many packets.
+fn part(shard: u8, status: Status, packets: u64) -> Part {
+    let subnet = format!("10.0.{shard}.0/24").parse().unwrap();
+    let mut cell = Cell::new(format!("c{shard}").into(), subnet, subnet);
+    let tally = Tally { count: Count { records: 1, packets, bytes: 0 }, ..Tally::default() };
+    cell.lines.push(Line { host: None, kind: Kind::new(Class::Udp, false), tally });
+    let lack = Missing { kind: MissingKind::Collector, name: "collector-0".into(), reason: "down".into() };
+    Part {
+        status,
+        missing: if status == Status::Partial { vec![lack] } else { Vec::new() },
+        revised: false,
+        saved: false,
+        superseded: false,
+        shards: 2,
+        summary: Summary::new(1, Count::ZERO, vec![cell]).encode(),
+    }
+}
+
+fn healthy() -> (Script, Arc<Traffic<Script>>) {
+    let script = Script::default();
+    script.set("0a 0b 0c", Reply::Part(part(0, Status::Complete, 10)));
+    script.set("1a 1b 1c", Reply::Part(part(1, Status::Complete, 20)));
+    (script.clone(), Traffic::new(script))
+}
+
+fn by_customer() -> Breakdown {
+    Breakdown { by: By::Customer, protocol: None, scope: Scope::All, limit: 10 }
+}
+
+/// Asks once whatever was cached has run out.
+async fn report(traffic: &Arc<Traffic<Script>>, period: Period) -> Result<Value, Error> {
+    sleep(VIEW_LIFE.usable).await;
+    let view = traffic.view(period).await?;
+    Ok(json!(view.report(view.rows(&by_customer()).await.json.clone(), traffic.now())))
+}
+
+#[tokio::test(start_paused = true)]
+async fn fifty_readers_cost_one_question_a_shard_and_get_the_sum() {
+    let (script, traffic) = healthy();
+    let reports = join_all((0..50).map(|_| report(&traffic, WINDOW))).await;
+    assert_eq!(*script.questions.lock().unwrap(), 2);
+    let expected = json!({
+        "epoch": 6000, "status": "complete", "missing": [], "revised": false, "stale": true, "age_ms": 9000,
+        "total": {"records": 2, "packets": 30, "bytes": 0},
+        "rows": [
+            {"key": "c1", "records": 1, "packets": 20, "bytes": 0},
+            {"key": "c0", "records": 1, "packets": 10, "bytes": 0},
+        ],
+    });
+    assert_eq!(reports, vec![Ok(expected); 50]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_complete_part_beats_another_replicas_partial_one() {
+    for complete in ["0a", "0b", "0c"] {
+        let (script, traffic) = healthy();
+        script.set("0a 0b 0c", Reply::Part(part(0, Status::Partial, 3)));
+        script.set(complete, Reply::Part(part(0, Status::Complete, 10)));
+        let report = report(&traffic, WINDOW).await.unwrap();
+        assert_eq!((&report["status"], &report["total"]["packets"]), (&json!("complete"), &json!(30)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_replica_delays_one_question_and_not_the_next() {
+    for paused in ["0a", "0b", "0c"] {
+        let (script, traffic) = healthy();
+        script.set("0a 0b 0c", Reply::Part(part(0, Status::Partial, 3)));
+        script.replies.lock().unwrap().remove(paused);
+        for (epoch, most_ms) in [(6000, 250), (6001, 5)] {
+            let asked = Instant::now();
+            assert_eq!(traffic.view(Period::Window(epoch)).await.unwrap().status(), Status::Partial);
+            assert!(asked.elapsed() <= Duration::from_millis(most_ms), "{paused}: {:?}", asked.elapsed());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn complete_stays_complete_and_a_revision_shows() {
+    let (script, traffic) = healthy();
+    let first = report(&traffic, WINDOW).await;
+    for worse in [Reply::Part(part(0, Status::Partial, 3)), down()] {
+        script.set("0a 0b 0c", worse);
+        assert_eq!(report(&traffic, WINDOW).await, first);
+    }
+    script.set("0a 0b 0c", Reply::Part(Part { revised: true, ..part(0, Status::Complete, 11) }));
+    let revised = report(&traffic, WINDOW).await.unwrap();
+    assert_eq!((&revised["revised"], &revised["total"]["packets"]), (&json!(true), &json!(31)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_majority_can_say_that_a_period_does_not_exist() {
+    let (script, traffic) = healthy();
+    script.set("0a 0b 1a 1b", down());
+    script.set("0c 1c", Reply::NotFound);
+    assert!(matches!(report(&traffic, MINUTE).await, Err(Error::Unavailable(_))));
+    script.set("0b 1b", Reply::NotFound);
+    assert!(matches!(report(&traffic, MINUTE).await, Err(Error::NotFound(_))));
+    assert!(matches!(report(&traffic, Period::Window(i64::MAX)).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_shard_is_named_and_never_shown_as_zero() {
+    let (script, traffic) = healthy();
+    script.set("1a 1b 1c", down());
+    assert!(
+        matches!(report(&traffic, WINDOW).await, Err(Error::Unavailable(why)) if why.starts_with("shard 1"))
+    );
+    let series = json!(traffic.seconds(&by_customer(), 6001..6002).await);
+    assert_eq!(
+        series["points"],
+        json!([{"epoch": 6001, "status": null, "missing": [], "count": null, "rows": null}])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_is_saved_only_if_every_shard_that_it_had_saved_it() {
+    let (script, traffic) = healthy();
+    let saved = Part { saved: true, ..part(0, Status::Complete, 10) };
+    script.set("0a 0b 1a", down());
+    script.set("0c", Reply::Part(saved.clone()));
+    script.set("1b 1c", Reply::NotFound);
+    let lacking = report(&traffic, MINUTE).await.unwrap();
+    assert_eq!((&lacking["saved"], &lacking["status"]), (&json!(false), &json!("partial")));
+    assert_eq!(
+        (&lacking["missing"][0]["kind"], &lacking["missing"][0]["name"]),
+        (&json!("shard"), &json!("1"))
+    );
+
+    script.set("0c", Reply::Part(Part { shards: 1, ..saved }));
+    script.set("1b 1c", down());
+    assert_eq!(report(&traffic, Period::Minute(5880)).await.unwrap()["saved"], true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn latest_is_that_of_the_shard_furthest_behind() {
+    assert_eq!(healthy().1.latest().await.unwrap().period, WINDOW);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_has_a_gap_for_a_minute_that_a_shard_lacks() {
+    let (script, traffic) = healthy();
+    let by_protocol = [Count { records: 1, packets: 1, bytes: 1 }; 6];
+    let point = |epoch| query::Point { epoch, status: Status::Complete, shards: 2, by_protocol };
+    script.set("0a 0b 0c", Reply::Series(vec![point(60), point(120)]));
+    script.set("1a 1b 1c", Reply::Series(vec![point(120)]));
+    let series = traffic.minutes(Subject::Carrier, None, 1..181).await.unwrap();
+    let packets: Vec<_> = series.points.iter().map(|point| point.count.map(|count| count.packets)).collect();
+    assert_eq!(packets, [None, Some(12), None]);
+}

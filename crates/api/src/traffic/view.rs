@@ -1,0 +1,278 @@
+//! One window or minute, with all its shards added up.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::{Arc, Mutex};
+
+use floodwall_model::{Count, Epoch, Missing, MissingKind, Protocol, Time};
+use floodwall_sketch::{By, Scope, Summary};
+use floodwall_wire::query::{Part, Request, Status};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+use utoipa::ToSchema;
+
+use crate::Error;
+use crate::cache::{Cache, Life};
+
+/// Past this age an answer is flagged as stale.
+const STALE_AFTER_MS: i64 = 5000;
+/// How many different breakdowns of one view are kept.
+const BREAKDOWNS: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Period {
+    Window(Epoch),
+    Minute(Epoch),
+}
+
+impl Period {
+    pub fn epoch(self) -> Epoch {
+        let (Self::Window(epoch) | Self::Minute(epoch)) = self;
+        epoch
+    }
+
+    pub(super) fn end(self) -> Time {
+        Time::start_of(self.epoch().saturating_add(if matches!(self, Self::Window(_)) { 1 } else { 60 }))
+    }
+
+    pub(super) fn request(self) -> Request {
+        match self {
+            Self::Window(epoch) => Request::Window(epoch),
+            Self::Minute(epoch) => Request::Minute(epoch),
+        }
+    }
+}
+
+impl fmt::Display for Period {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Window(epoch) => write!(f, "window {epoch}"),
+            Self::Minute(epoch) => write!(f, "minute {epoch}"),
+        }
+    }
+}
+
+/// Which rows of a view are wanted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Breakdown {
+    pub by: By,
+    pub protocol: Option<Protocol>,
+    pub scope: Scope,
+    /// The most rows to give.
+    pub limit: usize,
+}
+
+/// One key's traffic. Counts are upper ends, within 0.1% of the total.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub key: String,
+    pub records: u64,
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+impl From<(String, Count)> for Row {
+    fn from((key, Count { records, packets, bytes }): (String, Count)) -> Self {
+        Self { key, records, packets, bytes }
+    }
+}
+
+/// A breakdown's rows, already written as JSON.
+#[derive(Debug)]
+pub struct Rows {
+    pub json: Arc<RawValue>,
+    /// The sum of its rows, those past the limit included.
+    pub sum: Count,
+}
+
+/// A window's or a minute's traffic.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// The Unix second at which it starts.
+    pub epoch: i64,
+    /// `open` (more may arrive), `complete` (the bound holds) or `partial`.
+    #[schema(value_type = String)]
+    pub status: Status,
+    #[schema(value_type = Vec<crate::schema::Missing>)]
+    pub missing: Vec<Missing>,
+    /// A record was counted after it was complete.
+    pub revised: bool,
+    /// Minutes only: it is durable, and will never change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved: Option<bool>,
+    /// Minutes only: data that it lacks came after it was saved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseded: Option<bool>,
+    /// `age_ms` is over 5,000.
+    pub stale: bool,
+    /// The time since its end.
+    pub age_ms: i64,
+    /// All traffic to customers, whatever the filters. It is exact.
+    #[schema(value_type = crate::schema::Count)]
+    pub total: Count,
+    #[schema(value_type = Vec<Row>)]
+    pub rows: Arc<RawValue>,
+}
+
+/// The counts of a view, which a later view shares if they have not changed.
+struct Counts {
+    summary: Summary,
+    breakdowns: Cache<Breakdown, Arc<Rows>>,
+}
+
+pub struct View {
+    pub period: Period,
+    /// By shard. A minute has no part from a shard that was down throughout.
+    pub(super) parts: Vec<Option<Part>>,
+    counts: Arc<Counts>,
+    /// What clients have asked of it, which they are likely to ask of the next window too.
+    asked: Mutex<BTreeSet<Breakdown>>,
+}
+
+impl View {
+    pub(super) async fn new(
+        period: Period,
+        parts: Vec<Option<Part>>,
+        previous: Option<&Self>,
+    ) -> Result<Self, Error> {
+        let encoded =
+            |parts: &[Option<Part>]| parts.iter().flatten().map(|part| part.summary.clone()).collect();
+        let summaries: Vec<_> = encoded(&parts);
+        let counts = match previous.filter(|previous| encoded(&previous.parts) == summaries) {
+            Some(previous) => previous.counts.clone(),
+            None => {
+                let summary = offload(move || {
+                    let mut decoded = summaries.iter().map(|bytes| Summary::decode(bytes)).collect::<Result<
+                        Vec<_>,
+                        _,
+                    >>(
+                    )?;
+                    Ok(if decoded.len() == 1 { decoded.remove(0) } else { Summary::sum(&decoded) })
+                });
+                let summary = summary.await.map_err(|error: floodwall_sketch::MalformedSummary| {
+                    Error::Unavailable(format!("{period}: {error}"))
+                })?;
+                Arc::new(Counts { summary, breakdowns: Cache::new(BREAKDOWNS) })
+            }
+        };
+        Ok(Self { period, parts, counts, asked: Mutex::default() })
+    }
+
+    pub fn status(&self) -> Status {
+        combined(self.parts.iter().map(|part| part.as_ref().map_or(Status::Partial, |part| part.status)))
+    }
+
+    pub fn missing(&self) -> Vec<Missing> {
+        let of_shard = |(shard, part): (usize, &Option<Part>)| match part {
+            Some(part) => part.missing.clone(),
+            None => {
+                let reason = "none of its replicas has any of it".into();
+                vec![Missing { kind: MissingKind::Shard, name: shard.to_string(), reason }]
+            }
+        };
+        self.parts.iter().enumerate().flat_map(of_shard).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub(super) fn is_saved(&self) -> bool {
+        self.parts.iter().all(|part| part.as_ref().is_some_and(|part| part.saved))
+    }
+
+    pub fn report(&self, rows: Arc<RawValue>, now: Time) -> Report {
+        let any = |flag: fn(&Part) -> bool| self.parts.iter().flatten().any(flag);
+        let is_minute = matches!(self.period, Period::Minute(_));
+        let age_ms = now.ms_since(self.period.end()).max(0);
+        Report {
+            epoch: self.period.epoch(),
+            status: self.status(),
+            missing: self.missing(),
+            revised: any(|part| part.revised),
+            saved: is_minute.then(|| self.is_saved()),
+            superseded: is_minute.then(|| any(|part| part.superseded)),
+            stale: age_ms > STALE_AFTER_MS,
+            age_ms,
+            total: self.counts.summary.total(),
+            rows,
+        }
+    }
+
+    pub async fn rows(&self, breakdown: &Breakdown) -> Arc<Rows> {
+        {
+            let mut asked = self.asked.lock().unwrap();
+            if asked.len() < BREAKDOWNS / 2 && !asked.contains(breakdown) {
+                asked.insert(breakdown.clone());
+            }
+        }
+        self.work_out(breakdown).await
+    }
+
+    /// Works out ahead of time what clients asked of an earlier view.
+    pub(super) async fn prepare_like(&self, earlier: &Self) {
+        let asked = earlier.asked.lock().unwrap().clone();
+        futures_util::future::join_all(asked.iter().map(|breakdown| self.work_out(breakdown))).await;
+    }
+
+    pub(super) async fn work_out(&self, breakdown: &Breakdown) -> Arc<Rows> {
+        let load = |_| {
+            let (counts, Breakdown { by, protocol, scope, limit }) = (self.counts.clone(), breakdown.clone());
+            offload(move || {
+                let rows = counts.summary.breakdown(by, protocol, &scope);
+                let sum = rows.iter().map(|(_, count)| *count).sum();
+                let shown = rows.into_iter().take(limit);
+                (Arc::new(Rows { json: as_json(shown), sum }), Life::FOREVER)
+            })
+        };
+        self.counts.breakdowns.get(breakdown, load).await
+    }
+
+    /// One target's count. It fails for a part of a subnet whose hosts were too light to be listed.
+    pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Result<Count, Error> {
+        self.counts.summary.count(target, protocol).ok_or_else(|| {
+            Error::Unavailable(format!(
+                "{target} cannot be counted within the bound; ask for its hosts or its subnet"
+            ))
+        })
+    }
+
+    /// A row for each target, in order.
+    pub async fn counts(
+        self: Arc<Self>,
+        targets: Vec<IpNet>,
+        protocol: Option<Protocol>,
+    ) -> Result<Arc<RawValue>, Error> {
+        offload(move || {
+            let rows = targets.into_iter().map(|target| Ok((key(target), self.count(target, protocol)?)));
+            Ok(as_json(rows.collect::<Result<Vec<_>, Error>>()?.into_iter()))
+        })
+        .await
+    }
+}
+
+/// The status of a whole whose parts have these.
+pub(super) fn combined(parts: impl Iterator<Item = Status>) -> Status {
+    let worst = parts.max_by_key(|status| match status {
+        Status::Complete => 0,
+        Status::Open => 1,
+        Status::Partial => 2,
+    });
+    worst.unwrap_or(Status::Partial)
+}
+
+fn key(target: IpNet) -> String {
+    if target.prefix_len() == target.max_prefix_len() {
+        target.addr().to_string()
+    } else {
+        target.to_string()
+    }
+}
+
+pub(super) fn as_json(rows: impl Iterator<Item = (String, Count)>) -> Arc<RawValue> {
+    to_raw_value(&rows.map(Row::from).collect::<Vec<_>>()).expect("rows have a JSON form").into()
+}
+
+/// Runs work that is too long for an async thread.
+pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work)
+        .await
+        .expect("the work does not panic, and the runtime outlives its tasks")
+}
