@@ -9,6 +9,7 @@ use floodwall_node::{Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note};
 use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
 use openraft::{Raft, ReadPolicy};
@@ -96,7 +97,7 @@ impl<M: Machine> Consensus<M> {
     pub async fn open(
         env: &mut Env,
         proposed: Charter,
-    ) -> Result<(Self, impl Future<Output = Stopped> + Send + use<M>), DiskError> {
+    ) -> Result<(Self, BoxFuture<'static, Stopped>), DiskError> {
         let (store, writer) = Store::open(env.disk.clone()).await?;
         let (requests, waiting) = mpsc::channel(WAITING_REQUESTS);
         let link = Link {
@@ -119,7 +120,7 @@ impl<M: Machine> Consensus<M> {
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
-        Ok((member, run))
+        Ok((member, Box::pin(run)))
     }
 
     /// Takes what concerns consensus from a network event. It never waits.
@@ -218,7 +219,7 @@ impl<M: Machine> Consensus<M> {
         leadership: Leadership,
         command: impl FnOnce() -> M::Command,
     ) -> Result<M::Outcome, Unavailable> {
-        match timeout(CONFIRM_TIMEOUT, self.serve(self.0.me.clone(), Request::Confirm)).await {
+        match timeout(CONFIRM_TIMEOUT, self.serve_here(Request::Confirm)).await {
             Ok(Response::Confirmed { .. }) => outcome::<M>(self.commit(leadership, encode(&command())).await),
             _ => Err(Unavailable::NoLeader),
         }
@@ -227,9 +228,14 @@ impl<M: Machine> Consensus<M> {
     async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {
         match self.leader() {
             None => Some(Response::Refused),
-            Some(leader) if leader == self.0.me => timeout(patience, self.serve(leader, request)).await.ok(),
+            Some(leader) if leader == self.0.me => timeout(patience, self.serve_here(request)).await.ok(),
             Some(leader) => self.0.link.call(&leader, request, patience).await,
         }
+    }
+
+    /// Boxed, so that openraft's deeply nested futures stay out of every caller's type.
+    fn serve_here(&self, request: Request) -> BoxFuture<'_, Response> {
+        Box::pin(self.serve(self.0.me.clone(), request))
     }
 
     pub(crate) async fn commit(&self, leadership: Leadership, command: Bytes) -> Response {

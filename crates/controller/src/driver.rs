@@ -2,13 +2,14 @@
 //!
 //! Every controller feeds its decider with all evidence and hands out all that is committed, leader or
 //! not. Leading adds one thing: proposing the decider's commands. Nothing reaches an edge's committed set
-//! but from the log, so a deposed leader can send only what its successors have too.
+//! but from the log, so a deposed leader can send nothing that a follower could not.
 
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::Plans;
+use floodwall_model::{Instant, Plans, Role};
 use floodwall_node::{Downlink, Event, RuleSet};
+use floodwall_rules::{Command, Decider};
 use floodwall_wire::Message;
 use futures_util::FutureExt;
 use tokio::sync::watch;
@@ -21,6 +22,9 @@ use crate::{Files, Handle, files};
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
 const IMMINENT_SECONDS: i64 = 10;
+/// How long after losing the leader a controller still sends provisional filters: one failover between
+/// distant sites. After that it is probably cut off, and its ledger may be out of date.
+const CURRENT_FOR: Duration = Duration::from_secs(3);
 /// The most events that are taken in before the controller acts on them.
 const BATCH: usize = 256;
 
@@ -69,6 +73,10 @@ struct Driver {
     published: Option<u64>,
     /// The highest version of the rule set that an edge has reported.
     edge_version: u64,
+    /// The highest version of the plan that a node has reported.
+    node_plan: u64,
+    /// When this controller was last in touch with a leader.
+    leader_seen: Option<Instant>,
 }
 
 impl Driver {
@@ -81,6 +89,8 @@ impl Driver {
             committing: JoinSet::new(),
             published: None,
             edge_version: 0,
+            node_plan: 0,
+            leader_seen: None,
             handle,
             downlink,
         }
@@ -137,6 +147,8 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         let (env, leader) = (&self.downlink.env, self.handle.leader());
+        self.leader_seen = leader.as_ref().map(|_| env.clock.instant()).or(self.leader_seen);
+        self.node_plan = self.handle.0.roster.newest_plan();
         self.metrics.has_leader.set(leader.is_some().into());
         env.monitor.set_detail(&Detail { leader, caught_up: self.published.is_some() });
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
@@ -185,6 +197,7 @@ impl Driver {
         if self.published.is_none() {
             return;
         }
+        self.push_provisional();
         if let Some(leadership) = self.leadership
             && self.committing.is_empty()
             && let Some(change) = self.poll_change()
@@ -198,13 +211,27 @@ impl Driver {
         }
     }
 
+    /// Sends edges the filters that are about to be committed, so that no block waits for an election.
+    fn push_provisional(&self) {
+        let env = &self.downlink.env;
+        if self.leader_seen.is_some_and(|seen| env.clock.instant() - seen < CURRENT_FOR)
+            && let Some(provisional) = self.handle.decide(Decider::poll_provisional).flatten()
+        {
+            self.metrics.provisional_filters.inc_by(provisional.filters.len() as u64);
+            env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
+        }
+    }
+
     fn poll_change(&self) -> Option<Change> {
         self.handle.decide(|decider, context| {
-            let plan = self.handle.0.roster.newest_plan();
-            if self.edge_version > context.ledger.version() || plan > context.plan.version {
-                return Some(Change::Overtake { rules: self.edge_version, plan });
+            // Nodes are ahead of the leader only if every controller has lost its disk.
+            if self.node_plan > context.plan.version {
+                return Some(Change::OutrankPlan(self.node_plan));
             }
-            let commands = decider.poll_commands(context);
+            let mut commands = decider.poll_commands(context);
+            if self.edge_version > context.ledger.version() {
+                commands.insert(0, Command::Outrank(self.edge_version));
+            }
             (!commands.is_empty()).then_some(Change::Rules(commands))
         })?
     }

@@ -53,11 +53,8 @@ pub(crate) enum Change {
     Reload(Box<Draft>),
     /// A controller has started with these files, or with none that are news.
     Files(NodeName, Option<Box<Draft>>),
-    /// Nodes hold these versions from controllers that have since lost every disk.
-    Overtake {
-        rules: u64,
-        plan: u64,
-    },
+    /// A node holds this version of the plan, from controllers that have since lost every disk.
+    OutrankPlan(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,10 +99,9 @@ impl Machine for State {
             }
             Change::Reload(draft) => return Outcome::Reloaded(self.adopt(*draft, at)),
             Change::Files(controller, draft) => self.handle_files(controller, draft, at),
-            Change::Overtake { rules, plan } => {
-                self.ledger.overtake(rules);
-                if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < plan) {
-                    *plans = Plans::new(Arc::new(Plan { version: plan + 1, ..Plan::clone(plans.newest()) }));
+            Change::OutrankPlan(held) => {
+                if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
+                    *plans = Plans::new(Arc::new(Plan { version: held + 1, ..Plan::clone(plans.newest()) }));
                 }
             }
         }

@@ -102,13 +102,6 @@ impl Ledger {
         }
     }
 
-    /// Moves past a version that edges hold from controllers which have since lost every disk.
-    pub fn overtake(&mut self, held: u64) {
-        if held > self.version {
-            self.version = version::after_restriction(held);
-        }
-    }
-
     /// The version of the rule set. It rises whenever a filter, or what may be blocked, changes.
     pub fn version(&self) -> u64 {
         self.version

@@ -1,0 +1,131 @@
+use std::time::Duration;
+
+use floodwall_controller::{Error, Unavailable};
+use floodwall_model::ClassSet;
+use floodwall_node::memory::{Conditions, DiskImage};
+use floodwall_rules::{Block, Command, Withdrawal};
+use tokio::time::sleep;
+
+use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host};
+
+fn block(last: u8) -> Command {
+    let (by, comment) = Default::default();
+    Command::Block(Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment })
+}
+
+/// Prints the figures with `--nocapture`.
+#[tokio::test(start_paused = true)]
+async fn proof_reaches_the_edge_at_once_with_or_without_a_leader_and_is_listed_under_the_same_id() {
+    let mut slowest = Duration::ZERO;
+    for (delay_ms, kill_leader) in [(0, false), (0, true), (40, false), (40, true)] {
+        let mut times = Vec::new();
+        for seed in 0..11 {
+            let mut cluster = Cluster::running(seed).await;
+            let delay = Duration::from_millis(delay_ms);
+            cluster.world.set_conditions(Conditions { delay, jitter: delay / 8, loss: 0.0 });
+            sleep(Duration::from_millis(1000 + 9 * seed)).await;
+            let [leader, follower, _] = cluster.roles();
+            if kill_leader {
+                cluster.kill(leader);
+            }
+            cluster.flood(host(7));
+            times.push(cluster.time_to_filter(host(7)).await);
+            let filters = cluster.filters();
+            sleep(Duration::from_secs(12)).await;
+            assert_eq!(cluster.rules(follower).await.unwrap(), filters);
+            assert_eq!(cluster.filters(), filters);
+        }
+        times.sort();
+        println!(
+            "{delay_ms} ms one way, leader killed {kill_leader}: {:?}, at most {:?}",
+            times[5], times[10]
+        );
+        slowest = slowest.max(times[10]);
+    }
+    assert!(slowest < Duration::from_millis(150), "{slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_leader_neither_lists_nor_brings_back_a_withdrawn_rule() {
+    let mut cluster = Cluster::running(1).await;
+    let [deposed, first, second] = cluster.roles();
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(1)).await;
+    for other in [first, second] {
+        cluster.world.cut(deposed, other);
+        cluster.world.cut(other, deposed);
+    }
+    let (id, by, comment) = (cluster.filters()[&host(7)].clone(), String::new(), String::new());
+    let withdrawal = Command::Withdraw(Withdrawal { id, suppress_seconds: 300, by, comment });
+    cluster.controllers[first].command(withdrawal).await.unwrap();
+    cluster.flood(host(7));
+    assert_eq!(cluster.controllers[deposed].command(block(8)).await, Err(Unavailable::NoLeader.into()));
+    assert_eq!(cluster.rules(deposed).await, Err(Error::Unavailable(Unavailable::NoLeader)));
+    assert_eq!(cluster.filters(), [].into());
+
+    cluster.start(EDGE).await;
+    for _ in 0..500 {
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(cluster.filters(), [].into());
+    }
+    cluster.world.heal();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.rules(deposed).await.unwrap(), [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_that_ended_while_there_was_no_majority_leaves_no_rule() {
+    let mut cluster = Cluster::running(1).await;
+    let [leader, first, second] = cluster.roles();
+    cluster.kill(first);
+    cluster.kill(second);
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.filters(), [].into());
+    cluster.start(first).await;
+    cluster.start(second).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.rules(leader).await.unwrap(), [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn edges_keep_their_filters_while_every_controller_is_down_and_comes_back() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(1)).await;
+    let filters = cluster.filters();
+    CONTROLLERS.into_iter().for_each(|name| cluster.kill(name));
+    sleep(Duration::from_secs(120)).await;
+    cluster.world.restore_disk("c0", DiskImage::default());
+    for name in CONTROLLERS {
+        cluster.start(name).await;
+        for _ in 0..400 {
+            sleep(Duration::from_millis(10)).await;
+            assert_eq!(cluster.filters(), filters);
+        }
+    }
+    assert_eq!((filters.len(), cluster.rules("c0").await.unwrap()), (1, filters));
+}
+
+#[tokio::test(start_paused = true)]
+async fn operator_commands_work_with_no_aggregator_running() {
+    let mut cluster = Cluster::running(1).await;
+    REPLICAS.into_iter().for_each(|name| cluster.kill(name));
+    let [_, first, second] = cluster.roles();
+    let rule = cluster.controllers[first].command(block(8)).await.unwrap().unwrap();
+    assert_eq!(cluster.rules(second).await.unwrap(), [(host(8), rule.id().clone())].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn controllers_that_lost_every_disk_take_the_edges_over_again() {
+    let mut cluster = Cluster::running(1).await;
+    for last in 1..5 {
+        cluster.controllers["c0"].command(block(last)).await.unwrap();
+    }
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, DiskImage::default()));
+    cluster.restart_controllers().await;
+    assert_eq!(cluster.filters(), [].into());
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(Vec::from_iter(cluster.filters().into_keys()), [host(7)]);
+}

@@ -1,0 +1,161 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwall_controller::{Error, Files, Handle};
+use floodwall_model::{
+    Action, Class, ClassLimit, ClassSet, Crossing, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
+    RuleId, Volume,
+};
+use floodwall_node::memory::{World, member};
+use floodwall_node::{Net, Uplink};
+use floodwall_wire::Message;
+use floodwall_wire::evidence::Evidence;
+use ipnet::IpNet;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+pub(crate) const CONTROLLERS: [&str; 3] = ["c0", "c1", "c2"];
+pub(crate) const REPLICAS: [&str; 3] = ["a0", "a1", "a2"];
+pub(crate) const EDGE: &str = "edge";
+const LIMIT: Limit = Limit { pps: 1000, bps: 1_000_000_000 };
+
+fn members() -> Vec<Member> {
+    (CONTROLLERS.map(|name| member(name, Role::Controller, None)).into_iter())
+        .chain(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))))
+        .chain([member(EDGE, Role::Enforcer, None)])
+        .collect()
+}
+
+/// A plan in which this customer owns 198.18.0.0/16.
+pub(crate) fn plan(customer: &str) -> Plan {
+    let row = Row {
+        customer: customer.into(),
+        prefix: "198.18.0.0/16".parse().unwrap(),
+        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, by_class: Vec::new() },
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    };
+    let (customers, policy) = (vec![row].into(), Policy::default());
+    Plan { version: 0, from: 0, customers, shards: 1, members: members(), policy }
+}
+
+pub(crate) fn host(last: u8) -> IpNet {
+    std::net::IpAddr::from([198, 18, 0, last]).into()
+}
+
+pub(crate) struct Cluster {
+    pub(crate) world: World,
+    pub(crate) controllers: BTreeMap<&'static str, Handle>,
+    /// What each controller's machine has, from its next start on.
+    pub(crate) files: BTreeMap<&'static str, Files>,
+    edge: Option<floodwall_enforcer::Handle>,
+    replicas: BTreeMap<&'static str, Net>,
+    tasks: BTreeMap<&'static str, JoinSet<()>>,
+}
+
+impl Cluster {
+    pub(crate) async fn running(seed: u64) -> Self {
+        let world = World::new(seed, members());
+        let files = Files { plan: plan("acme"), written_at: world.now().plus_ms(-60_000) };
+        let files = CONTROLLERS.map(|name| (name, files.clone())).into();
+        let (controllers, edge, replicas, tasks) = Default::default();
+        let mut cluster = Self { world, controllers, files, edge, replicas, tasks };
+        for name in CONTROLLERS.into_iter().chain(REPLICAS).chain([EDGE]) {
+            cluster.start(name).await;
+        }
+        sleep(Duration::from_secs(3)).await;
+        cluster
+    }
+
+    pub(crate) async fn start(&mut self, name: &'static str) {
+        self.kill(name);
+        let env = self.world.env(name);
+        let tasks = self.tasks.entry(name).or_default();
+        match env.me.role {
+            Role::Controller => {
+                let (handle, run) = floodwall_controller::start(env, self.files[name].clone()).await.unwrap();
+                self.controllers.insert(name, handle);
+                tasks.spawn(async { panic!("{}", run.await) });
+            }
+            Role::Enforcer => {
+                let (handle, run) = floodwall_enforcer::start(env, Default::default()).await.unwrap();
+                self.edge = Some(handle);
+                tasks.spawn(async { match run.await {} });
+            }
+            _ => {
+                self.replicas.insert(name, env.net.clone());
+                tasks.spawn(async {
+                    let mut uplink = Uplink::start(env).await;
+                    loop {
+                        uplink.next().await;
+                    }
+                });
+            }
+        }
+    }
+
+    pub(crate) fn kill(&mut self, name: &str) {
+        self.world.crash(name);
+        self.tasks.remove(name);
+        self.controllers.remove(name);
+    }
+
+    pub(crate) async fn restart_controllers(&mut self) {
+        CONTROLLERS.into_iter().for_each(|name| self.kill(name));
+        for name in CONTROLLERS {
+            self.start(name).await;
+        }
+        sleep(Duration::from_secs(8)).await;
+    }
+
+    /// The leader, and then the others.
+    pub(crate) fn roles(&self) -> [&'static str; 3] {
+        let leader = self.controllers.values().find_map(Handle::leader).expect("a leader");
+        let mut names = CONTROLLERS;
+        names.sort_by_key(|name| **name != *leader);
+        names
+    }
+
+    /// Every replica proves a flood, once.
+    pub(crate) fn flood(&self, target: IpNet) {
+        let now = self.world.now();
+        let crossing = Crossing {
+            target,
+            level: Level::Host,
+            limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
+            span_end: now,
+            traffic: vec![(Class::Udp, Volume { packets: 2000, bytes: 200_000 })],
+            matched: ClassSet::NONE,
+            classes: Class::Udp.protocol().classes(),
+            arrived_at: now,
+            detected_at: now,
+        };
+        let message = Message::Evidence(Evidence::Crossings(vec![crossing]));
+        self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
+    }
+
+    pub(crate) fn filters(&self) -> BTreeMap<IpNet, RuleId> {
+        let filters = self.edge.iter().flat_map(floodwall_enforcer::Handle::filters);
+        filters.map(|installed| (installed.filter.target, installed.filter.rule_id.clone())).collect()
+    }
+
+    pub(crate) async fn rules(&self, controller: &str) -> Result<BTreeMap<IpNet, RuleId>, Error> {
+        let handle = &self.controllers[controller];
+        handle
+            .read(|_, context| {
+                context.ledger.rules().map(|rule| (rule.target(), rule.id().clone())).collect()
+            })
+            .await
+    }
+
+    /// How long it takes from now until the edge has a filter for the target.
+    pub(crate) async fn time_to_filter(&self, target: IpNet) -> Duration {
+        let began = Instant::now();
+        while !self.filters().contains_key(&target) {
+            assert!(began.elapsed() < Duration::from_secs(10), "{target} was not blocked");
+            sleep(Duration::from_millis(1)).await;
+        }
+        began.elapsed()
+    }
+}

@@ -1,0 +1,5 @@
+//! Real controllers and enforcers in a simulated world. The tests play the aggregators.
+
+mod blocking;
+mod harness;
+mod plans;
