@@ -10,6 +10,7 @@ use floodwall_wire::Message;
 use serde_json::json;
 use tokio::sync::watch;
 
+use crate::edge::Keeper;
 use crate::installed::Installed;
 use crate::metrics::Metrics;
 use crate::store::{Saved, Store, StoreError};
@@ -71,10 +72,11 @@ async fn run(
         saved_at: Instant::default(),
         reported: (Instant::default(), Time::default()),
     };
+    let keeper = Keeper { settings, orders: for_edge, handle, done };
     tokio::select! {
         biased;
         never = driver.run(news) => never,
-        never = settings.keep(for_edge, handle, done) => never,
+        never = keeper.run() => never,
     }
 }
 

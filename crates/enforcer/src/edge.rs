@@ -1,21 +1,38 @@
 //! The back ends, and the loop that keeps one in line with its orders.
+//!
+//! A real edge changes behind our back: it reboots, its BGP speaker restarts, someone flushes a table. So it
+//! is read every second and the order is applied again to what was found. A new order is applied at once to
+//! what was last known, without waiting for a reading.
+
+mod bgp;
+mod nftables;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use floodwall_model::Filter;
-use serde::{Deserialize, Serialize};
+use floodwall_model::{Filter, Volume};
+use ipnet::IpNet;
+use serde::Deserialize;
 use tokio::sync::watch;
 
 use crate::Handle;
-use crate::wanted::Order;
+use crate::wanted::{Authority, Filters, Order};
+
+const INSPECT_EVERY: Duration = Duration::from_secs(1);
+/// An edge that takes longer than this to be read and set has failed.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 /// An enforcer's `edge` in `floodwall.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Settings {
     /// Holds filters in memory, and is told its drops over HTTP.
     Simulated {},
+    /// This machine's packet filter.
+    Nftables {},
+    /// FlowSpec and blackhole routes, announced through GoBGP.
+    Bgp(bgp::Settings),
 }
 
 impl Default for Settings {
@@ -24,27 +41,118 @@ impl Default for Settings {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+enum EdgeError {
+    #[error("cannot run nft: {0}")]
+    Run(#[from] std::io::Error),
+    /// Most often the enforcer lacks `CAP_NET_ADMIN`.
+    #[error("nft failed: {0}")]
+    Nft(String),
+    #[error("cannot read what nft listed: {0}")]
+    Listing(#[from] serde_json::Error),
+    #[error("GoBGP: {}", .0.message())]
+    Gobgp(#[from] tonic::Status),
+    #[error("the edge has not answered for {} s", PATIENCE.as_secs())]
+    Timeout,
+}
+
+/// A real edge, with what was last known of it.
+trait Edge {
+    /// Reads what the edge holds. Returns what its filters have dropped since the last time.
+    async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError>;
+
+    /// Whether it holds nothing of ours.
+    fn is_empty(&self) -> bool;
+
+    /// Installs what is lacking or different. Removes what else is ours only if `prune` is set.
+    async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError>;
+}
+
+/// A back end's ties to the rest of the enforcer.
+pub(crate) struct Keeper {
+    pub(crate) settings: Settings,
+    pub(crate) orders: watch::Receiver<Option<Order>>,
+    pub(crate) handle: Handle,
+    /// Marked whenever the edge has carried out an order, or failed to.
+    pub(crate) done: watch::Sender<()>,
+}
+
 impl Settings {
     pub(crate) fn has_counters(&self) -> bool {
-        false
+        matches!(self, Self::Nftables {})
     }
 
+    /// What this kind of edge really does for a filter, if anything.
     pub(crate) fn as_held(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
-        Some(filter.clone())
+        match self {
+            Self::Bgp(bgp) => bgp.as_held(filter),
+            Self::Simulated {} | Self::Nftables {} => Some(filter.clone()),
+        }
     }
+}
 
-    pub(crate) async fn keep(
-        self,
-        mut orders: watch::Receiver<Option<Order>>,
-        handle: Handle,
-        done: watch::Sender<()>,
-    ) -> Infallible {
-        while orders.changed().await.is_ok() {
-            if let Some(order) = &*orders.borrow_and_update() {
-                handle.installed().handle_installed(&order.filters, order.version, handle.clock.now());
-            }
-            done.send_replace(());
+impl Keeper {
+    pub(crate) async fn run(self) -> Infallible {
+        match self.settings.clone() {
+            Settings::Simulated {} => self.simulate().await,
+            Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
+            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
         }
         std::future::pending().await
+    }
+
+    async fn simulate(mut self) {
+        while self.orders.changed().await.is_ok() {
+            if let Some(order) = &*self.orders.borrow_and_update() {
+                self.handle.installed().handle_installed(
+                    &order.filters,
+                    order.version,
+                    self.handle.clock.now(),
+                );
+            }
+            self.done.send_replace(());
+        }
+    }
+
+    async fn keep(mut self, mut edge: impl Edge) {
+        let mut ticker = self.handle.clock.ticker(INSPECT_EVERY);
+        let mut is_known = false;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticker.tick() => is_known = false,
+                Ok(()) = self.orders.changed() => {}
+            }
+            let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
+            let failure = result.unwrap_or(Err(EdgeError::Timeout)).err().map(|error| error.to_string());
+            is_known = failure.is_none();
+
+            let mut installed = self.handle.installed();
+            match &failure {
+                Some(error) if installed.failure != failure => tracing::error!(%error, "the edge is failing"),
+                None if installed.failure.is_some() => tracing::info!("the edge works again"),
+                _ => {}
+            }
+            installed.failure = failure;
+            self.done.send_replace(());
+        }
+    }
+
+    async fn reconcile(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<(), EdgeError> {
+        if !is_known {
+            self.handle.add_drops(edge.inspect().await?);
+        }
+        let order = self.orders.borrow_and_update().clone();
+        let Some(order) = order.filter(|order| order.authority > Authority::Saved || edge.is_empty()) else {
+            return Ok(());
+        };
+        let held = order
+            .filters
+            .iter()
+            .filter_map(|(target, filter)| Some((*target, self.settings.as_held(filter)?)));
+        let filters: Filters = held.collect();
+        edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
+        self.handle.installed().handle_installed(&filters, order.version, self.handle.clock.now());
+        Ok(())
     }
 }

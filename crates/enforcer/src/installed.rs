@@ -34,7 +34,6 @@ pub(crate) struct Installed {
 impl Installed {
     /// The edge now holds exactly these filters.
     pub(crate) fn handle_installed(&mut self, filters: &Filters, version: Option<u64>, now: Time) {
-        self.failure = None;
         let (mut gone, mut new) = (Vec::new(), Vec::new());
         for pair in self.entries.iter_mut().merge_join_by(filters, |old, new| old.0.cmp(new.0)) {
             match pair {

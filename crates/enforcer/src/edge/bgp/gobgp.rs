@@ -1,0 +1,153 @@
+//! The two calls of GoBGP 3's gRPC API that the edge needs.
+//!
+//! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
+//! here by their numbers in `gobgp.proto`.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::codegen::tokio_stream;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::routes::{self, FLOWSPEC, Key, Route, UNICAST};
+
+/// Marks a route as floodwall's.
+const PATH_IDENTIFIER: u32 = 0xf100d;
+/// How GoBGP shows the neighbour of a route that it did not learn from one.
+const NO_NEIGHBOUR: &str = "<nil>";
+/// Keeps a request well under gRPC's limit of 4 MiB.
+const PATHS_A_REQUEST: usize = 1000;
+
+pub(super) struct Gobgp(Grpc<Channel>);
+
+impl Gobgp {
+    /// Connects when first used, and again after a failure.
+    pub(super) fn new(api: SocketAddr) -> Self {
+        let endpoint = Endpoint::from_shared(format!("http://{api}")).expect("an address makes a valid URL");
+        Self(Grpc::new(endpoint.connect_lazy()))
+    }
+
+    /// Our routes in the global table.
+    pub(super) async fn list(&mut self) -> Result<Vec<Key>, Status> {
+        let mut keys = Vec::new();
+        for (afi, safi) in [(1, FLOWSPEC), (2, FLOWSPEC), (1, UNICAST), (2, UNICAST)] {
+            let request = ListPathRequest { family: Family::new(afi, safi), enable_only_binary: true };
+            let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPath");
+            let codec = ProstCodec::<_, ListPathResponse>::default();
+            let mut stream = self
+                .ready()
+                .await?
+                .server_streaming(Request::new(request), method, codec)
+                .await?
+                .into_inner();
+            while let Some(response) = stream.message().await? {
+                let paths = response.destination.into_iter().flat_map(|destination| destination.paths);
+                let ours = paths
+                    .filter(|path| path.identifier == PATH_IDENTIFIER && path.neighbor_ip == NO_NEIGHBOUR);
+                keys.extend(ours.map(|path| Key { afi, safi, nlri: path.nlri_binary }));
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Announces and then withdraws, each in the order given.
+    pub(super) async fn update(
+        &mut self,
+        announce: &[(Key, Route)],
+        withdraw: impl Iterator<Item = Key>,
+    ) -> Result<(), Status> {
+        let announced =
+            announce.iter().map(|(key, route)| Path::new(key.clone(), route.attributes.clone(), false));
+        let withdrawn =
+            withdraw.map(|key| Path::new(key, routes::attributes(Ipv4Addr::UNSPECIFIED.into(), &[]), true));
+        let paths: Vec<_> = announced.chain(withdrawn).collect();
+        let requests: Vec<_> = paths
+            .chunks(PATHS_A_REQUEST)
+            .map(|paths| AddPathStreamRequest { paths: paths.to_vec() })
+            .collect();
+        let method = PathAndQuery::from_static("/apipb.GobgpApi/AddPathStream");
+        let codec = ProstCodec::<_, ()>::default();
+        self.ready()
+            .await?
+            .client_streaming(Request::new(tokio_stream::iter(requests)), method, codec)
+            .await?;
+        Ok(())
+    }
+
+    async fn ready(&mut self) -> Result<&mut Grpc<Channel>, Status> {
+        self.0.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(&mut self.0)
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Family {
+    #[prost(int32, tag = "1")]
+    afi: i32,
+    #[prost(int32, tag = "2")]
+    safi: i32,
+}
+
+impl Family {
+    fn new(afi: u8, safi: u8) -> Option<Self> {
+        Some(Self { afi: afi.into(), safi: safi.into() })
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Path {
+    #[prost(bool, tag = "5")]
+    is_withdraw: bool,
+    #[prost(message, optional, tag = "9")]
+    family: Option<Family>,
+    #[prost(string, tag = "15")]
+    neighbor_ip: String,
+    #[prost(uint32, tag = "18")]
+    identifier: u32,
+    #[prost(bytes = "vec", tag = "20")]
+    nlri_binary: Vec<u8>,
+    #[prost(bytes = "vec", repeated, tag = "21")]
+    pattrs_binary: Vec<Vec<u8>>,
+}
+
+impl Path {
+    fn new(key: Key, attributes: Vec<Vec<u8>>, is_withdraw: bool) -> Self {
+        Self {
+            is_withdraw,
+            family: Family::new(key.afi, key.safi),
+            neighbor_ip: String::new(),
+            identifier: PATH_IDENTIFIER,
+            nlri_binary: key.nlri,
+            pattrs_binary: attributes,
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct AddPathStreamRequest {
+    #[prost(message, repeated, tag = "3")]
+    paths: Vec<Path>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ListPathRequest {
+    #[prost(message, optional, tag = "3")]
+    family: Option<Family>,
+    #[prost(bool, tag = "9")]
+    enable_only_binary: bool,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ListPathResponse {
+    #[prost(message, optional, tag = "1")]
+    destination: Option<Destination>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Destination {
+    #[prost(message, repeated, tag = "2")]
+    paths: Vec<Path>,
+}

@@ -1,0 +1,265 @@
+//! The Linux packet filter, through the `nft` program.
+//!
+//! Everything lives in the table `inet floodwall`. Each filter has a chain and a counter named after its
+//! target. The base chain finds them with one verdict map for each prefix length, the longest first, so a
+//! packet costs a few lookups however many filters there are. It runs ahead of connection tracking and
+//! reassembly, which a flood would otherwise exhaust.
+//!
+//! Every rule's comment is a digest of its chain's text. A listing therefore tells which chains are as they
+//! should be, even to an enforcer that has just started, and only the others are rewritten, in one atomic
+//! batch. Counters are kept through a rewrite.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Stdio;
+
+use floodwall_model::{Action, Class, ClassSet, Filter, Protocol, Volume};
+use ipnet::IpNet;
+use itertools::Itertools;
+use serde::Deserialize;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Edge, EdgeError};
+use crate::wanted::Filters;
+
+const TABLE: &str = "inet floodwall";
+const BASE: &str = "prerouting";
+
+#[derive(Debug, Default)]
+pub(super) struct Nftables {
+    /// Each chain's rules, by their comments.
+    chains: BTreeMap<String, Vec<String>>,
+    counters: BTreeMap<String, Volume>,
+    limits: BTreeSet<String>,
+}
+
+impl Edge for Nftables {
+    async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
+        let list = || nft(&["--json", "list", "table", "inet", "floodwall"], "");
+        let json = match list().await {
+            Ok(json) => json,
+            Err(_) => {
+                nft(&["--file", "-"], &format!("add table {TABLE}")).await?;
+                list().await?
+            }
+        };
+        Ok(self.read(serde_json::from_slice(&json)?))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.chains.keys().all(|name| target_of(name).is_none())
+    }
+
+    async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {
+        let script = self.script(filters, trusted, prune);
+        if !script.is_empty() {
+            nft(&["--file", "-"], &script.join("\n")).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Nftables {
+    /// Takes a listing as what is known, and returns how the counters have grown.
+    fn read(&mut self, listing: Listing) -> Vec<(IpNet, Volume)> {
+        let before = std::mem::take(self).counters;
+        let mut drops = Vec::new();
+        for object in listing.nftables {
+            if let Some(chain) = object.chain {
+                self.chains.entry(chain.name).or_default();
+            } else if let Some(rule) = object.rule {
+                self.chains.entry(rule.chain).or_default().push(rule.comment);
+            } else if let Some(limit) = object.limit {
+                self.limits.insert(limit.name);
+            } else if let Some(Counter { name, packets, bytes }) = object.counter {
+                let now = Volume { packets, bytes };
+                // What a counter held when this process first saw it was dropped nobody knows when.
+                let grown = before
+                    .get(&name)
+                    .map(|old| if old.packets > packets { now } else { now.zip(*old, u64::saturating_sub) });
+                drops.extend(target_of(&name).zip(grown));
+                self.counters.insert(name, now);
+            }
+        }
+        drops
+    }
+
+    /// The commands that bring the table into line. It is taken that they will succeed.
+    fn script(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Vec<String> {
+        let mut script = Vec::new();
+        for filter in filters.values() {
+            self.write_filter(filter, &mut script);
+        }
+        let is_unwanted = |name: &String| {
+            prune && name != BASE && target_of(name).is_none_or(|it| !filters.contains_key(&it))
+        };
+        let targets = self.chains.keys().filter(|name| !is_unwanted(name)).filter_map(|name| target_of(name));
+        let base = commented(base_rules(targets, trusted), "");
+        if !self.holds(BASE, &base) {
+            script.push(format!("add chain {TABLE} {BASE} {{ type filter hook prerouting priority -450; }}"));
+            script.push(format!("flush chain {TABLE} {BASE}"));
+            self.add_rules(BASE, base, &mut script);
+        }
+        for (name, _) in self.chains.extract_if(.., |name, _| is_unwanted(name)) {
+            script.extend([format!("flush chain {TABLE} {name}"), format!("delete chain {TABLE} {name}")]);
+        }
+        let counters = self.counters.extract_if(.., |name, _| is_unwanted(name));
+        script.extend(counters.map(|(name, _)| format!("delete counter {TABLE} {name}")));
+        script.extend(
+            self.limits.extract_if(.., is_unwanted).map(|name| format!("delete limit {TABLE} {name}")),
+        );
+        script
+    }
+
+    fn write_filter(&mut self, filter: &Filter, script: &mut Vec<String>) {
+        let name = name_of(filter.target);
+        let rules = commented(filter_rules(filter, &name), &format!("{:?}", filter.action));
+        if self.holds(&name, &rules) {
+            return;
+        }
+        script
+            .extend(["add chain", "flush chain", "add counter"].map(|verb| format!("{verb} {TABLE} {name}")));
+        self.counters.entry(name.clone()).or_default();
+        if self.limits.remove(&name) {
+            script.push(format!("delete limit {TABLE} {name}"));
+        }
+        if let Action::RateLimit { bps } = filter.action {
+            // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
+            let bytes = (bps / 8).clamp(1, u64::MAX / 1_000_000_000);
+            script.push(format!("add limit {TABLE} {name} {{ rate over {bytes} bytes/second; }}"));
+            self.limits.insert(name.clone());
+        }
+        self.add_rules(&name, rules, script);
+    }
+
+    fn holds(&self, chain: &str, rules: &Commented) -> bool {
+        self.chains.get(chain).is_some_and(|comments| {
+            comments.len() == rules.rules.len() && comments.iter().all(|comment| *comment == rules.digest)
+        })
+    }
+
+    fn add_rules(&mut self, chain: &str, Commented { rules, digest }: Commented, script: &mut Vec<String>) {
+        script
+            .extend(rules.iter().map(|rule| format!("add rule {TABLE} {chain} {rule} comment \"{digest}\"")));
+        self.chains.insert(chain.to_owned(), vec![digest; rules.len()]);
+    }
+}
+
+struct Commented {
+    rules: Vec<String>,
+    digest: String,
+}
+
+/// `unwritten` is whatever else the chain's behaviour depends on.
+fn commented(rules: Vec<String>, unwritten: &str) -> Commented {
+    Commented { digest: format!("{:016x}", xxh3_64((rules.concat() + unwritten).as_bytes())), rules }
+}
+
+fn base_rules(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet]) -> Vec<String> {
+    let mut by_length = BTreeMap::<_, Vec<_>>::new();
+    for target in targets {
+        let jump = format!("{} : jump {}", target.addr(), name_of(target));
+        by_length.entry((family(target), Reverse(target.netmask()))).or_default().push(jump);
+    }
+    let spared = trusted.iter().chunk_by(|source| family(**source));
+    let spared = spared
+        .into_iter()
+        .map(|(family, mut sources)| format!("{family} saddr {{ {} }} return", sources.join(", ")));
+    let jumps = by_length.into_iter().map(|((family, Reverse(mask)), jumps)| {
+        format!("{family} daddr & {mask} vmap {{ {} }}", jumps.join(", "))
+    });
+    spared.chain(jumps).collect()
+}
+
+fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
+    let (family, classes) = (family(filter.target), filter.classes);
+    let mut matches = Vec::new();
+    if classes == ClassSet::ALL {
+        matches.push(String::new());
+    } else {
+        matches.extend(classes.whole_protocols().map(|protocol| match protocol {
+            Protocol::Tcp => "meta l4proto 6".into(),
+            Protocol::Udp => "meta l4proto 17".into(),
+            Protocol::Icmp => "meta l4proto { 1, 58 }".into(),
+            Protocol::Gre => "meta l4proto 47".into(),
+            Protocol::Esp => "meta l4proto 50".into(),
+            Protocol::Other => "meta l4proto != { 1, 6, 17, 47, 50, 58 }".into(),
+        }));
+        matches.extend(classes.signatures().map(|class| match (class, class.source_port()) {
+            (_, Some(port)) => format!("udp sport {port}"),
+            (Class::Syn, _) => "tcp flags & (syn | ack) == syn".into(),
+            _ if family == "ip" => "ip protocol 17 ip frag-off & 0x1fff != 0".into(),
+            _ => "frag nexthdr 17 frag frag-off != 0".into(),
+        }));
+    }
+    let limit = if filter.action == Action::Drop { String::new() } else { format!("limit name \"{name}\"") };
+    let spared = (!filter.except.is_empty())
+        .then(|| format!("{family} daddr {{ {} }} return", filter.except.iter().join(", ")));
+    spared
+        .into_iter()
+        .chain(matches.iter().map(|matched| format!("{matched} {limit} counter name \"{name}\" drop")))
+        .collect()
+}
+
+fn family(net: IpNet) -> &'static str {
+    if net.addr().is_ipv4() { "ip" } else { "ip6" }
+}
+
+/// Names cannot hold colons.
+fn name_of(target: IpNet) -> String {
+    format!("to_{target}").replace(':', "-")
+}
+
+fn target_of(name: &str) -> Option<IpNet> {
+    name.strip_prefix("to_")?.replace('-', ":").parse().ok()
+}
+
+async fn nft(arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
+    let mut command = Command::new("nft");
+    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.kill_on_drop(true).spawn()?;
+    let mut stdin = child.stdin.take().expect("stdin is piped");
+    // If nft stops reading, its exit status says why.
+    let write = async move { drop(stdin.write_all(input.as_bytes()).await) };
+    let output = tokio::join!(biased; write, child.wait_with_output()).1?;
+    if !output.status.success() {
+        let error = String::from_utf8_lossy(&output.stderr);
+        return Err(EdgeError::Nft(error.lines().next().unwrap_or_default().into()));
+    }
+    Ok(output.stdout)
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    nftables: Vec<Object>,
+}
+
+/// One of these is set, or none for a kind that does not matter here.
+#[derive(Deserialize)]
+struct Object {
+    chain: Option<Named>,
+    rule: Option<Rule>,
+    counter: Option<Counter>,
+    limit: Option<Named>,
+}
+
+#[derive(Deserialize)]
+struct Named {
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Rule {
+    chain: String,
+    #[serde(default)]
+    comment: String,
+}
+
+#[derive(Deserialize)]
+struct Counter {
+    name: String,
+    packets: u64,
+    bytes: u64,
+}
