@@ -23,8 +23,9 @@ pub(crate) struct Filter {
     pub(crate) rule_id: String,
     pub(crate) target: IpNet,
     protocols: Vec<Protocol>,
-    /// What it matches within those protocols, if the edge says.
-    classes: Option<Vec<Class>>,
+    /// A protocol that has signatures here is matched only by them.
+    #[serde(default)]
+    signatures: Vec<Class>,
     except: Vec<IpNet>,
     pub(crate) installed_at: Time,
 }
@@ -161,9 +162,10 @@ impl<'a> Traffic<'a> {
 }
 
 fn block(filter: &Filter) -> Block {
-    let classes: ClassSet = match &filter.classes {
-        Some(classes) => classes.iter().copied().collect(),
-        None => Class::ALL.into_iter().filter(|class| filter.protocols.contains(&class.protocol())).collect(),
+    let matches = |class: &Class| {
+        let is_narrowed = filter.signatures.iter().any(|signature| signature.protocol() == class.protocol());
+        filter.protocols.contains(&class.protocol()) && (!is_narrowed || filter.signatures.contains(class))
     };
+    let classes: ClassSet = Class::ALL.into_iter().filter(matches).collect();
     Block { target: filter.target, classes, except: filter.except.clone(), installed_at: filter.installed_at }
 }

@@ -44,9 +44,9 @@ pub(crate) enum Status {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub(crate) key: String,
-    records: u64,
-    packets: u64,
-    bytes: u64,
+    pub(crate) records: u64,
+    pub(crate) packets: u64,
+    pub(crate) bytes: u64,
 }
 
 impl Row {

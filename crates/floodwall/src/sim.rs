@@ -1,14 +1,15 @@
 //! `floodwall sim`: simulated routers that export to a running cluster and obey its edge.
 
 use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_bench::{Recording, Traffic};
-use floodwall_model::Role;
-use floodwall_traffic::World;
+use floodwall_config::Config;
+use floodwall_model::{Role, Row};
+use floodwall_traffic::{Scenario, World};
 
 use crate::load::{self, Load, Narrator, Part};
 
@@ -36,7 +37,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let csv = World::new(scenario)?.customer_csv();
         return std::fs::write(&path, csv).with_context(|| format!("cannot write {}", path.display()));
     };
-    let world = Arc::new(World::new(scenario)?);
+    let world = Arc::new(if args.part.is_whole() { fit(scenario, &dir)? } else { World::new(scenario)? });
     let api = load::attach(&dir)?;
     let enforcer = api
         .with_role(Role::Enforcer)
@@ -62,4 +63,20 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let save =
         |path: PathBuf| Recording::of_routers(world.scenario().clone(), start, truth, pace).save(&path);
     args.part.save.map_or(Ok(()), save)
+}
+
+/// The scenario's own world if the cluster has its customer file, or else one over the cluster's customers.
+fn fit(scenario: Scenario, dir: &Path) -> Result<World> {
+    let customers = Config::load(dir)?.plan()?.customers;
+    let own = World::new(scenario.clone()).ok().filter(|own| {
+        let limits = |row: &Row| (row.prefix, row.limits.host, row.limits.subnet, row.limits.prefix);
+        own.customers().rows().iter().map(limits).eq(customers.rows().iter().map(limits))
+    });
+    if let Some(own) = own {
+        return Ok(own);
+    }
+    let world = World::with_customers(scenario, customers)?;
+    let rate = world.scenario().routers.records_per_second;
+    writeln!(stdout(), "Aiming at the cluster's own customers, with {rate} background records a second.")?;
+    Ok(world)
 }

@@ -18,7 +18,7 @@ use crate::scenario::Pacing;
 pub struct Flood {
     /// What the right rule blocks.
     pub target: IpNet,
-    /// The target's limit, in packets a second on the wire.
+    /// The packets a second on the wire at which it reaches the target's limit.
     pub limit_pps: u64,
     pub times_limit: f64,
     /// When it is due to start, in milliseconds from the scenario's start.

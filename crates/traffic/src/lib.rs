@@ -5,6 +5,7 @@
 //! keeps the [`Truth`] of what they exported. [`Sender`] drives generators on threads and real sockets.
 
 mod blocks;
+mod borrowed;
 mod export;
 mod flood;
 mod generator;

@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use floodwall_model::{Action, Limit, Limits, Row, subnet_of};
 use ipnet::IpNet;
 
-use crate::packet::MAX_SIZE;
+use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
 use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
 use crate::zipf::Zipf;
@@ -35,7 +35,7 @@ pub(crate) struct Hosts<A> {
 }
 
 impl<A: Copy + Into<IpAddr>> Hosts<A> {
-    fn new(mut addresses: Vec<A>, exponent: f64, dice: Dice) -> Self {
+    pub(crate) fn new(mut addresses: Vec<A>, exponent: f64, dice: Dice) -> Self {
         dice.shuffle(&mut addresses);
         Self { zipf: Zipf::new(addresses.len(), exponent), addresses }
     }
@@ -46,7 +46,7 @@ impl<A: Copy + Into<IpAddr>> Hosts<A> {
     }
 
     /// Each address with its mean records a second.
-    fn rates(&self, records_per_second: f64) -> impl Iterator<Item = (IpAddr, f64)> {
+    pub(crate) fn rates(&self, records_per_second: f64) -> impl Iterator<Item = (IpAddr, f64)> {
         let rate = move |rank| self.zipf.share(rank) * records_per_second;
         self.addresses.iter().enumerate().map(move |(rank, address)| ((*address).into(), rate(rank)))
     }
@@ -65,7 +65,7 @@ pub(crate) struct Sizing {
 impl Sizing {
     /// A limit of which traffic with this mean stays under nine tenths in every second: room for a sender
     /// that catches up after a delay, and for five standard deviations and more.
-    fn fit(self, mean: f64) -> f64 {
+    pub(crate) fn fit(self, mean: f64) -> f64 {
         (1.4 * mean + 5.0 * (mean * self.lumpiness).sqrt() + 8.0 * self.lumpiness) / 0.9
     }
 
@@ -73,16 +73,20 @@ impl Sizing {
     fn row(self, customer: String, prefix: IpNet, records: [f64; 3]) -> Row {
         let [host, subnet, whole] = records.map(|records| {
             let pps = (records.ceil() * self.mean_sampling).ceil() as u64;
-            Limit { pps, bps: pps.saturating_mul((u64::from(MAX_SIZE) + 100) * 8) }
+            Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
         });
         let limits = Limits { host, subnet, prefix: whole, by_class: Vec::new() };
         Row { customer, prefix, limits, action: Action::Drop, alert_only: false, blackhole: false }
     }
 }
 
-pub(crate) struct Network {
+pub(crate) struct Background {
     pub(crate) v4: Hosts<Ipv4Addr>,
     pub(crate) v6: Hosts<Ipv6Addr>,
+}
+
+pub(crate) struct Network {
+    pub(crate) background: Background,
     /// Each customer's IPv4 prefix, ascending.
     v4_prefixes: Vec<IpNet>,
     v6_prefixes: Vec<IpNet>,
@@ -119,8 +123,10 @@ impl Network {
         let mut unattacked: Vec<usize> = (0..customers as usize).collect();
         dice.fork(2).shuffle(&mut unattacked);
         Ok(Self {
-            v4: Hosts::new(v4.collect(), spec.zipf, dice.fork(3)),
-            v6: Hosts::new(v6.collect(), spec.zipf, dice.fork(4)),
+            background: Background {
+                v4: Hosts::new(v4.collect(), spec.zipf, dice.fork(3)),
+                v6: Hosts::new(v6.collect(), spec.zipf, dice.fork(4)),
+            },
             v4_prefixes: (0..customers).map(v4_prefix).collect(),
             v6_prefixes: (0..customers).map(v6_prefix).collect(),
             sizing,
@@ -158,8 +164,8 @@ impl Network {
     /// The customer file, given each family's background records a second.
     pub(crate) fn rows(&self, v4_rate: f64, v6_rate: f64) -> Vec<Row> {
         let mut rows = self.wide_rows.clone();
-        self.add_rows(&self.v4_prefixes, self.v4.rates(v4_rate), &mut rows);
-        self.add_rows(&self.v6_prefixes, self.v6.rates(v6_rate), &mut rows);
+        self.add_rows(&self.v4_prefixes, self.background.v4.rates(v4_rate), &mut rows);
+        self.add_rows(&self.v6_prefixes, self.background.v6.rates(v6_rate), &mut rows);
         rows
     }
 

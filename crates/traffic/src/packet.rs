@@ -34,7 +34,9 @@ const CLASS_OF_BYTE: [Class; 256] = {
 
 /// The smallest packet sent: IPv6 and TCP headers.
 const MIN_SIZE: u16 = 60;
-pub(crate) const MAX_SIZE: u16 = 1500;
+const MAX_SIZE: u16 = 1500;
+/// More than the bits of any packet with its Ethernet framing.
+pub(crate) const MAX_FRAME_BITS: u64 = 1600 * 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Packet {
@@ -61,14 +63,17 @@ impl Packet {
 
     /// Flood traffic, of a size that is typical for its vector.
     pub(crate) fn attack(dst: IpAddr, class: Class, noise: u64) -> Self {
-        let size = match class {
+        Self { dst, class, size: Self::attack_size(class), noise }
+    }
+
+    pub(crate) fn attack_size(class: Class) -> u16 {
+        match class {
             Class::Syn | Class::Tcp | Class::Icmp => MIN_SIZE,
             Class::Ntp => 468,
             Class::Ssdp => 320,
             Class::Dns | Class::Fragment | Class::Memcached | Class::Cldap => 1400,
             _ => 512,
-        };
-        Self { dst, class, size, noise }
+        }
     }
 
     #[inline]

@@ -247,6 +247,7 @@ impl Scenario {
                 (0.01..=1e6).contains(&flood.times_limit),
                 "flood.times_limit must be 0.01 to a million",
             )?;
+            require(flood.count <= 100_000, "flood.count must be at most 100,000")?;
             require(!flood.vectors.is_empty(), "flood.vectors is empty")?;
             require(flood.target.is_none() || flood.count == 1, "a flood with a target must have count 1")?;
             require(flood.flow_seconds <= 120, "flood.flow_seconds must be at most 120")?;

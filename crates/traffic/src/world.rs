@@ -8,12 +8,13 @@ use std::sync::Arc;
 use floodwall_model::{Count, Customers, Epoch, Limits};
 use ipnet::IpNet;
 
+use crate::borrowed;
 use crate::export::FRAME_OVERHEAD;
 use crate::flood::Flood;
-use crate::network::{Network, Sizing};
+use crate::network::{Background, Network, Sizing};
 use crate::packet::Packet;
 use crate::random::Dice;
-use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, require};
+use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, Shape, require};
 use crate::truth::Stream;
 
 /// What is fixed about one router.
@@ -38,7 +39,7 @@ impl Profile {
 
 pub struct World {
     scenario: Scenario,
-    network: Network,
+    background: Background,
     customers: Customers,
     floods: Vec<Flood>,
     pub(crate) routers: Vec<Profile>,
@@ -47,40 +48,50 @@ pub struct World {
 }
 
 impl World {
+    /// A world with customers of its own, whose limits fit the scenario.
     pub fn new(scenario: Scenario) -> Result<Self, ScenarioError> {
         scenario.check()?;
         let dice = Dice::new(scenario.seed);
         let routers = profiles(&scenario, dice.fork(1));
-        let mean_sampling = mean_sampling(routers.iter());
-        let highest = routers.iter().map(|router| router.sampling).max().unwrap_or(1);
-        let host = scenario.network.limit_records.into();
-        let sizing = Sizing { host, mean_sampling, lumpiness: f64::from(highest) / mean_sampling };
-        let mut network = Network::new(&scenario.network, sizing, dice.fork(2))?;
-
-        // NetFlow v5 has no IPv6, so the other routers carry more of it.
-        let capable = routers.iter().filter(|router| router.format != Format::V5).count() as f64;
-        let capable_share = capable / routers.len() as f64;
-        let ipv6_share = scenario.network.ipv6_share.min(capable_share);
-        let ipv6_threshold = (ipv6_share / capable_share.max(f64::MIN_POSITIVE) * 65536.0) as u32;
-
-        let mut aimed = Vec::new();
-        for spec in &scenario.floods {
-            for _ in 0..spec.count {
-                let dice = dice.fork(3).fork(aimed.len() as u64);
-                let target = match spec.target {
-                    Some(target) => target.trunc(),
-                    None => network.pick_target(spec.shape, dice.fork(2).unit(0) < ipv6_share)?,
-                };
-                aimed.push((spec, target, dice));
-            }
-        }
+        let mut network = Network::new(&scenario.network, sizing(&scenario, &routers), dice.fork(2))?;
+        let ipv6_share = scenario.network.ipv6_share.min(ipv6_capable_share(&routers));
+        let targets = aim(&scenario, |shape, dice| network.pick_target(shape, dice.unit(0) < ipv6_share))?;
         let rate = scenario.routers.records_per_second as f64;
         let customers = Customers::from(network.rows(rate * (1.0 - ipv6_share), rate * ipv6_share));
-        let floods =
-            aimed.into_iter().map(|(spec, target, dice)| flood(spec, target, &customers, &routers, dice));
+        Self::assemble(scenario, network.background, ipv6_share, customers, routers, targets)
+    }
+
+    /// A world over given customers. The scenario's background rate is lowered until it is innocent.
+    pub fn with_customers(mut scenario: Scenario, customers: Customers) -> Result<Self, ScenarioError> {
+        scenario.check()?;
+        require(!customers.rows().is_empty(), "the customer file has no rows")?;
+        let dice = Dice::new(scenario.seed);
+        let routers = profiles(&scenario, dice.fork(1));
+        let (background, ipv6_share) = borrowed::background(&customers, &scenario.network, dice.fork(2));
+        let ipv6_share = ipv6_share.min(ipv6_capable_share(&routers));
+        let (sizing, wanted) = (sizing(&scenario, &routers), scenario.routers.records_per_second);
+        scenario.routers.records_per_second =
+            borrowed::innocent_rate(&customers, &background, ipv6_share, sizing, wanted);
+        let targets = aim(&scenario, |shape, dice| borrowed::pick_target(&customers, shape, dice))?;
+        Self::assemble(scenario, background, ipv6_share, customers, routers, targets)
+    }
+
+    fn assemble(
+        scenario: Scenario,
+        background: Background,
+        ipv6_share: f64,
+        customers: Customers,
+        routers: Vec<Profile>,
+        targets: Vec<IpNet>,
+    ) -> Result<Self, ScenarioError> {
+        // NetFlow v5 has no IPv6, so the other routers carry more of it.
+        let ipv6_threshold =
+            (ipv6_share / ipv6_capable_share(&routers).max(f64::MIN_POSITIVE) * 65536.0) as u32;
+        let floods = each_flood(&scenario).zip(targets);
+        let floods = floods.map(|((spec, dice), target)| flood(spec, target, &customers, &routers, dice));
         let mut floods = floods.collect::<Result<Vec<_>, _>>()?;
         floods.sort_by_key(|flood| flood.start_ms);
-        Ok(Self { scenario, network, customers, floods, routers, ipv6_threshold })
+        Ok(Self { scenario, background, customers, floods, routers, ipv6_threshold })
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -148,9 +159,9 @@ impl World {
                 for record in first..first + u64::from(len) {
                     let bits = profile.dice.bits(2 * record);
                     let dst = if u32::from(bits as u16) < ipv6_threshold {
-                        self.network.v6.draw((bits >> 32) as u32)
+                        self.background.v6.draw((bits >> 32) as u32)
                     } else {
-                        self.network.v4.draw((bits >> 32) as u32)
+                        self.background.v4.draw((bits >> 32) as u32)
                     };
                     each(&Packet::ordinary(dst, profile.dice.bits(2 * record + 1)), 1);
                 }
@@ -189,6 +200,39 @@ fn profiles(scenario: &Scenario, dice: Dice) -> Vec<Profile> {
     spec.sources.hosts().take(spec.count as usize).enumerate().map(profile).collect()
 }
 
+fn sizing(scenario: &Scenario, routers: &[Profile]) -> Sizing {
+    let mean_sampling = mean_sampling(routers.iter());
+    let highest = routers.iter().map(|router| router.sampling).max().unwrap_or(1);
+    Sizing {
+        host: scenario.network.limit_records.into(),
+        mean_sampling,
+        lumpiness: f64::from(highest) / mean_sampling,
+    }
+}
+
+fn ipv6_capable_share(routers: &[Profile]) -> f64 {
+    routers.iter().filter(|router| router.format != Format::V5).count() as f64 / routers.len() as f64
+}
+
+/// Each flood's group, and its own randomness.
+fn each_flood(scenario: &Scenario) -> impl Iterator<Item = (&FloodSpec, Dice)> {
+    let dice = Dice::new(scenario.seed).fork(3);
+    let specs = scenario.floods.iter().flat_map(|spec| std::iter::repeat_n(spec, spec.count as usize));
+    specs.zip((0..).map(move |number| dice.fork(number)))
+}
+
+/// Each flood's target: the one that the scenario names, or else one from `pick`.
+fn aim(
+    scenario: &Scenario,
+    mut pick: impl FnMut(Shape, Dice) -> Result<IpNet, ScenarioError>,
+) -> Result<Vec<IpNet>, ScenarioError> {
+    let aim = |(spec, dice): (&FloodSpec, Dice)| match spec.target {
+        Some(target) => Ok(target.trunc()),
+        None => pick(spec.shape, dice.fork(2)),
+    };
+    each_flood(scenario).map(aim).collect()
+}
+
 fn mean_sampling<'a>(routers: impl ExactSizeIterator<Item = &'a Profile>) -> f64 {
     let count = routers.len() as f64;
     routers.map(|router| f64::from(router.sampling)).sum::<f64>() / count
@@ -204,7 +248,9 @@ fn flood(
     let Some(row) = customers.covering(target) else {
         return Err(ScenarioError::Invalid(format!("flood.target {target} is no customer's")));
     };
-    let limit_pps = customers.row(row).limit(target).pps;
+    let limit = customers.row(row).limit(target);
+    let largest = spec.vectors.iter().map(|class| Packet::attack_size(*class)).max().unwrap_or(1);
+    let limit_pps = limit.pps.min(limit.bps / 8 / u64::from(largest));
     let can_carry = |router: &u32| match routers[*router as usize].format {
         Format::V5 => target.addr().is_ipv4(),
         Format::Sflow => spec.flow_seconds == 0,
@@ -214,6 +260,8 @@ fn flood(
     let carriers: Arc<[u32]> = (0..routers.len() as u32).filter(can_carry).take(most).collect();
     require(!carriers.is_empty(), "a flood has no router: v5 cannot carry IPv6, nor sFlow long flows")?;
     let sampling = mean_sampling(carriers.iter().map(|router| &routers[*router as usize]));
+    let samples_per_ms = limit_pps as f64 * spec.times_limit / sampling / 1000.0;
+    require(samples_per_ms <= 1e5, "a flood is over 100 million records a second: is its limit off?")?;
     Ok(Flood {
         target,
         limit_pps,
@@ -223,7 +271,7 @@ fn flood(
         pacing: spec.pacing,
         vectors: spec.vectors.clone(),
         flow_ms: i64::from(spec.flow_seconds) * 1000,
-        samples_per_ms: limit_pps as f64 * spec.times_limit / sampling / 1000.0,
+        samples_per_ms,
         routers: carriers,
         dice,
     })

@@ -2,6 +2,8 @@
 
 mod blocks;
 mod counts;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,142 @@
+//! The judge must pass a faultless cluster, and catch each way of being wrong.
+
+use std::sync::Arc;
+
+use floodwall_model::{Protocol, Time};
+use floodwall_traffic::{Generator, Pace, Scenario, World};
+use ipnet::IpNet;
+
+use super::judge;
+use crate::recording::{Observations, Rule};
+use crate::windows::{Answer, Question, Row, Status, Window};
+use crate::{Recording, Report, Sighting};
+
+const START: Time = Time(1_800_000_000_000);
+const SCENARIO: &str = "
+    seconds = 13
+    routers.records_per_second = 5000
+    flood = [{ start = 7 }, { start = 8, times_limit = 0.8 }]";
+
+fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
+    let rule_id = format!("rule-{}", seen.rules.len());
+    let installed_at = [(0, at), (1, at.plus_ms(7))].into();
+    seen.rules.insert(rule_id.clone(), Rule { target, listed: true, detected_at: Some(at), installed_at });
+    let (protocols, appeared) = (vec![Protocol::Udp], at.plus_ms(-50)..at.plus_ms(50));
+    seen.sightings.push(Sighting {
+        rule_id,
+        target,
+        protocols,
+        installed_at: at,
+        appeared,
+        removed_at: None,
+    });
+}
+
+fn first_rule(seen: &mut Observations) -> &mut Rule {
+    seen.rules.get_mut("rule-0").unwrap()
+}
+
+fn hosts(seen: &mut Observations) -> &mut Window {
+    &mut seen.answers[1].window
+}
+
+/// Judges what a faultless cluster would have said, after `spoil` has changed it.
+fn judged(spoil: impl FnOnce(&mut Observations, &World)) -> Report {
+    let world = Arc::new(World::new(Scenario::parse(SCENARIO).unwrap()).unwrap());
+    let mut generator = Generator::new(world.clone(), START, 0..16);
+    (0..13_010).step_by(5).for_each(|ms| generator.tick(START.plus_ms(ms), |_| {}));
+    let truth = generator.take_truth();
+
+    let mut seen = Observations { enforcers: 2, ..Observations::default() };
+    add_rule(&mut seen, world.floods()[0].target, START.plus_ms(7550));
+    let epoch = START.epoch() + 10;
+    let tally = truth.tally(&world, epoch, None);
+    let protocols: Vec<_> =
+        tally.protocols.iter().map(|(key, truth)| (key.to_string(), truth.high)).collect();
+    let hosts: Vec<_> = tally.hosts.iter().map(|(key, truth)| (key.to_string(), truth.high)).collect();
+    for (question, mut counts) in [(Question::Protocols, protocols), (Question::HeavyHitters, hosts)] {
+        counts.sort_by_key(|(_, count)| std::cmp::Reverse(count.packets));
+        let total = counts.iter().map(|(_, count)| *count).sum();
+        let rows = counts.into_iter().map(|(key, count)| Row {
+            key,
+            records: count.records,
+            packets: count.packets,
+            bytes: count.bytes,
+        });
+        let window =
+            Window { epoch, status: Status::Complete, missing: Vec::new(), total, rows: rows.collect() };
+        seen.answers.push(Answer { question, window, took_ms: 1.0 });
+    }
+    spoil(&mut seen, &world);
+    let scenario = world.scenario().clone();
+    judge(
+        &world,
+        &Recording { scenario, start: START, truth, pace: Pace::default(), observations: Some(seen) },
+    )
+    .unwrap()
+}
+
+#[track_caller]
+fn assert_caught(complaint: &str, spoil: impl FnOnce(&mut Observations, &World)) {
+    let report = judged(spoil);
+    assert!(report.wrong.iter().any(|wrong| wrong.contains(complaint)), "{:?}", report.wrong);
+    assert!(report.to_string().len() < 2000 && report.to_string().contains("\nFAIL"));
+}
+
+#[test]
+fn a_faultless_cluster_passes_and_is_timed_by_its_slowest_edge() {
+    let report = judged(|_, _| {});
+    assert!(report.passed(), "{:?}", report.wrong);
+    assert_eq!((report.blocks.blocked, report.blocks.spared), (1, 1));
+    assert_eq!((report.floods[0].crossing_ms, report.floods[0].block_ms), (Some(500), Some(557)));
+}
+
+#[test]
+fn a_missed_late_or_half_installed_block_fails() {
+    assert_caught("was not blocked", |seen, _| seen.rules.clear());
+    assert_caught("reached 1 edges", |seen, _| _ = first_rule(seen).installed_at.remove(&1));
+    assert_caught("never listed", |seen, _| first_rule(seen).listed = false);
+    assert_caught("after 3001 ms", |seen, _| {
+        _ = first_rule(seen).installed_at.insert(1, START.plus_ms(10_001))
+    });
+}
+
+#[test]
+fn a_false_premature_or_doubled_block_fails() {
+    let at = START.plus_ms(12_000);
+    assert_caught("under 0.9", |seen, world| add_rule(seen, world.floods()[1].target, at));
+    assert_caught("under 0.9", |seen, _| _ = first_rule(seen).installed_at.insert(0, START.plus_ms(7300)));
+    assert_caught("no flood's target", |seen, _| add_rule(seen, "192.0.2.1/32".parse().unwrap(), at));
+    assert_caught("had 2 rules", |seen, world| add_rule(seen, world.floods()[0].target, at));
+}
+
+#[test]
+fn a_block_of_too_many_addresses_or_protocols_fails() {
+    assert_caught("wider", |seen, world| add_rule(seen, world.floods()[0].target.supernet().unwrap(), START));
+    assert_caught("matches tcp", |seen, _| seen.sightings[0].protocols.push(Protocol::Tcp));
+}
+
+#[test]
+fn a_flattering_install_time_or_an_early_withdrawal_fails() {
+    assert_caught("polling", |seen, _| seen.sightings[0].appeared.start = START.plus_ms(7590));
+    assert_caught("early", |seen, _| seen.sightings[0].removed_at = Some(START.plus_ms(60_000)));
+}
+
+#[test]
+fn a_count_outside_its_bound_or_an_absent_heavy_hitter_fails() {
+    assert_caught("truth", |seen, _| hosts(seen).rows[0].records -= 1);
+    assert_caught("truth", |seen, _| hosts(seen).rows[0].packets += hosts(seen).total.packets / 1000 + 1);
+    assert_caught("its total", |seen, _| hosts(seen).total.bytes += 1);
+    assert_caught("does not list", |seen, _| _ = hosts(seen).rows.remove(0));
+    assert_caught("no window was complete", |seen, _| seen.answers.clear());
+}
+
+#[test]
+fn a_partial_window_may_be_low_but_not_high() {
+    let partial = |seen: &mut Observations, records: u64| {
+        hosts(seen).status = Status::Partial;
+        hosts(seen).rows[0].records = records;
+    };
+    assert!(judged(|seen, _| partial(seen, 0)).passed());
+    assert_caught("truth", |seen, _| partial(seen, 5000));
+}
