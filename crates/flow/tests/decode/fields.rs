@@ -1,0 +1,158 @@
+use floodwall_flow::{Direction, FlowTimes, Record, Skip};
+
+use crate::build::Version::{Ipfix, V9};
+use crate::build::*;
+
+const HEADER_MS: i64 = HEADER_SECONDS as i64 * 1000;
+
+fn record(version: Version, fields: &[Field]) -> Record {
+    Link::new(version).send(&[version.described(256, fields)]).records[0]
+}
+
+#[test]
+fn counters_of_every_width_are_read_wherever_they_lie() {
+    for len in 1..=8 {
+        let value = 0x8182_8384_8586_8788 >> (64 - 8 * len);
+        let fields =
+            [number(2, len, value), (200, vec![0xff; 11]), address(12, "10.0.0.1"), number(1, len, value)];
+        let record = record(V9, &fields);
+        assert_eq!((record.packets, record.bytes), (value, value));
+    }
+}
+
+#[test]
+fn an_empty_field_is_absent_and_of_a_repeated_one_the_first_counts() {
+    let record = record(V9, &flow(&[(4, vec![]), number(4, 1, 47), number(4, 1, 6), number(2, 4, 9)]));
+    assert_eq!((record.protocol, record.packets), (47, 3));
+}
+
+#[test]
+fn fields_after_ones_of_variable_length_are_found_in_both_formats() {
+    for version in Version::BOTH {
+        let template = version.template_set(&shorts(&[256, 4, 82, VARIABLE, 12, 4, 83, VARIABLE, 2, 1]));
+        let short = [&[2, 7, 7][..], &[10, 0, 0, 1], &[0], &[5]].concat();
+        let long = [&[255, 1, 44][..], &[7; 300], &[10, 0, 0, 2], &[1, 7], &[6]].concat();
+        let overrun = [200, 1, 1, 1, 1, 1, 1, 1].to_vec();
+        let datagram = Link::new(version).send(&[template, set(256, &[short, long, overrun].concat())]);
+        assert_eq!((packets(&datagram), datagram.records[1].dst), (vec![5, 6], ip("10.0.0.2")));
+        assert_eq!(skips(&datagram), [(Skip::Malformed, 1)]);
+    }
+}
+
+#[test]
+fn the_enterprise_bit_brings_a_number_in_ipfix_only() {
+    let body = [&[0, 0, 0, 9][..], &values(&flow(&[]))].concat();
+    let ipfix = Ipfix.template_set(&shorts(&[256, 3, 0x8002, 4, 0, 29305, 12, 4, 2, 4]));
+    assert_eq!(packets(&Link::new(Ipfix).send(&[ipfix, set(256, &body)])), [3]);
+    let v9 = V9.template_set(&shorts(&[256, 3, 0x8002, 4, 12, 4, 2, 4]));
+    assert_eq!(packets(&Link::new(V9).send(&[v9, set(256, &body)])), [3]);
+}
+
+#[test]
+fn of_two_address_pairs_the_first_that_is_not_zero_counts() {
+    let dst = |v6: &str, v4: &str| record(Ipfix, &[address(28, v6), address(12, v4), number(2, 1, 1)]).dst;
+    assert_eq!(dst("::", "10.0.0.1"), ip("10.0.0.1"));
+    assert_eq!(dst("2001:db8::1", "0.0.0.0"), ip("2001:db8::1"));
+    assert_eq!(dst("2001:db8::1", "10.0.0.1"), ip("2001:db8::1"), "the outer header comes first");
+}
+
+#[test]
+fn totals_and_out_counters_are_never_counted() {
+    let others = [number(86, 8, 500), number(85, 8, 500), number(24, 4, 500), number(23, 4, 500)];
+    let both = record(Ipfix, &[&others[..], &flow(&[number(1, 4, 90)])].concat());
+    assert_eq!((both.packets, both.bytes), (3, 90));
+
+    for (counters, reason) in [(&others[..2], Skip::TotalsOnly), (&others[2..], Skip::NoCounters)] {
+        let fields = [&[address(12, "10.0.0.1")], counters].concat();
+        let datagram = Link::new(Ipfix).send(&[Ipfix.described(256, &fields)]);
+        assert_eq!((packets(&datagram), skips(&datagram)), (vec![0], vec![(reason, 1)]));
+    }
+}
+
+#[test]
+fn every_kind_of_time_field_gives_the_same_span() {
+    let (start, end) = (HEADER_MS as u64 - 3000, HEADER_MS as u64 - 1000);
+    let ntp = |ms: u64| (ms / 1000 + 2_208_988_800) << 32;
+    let kinds = [
+        [number(150, 4, start / 1000), number(151, 4, end / 1000)],
+        [number(152, 8, start), number(153, 8, end)],
+        [number(154, 8, ntp(start)), number(155, 8, ntp(end))],
+        [number(156, 8, ntp(start)), number(157, 8, ntp(end))],
+        [number(158, 4, 3_000_000), number(159, 4, 1_000_000)],
+        [number(152, 8, start), number(161, 4, 2000)],
+        [number(153, 8, end), number(162, 4, 2_000_000)],
+    ];
+    for times in kinds {
+        assert_eq!(
+            record(Ipfix, &flow(&times)).times,
+            FlowTimes::Unix { start_ms: start as i64, end_ms: end as i64 }
+        );
+    }
+}
+
+#[test]
+fn absent_or_zero_times_are_unknown() {
+    assert_eq!(record(Ipfix, &flow(&[])).times, FlowTimes::Unknown);
+    assert_eq!(record(Ipfix, &flow(&[number(152, 8, 0), number(153, 8, 0)])).times, FlowTimes::Unknown);
+}
+
+#[test]
+fn given_both_kinds_of_time_each_format_takes_the_one_that_its_header_supports() {
+    let fields = flow(&[number(22, 4, 1), number(21, 4, 2), number(152, 8, 3), number(153, 8, 4)]);
+    assert_eq!(record(V9, &fields).times, FlowTimes::Uptime { start_ms: 1, end_ms: 2 });
+    assert_eq!(record(Ipfix, &fields).times, FlowTimes::Unix { start_ms: 3, end_ms: 4 });
+}
+
+#[test]
+fn the_boot_time_comes_from_options_or_from_the_record() {
+    let mut link = Link::new(Ipfix);
+    assert_eq!(link.send(&[Ipfix.described(256, &flow(&[]))]).boot_unix_ms, None);
+    link.send(&[Ipfix.system_options(&[number(160, 8, 5000), number(36, 2, 60), number(37, 2, 15)])]);
+    let datagram = link.send(&[data(256, &flow(&[]))]);
+    assert_eq!((datagram.boot_unix_ms, datagram.timeouts.idle_s), (Some(5000), Some(15)));
+    assert_eq!(link.send(&[Ipfix.described(257, &flow(&[number(160, 8, 6000)]))]).boot_unix_ms, Some(6000));
+}
+
+#[test]
+fn direction_interfaces_and_wide_tcp_flags_are_read() {
+    let egress = record(
+        Ipfix,
+        &flow(&[number(61, 1, 1), number(10, 4, 70_000), number(14, 2, 8), number(6, 2, 0x112)]),
+    );
+    assert_eq!(
+        (egress.direction, egress.input, egress.output, egress.tcp_flags),
+        (Direction::Egress, 70_000, 8, 0x12)
+    );
+    assert_eq!(record(V9, &flow(&[number(61, 1, 0)])).direction, Direction::Ingress);
+    assert_eq!(record(V9, &flow(&[number(61, 1, 255)])).direction, Direction::Unknown);
+}
+
+#[test]
+fn ports_come_from_the_protocols_own_fields_if_there_are_no_others() {
+    let port = |protocol| {
+        record(Ipfix, &flow(&[number(4, 1, protocol), number(180, 2, 53), number(182, 2, 80)])).src_port
+    };
+    assert_eq!([17, 6].map(port), [53, 80]);
+}
+
+#[test]
+fn a_fragment_is_known_by_its_offset_or_else_by_two_zero_ports() {
+    let udp = |more: &[Field]| record(Ipfix, &flow(&[&[number(4, 1, 17)], more].concat())).later_fragment;
+    assert!(udp(&[number(88, 2, 185)]));
+    assert!(udp(&[number(7, 2, 0), number(11, 2, 0)]));
+    assert!(!udp(&[number(7, 2, 0), number(11, 2, 0), number(88, 2, 0x4000)]));
+    assert!(!udp(&[]));
+}
+
+#[test]
+fn a_packet_report_is_one_packet_of_its_frames_length() {
+    let frame = ethernet(&[0x8100, 5, 0x0800], &ipv4(6, 0, &tcp_syn()));
+    let template = Ipfix.template_set(&shorts(&[256, 3, 10, 4, 315, VARIABLE, 312, 2]));
+    let body = [&words(&[7])[..], &[frame.len() as u8], &frame, &shorts(&[122])].concat();
+    let report = Link::new(Ipfix).send(&[template, set(256, &body)]).records[0];
+    assert_eq!((report.dst, report.dst_port, report.input), (ip("10.0.0.1"), 80, 7));
+    assert_eq!((report.packets, report.bytes, report.times), (1, 122, FlowTimes::AtExport));
+
+    assert_eq!(record(Ipfix, &[(315, frame)]).bytes, 118, "with no size field, the IP header tells");
+    assert_eq!(record(Ipfix, &[(313, ipv4(17, 0, &[]))]).bytes, 100);
+}

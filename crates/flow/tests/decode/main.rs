@@ -1,0 +1,10 @@
+//! The decoder on datagrams built here, one kind of exporter fault at a time.
+
+mod build;
+mod fields;
+mod frames;
+mod garbage;
+mod netflow_v5;
+mod rates;
+mod sflow;
+mod templates;

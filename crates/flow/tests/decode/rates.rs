@@ -1,0 +1,111 @@
+use crate::build::Version::{Ipfix, V9};
+use crate::build::*;
+
+/// The rate of a record that has these fields too.
+fn rate(link: &mut Link, template: u16, fields: &[Field]) -> Option<u32> {
+    link.send(&[link.version.described(template, &flow(fields))]).records[0].sampling_rate.map(u32::from)
+}
+
+fn announced(options: &[Field]) -> Option<u32> {
+    let mut link = Link::new(Ipfix);
+    link.send(&[Ipfix.system_options(options)]);
+    rate(&mut link, 256, &[])
+}
+
+#[test]
+fn each_way_of_stating_a_rate_is_understood() {
+    assert_eq!(announced(&[number(34, 4, 100)]), Some(100));
+    assert_eq!(announced(&[number(50, 2, 200)]), Some(200));
+    assert_eq!(announced(&[number(305, 4, 1), number(306, 4, 999)]), Some(1000));
+    assert_eq!(announced(&[number(305, 4, 1), number(306, 4, 0)]), Some(1));
+    assert_eq!(announced(&[number(307, 4, 10), number(308, 4, 90)]), Some(10));
+    assert_eq!(announced(&[number(309, 4, 2), number(310, 4, 512)]), Some(256));
+    assert_eq!(announced(&[number(311, 8, 0.001f64.to_bits())]), Some(1000));
+}
+
+#[test]
+fn an_interval_alone_is_no_rate_and_a_population_beats_it() {
+    assert_eq!(announced(&[number(305, 4, 1)]), None);
+    assert_eq!(
+        announced(&[number(305, 4, 1), number(306, 4, 0), number(309, 4, 1), number(310, 4, 256)]),
+        Some(256)
+    );
+}
+
+#[test]
+fn a_rate_is_unknown_until_it_comes_and_again_once_it_is_zero() {
+    let mut link = Link::new(V9);
+    assert_eq!(rate(&mut link, 256, &[]), None);
+    for (value, expected) in [(100, Some(100)), (200, Some(200)), (0, None)] {
+        link.send(&[V9.system_options(&[number(34, 4, value)])]);
+        assert_eq!(rate(&mut link, 256, &[]), expected);
+    }
+}
+
+#[test]
+fn a_byte_swapped_rate_is_passed_on_and_not_guessed_at() {
+    assert_eq!(announced(&[number(34, 4, 0x6400_0000)]), Some(0x6400_0000));
+}
+
+#[test]
+fn a_records_own_rate_wins_unless_it_is_zero() {
+    let mut link = Link::new(V9);
+    link.send(&[V9.system_options(&[number(34, 4, 100)])]);
+    assert_eq!(rate(&mut link, 256, &[number(34, 4, 2048)]), Some(2048));
+    assert_eq!(rate(&mut link, 256, &[number(34, 4, 0)]), Some(100));
+}
+
+#[test]
+fn each_sampler_has_its_own_rate_and_lends_it_to_no_other() {
+    for (version, id) in [(V9, 48), (Ipfix, 302)] {
+        let mut link = Link::new(version);
+        let sampler = |sampler, rate| version.system_options(&[number(id, 2, sampler), number(50, 4, rate)]);
+        link.send(&[sampler(1, 2000)]);
+        assert_eq!(rate(&mut link, 257, &[]), Some(2000), "the only sampler");
+        link.send(&[sampler(2, 4000)]);
+        assert_eq!(rate(&mut link, 257, &[]), None, "either of two");
+
+        let by = |sampler| flow(&[number(id, 1, sampler)]);
+        let records = [1, 2, 3, 1].map(|sampler| values(&by(sampler))).concat();
+        let datagram = link.send(&[version.template(256, &by(0)), set(256, &records)]);
+        let rates: Vec<_> =
+            datagram.records.iter().map(|record| record.sampling_rate.map(u32::from)).collect();
+        assert_eq!(rates, [Some(2000), Some(4000), None, Some(2000)]);
+    }
+}
+
+#[test]
+fn the_narrowest_scope_wins_and_a_rate_stays_inside_its_scope() {
+    for (version, interface, template) in [(V9, 2, 5), (Ipfix, 10, 145)] {
+        let mut link = Link::new(version);
+        link.send(&[version.options(number(interface, 4, 7), &[number(34, 4, 10)])]);
+        link.send(&[version.options(number(template, 2, 257), &[number(34, 4, 20)])]);
+        assert_eq!(rate(&mut link, 256, &[number(10, 4, 8)]), None);
+        link.send(&[version.system_options(&[number(34, 4, 30)])]);
+
+        assert_eq!(rate(&mut link, 257, &[number(10, 4, 7)]), Some(10));
+        assert_eq!(rate(&mut link, 257, &[number(10, 4, 8)]), Some(20));
+        assert_eq!(rate(&mut link, 256, &[number(10, 4, 8)]), Some(30));
+        assert_eq!(rate(&mut link, 256, &[number(10, 4, 8), number(14, 4, 7), number(61, 1, 1)]), Some(10));
+    }
+}
+
+#[test]
+fn a_scope_of_length_zero_is_the_system() {
+    let mut link = Link::new(V9);
+    link.send(&[V9.options((1, vec![]), &[number(34, 4, 100)])]);
+    assert_eq!(rate(&mut link, 256, &[]), Some(100));
+}
+
+#[test]
+fn only_a_domain_without_flows_speaks_for_the_routers_others() {
+    let mut link = Link::new(V9);
+    link.send(&[V9.system_options(&[number(34, 4, 100)])]);
+    link.domain = 2;
+    assert_eq!(rate(&mut link, 256, &[]), Some(100));
+
+    link.domain = 1;
+    assert_eq!(rate(&mut link, 256, &[]), Some(100));
+    link.domain = 2;
+    assert_eq!(rate(&mut link, 256, &[]), None, "one line card's rate says nothing of another's");
+}
