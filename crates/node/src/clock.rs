@@ -56,6 +56,11 @@ impl Clock {
         Time(micros.max(self.0.floor_us.load(Relaxed)).div_euclid(1000))
     }
 
+    /// True time at a monotonic moment, as far as is known now.
+    pub fn time_at(&self, instant: Instant) -> Time {
+        Time(instant.0.saturating_add(self.offset_us()).div_euclid(1000))
+    }
+
     /// Whether [`Self::now`] has been set from the controllers since this process started.
     pub fn is_synced(&self) -> bool {
         self.0.synced.load(Relaxed)
@@ -157,14 +162,14 @@ impl Arrivals {
     }
 
     /// When a datagram arrived, given the kernel's stamp in Unix microseconds.
-    pub fn true_time(&self, stamp_us: i64) -> Time {
+    pub fn instant(&self, stamp_us: i64) -> Instant {
         let mut monotonic = stamp_us.saturating_sub(self.kernel_offset);
         if let Some(step) = &self.step
             && !(step.after - Self::STEP_US..=self.read_at + Self::STEP_US).contains(&monotonic)
         {
             monotonic = stamp_us.saturating_sub(step.earlier_offset).min(step.before);
         }
-        Time(monotonic.min(self.read_at).saturating_add(self.clock.offset_us()).div_euclid(1000))
+        Instant(monotonic.min(self.read_at))
     }
 }
 
@@ -215,13 +220,17 @@ mod tests {
             let after = manual.wall();
             manual.advance_ms(5);
             arrivals.refresh();
-            assert_eq!(arrivals.true_time(before), Time(50_005), "step {step_ms}");
-            assert_eq!(arrivals.true_time(after), Time(50_015), "step {step_ms}");
+            assert_eq!(clock.time_at(arrivals.instant(before)), Time(50_005), "step {step_ms}");
+            assert_eq!(clock.time_at(arrivals.instant(after)), Time(50_015), "step {step_ms}");
 
             let later = manual.wall();
             manual.advance_ms(30_000);
             arrivals.refresh();
-            assert_eq!(arrivals.true_time(later), Time(50_020), "step {step_ms}, read after a pause");
+            assert_eq!(
+                clock.time_at(arrivals.instant(later)),
+                Time(50_020),
+                "step {step_ms}, read after a pause"
+            );
         }
     }
 

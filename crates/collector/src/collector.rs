@@ -1,0 +1,189 @@
+//! The collector's core: datagrams in, deltas out.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwall_exporters::{Exporters, Flow, Refusal, Settings};
+use floodwall_flow::Decoder;
+use floodwall_model::{Class, Epoch, Instant, Plans, ShardId, Time};
+use floodwall_sketch::{Sample, Sketcher};
+use floodwall_wire::delta::{Delta, Incarnation};
+use ipnet::IpNet;
+
+use crate::Received;
+use crate::sightings::{Observation, Sightings};
+use crate::streams::{Progress, Streams};
+use crate::trusted::Trusted;
+
+/// A delta tells when its newest datagram arrived, and old evidence must not pass for new. So when a backlog
+/// is read, as after a pause, no delta covers more than this much of it.
+const LONGEST_DELTA: Duration = Duration::from_millis(250);
+/// The sketcher may hold light traffic back for windows newer than this many seconds.
+const HELD_SECONDS: Epoch = 2;
+
+/// One moment by both clocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Moment {
+    pub(crate) instant: Instant,
+    pub(crate) time: Time,
+}
+
+impl Moment {
+    /// True time at another instant.
+    pub(crate) fn time_at(self, instant: Instant) -> Time {
+        self.time.plus_ms((instant.0 - self.instant.0) / 1000)
+    }
+}
+
+/// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
+/// that was all. At each tick go on to `handle_tick`. Then take the deltas from `poll_delta`.
+pub(crate) struct Collector {
+    exporters: Exporters,
+    counter: Counter,
+    streams: Streams,
+    plans: Plans,
+    now: Moment,
+    /// Every datagram that arrived before this has been handled, or counted in `drops`.
+    read_through: Instant,
+    /// `read_through` at the last tick.
+    ticked_through: Instant,
+    released_through: Epoch,
+    /// The socket's drop count, as far as it has been accounted for.
+    drops: u32,
+    deltas: VecDeque<(ShardId, Delta)>,
+}
+
+/// Where the exporters' flows go.
+struct Counter {
+    sketcher: Sketcher,
+    sightings: Sightings,
+    trusted: Trusted,
+}
+
+impl Counter {
+    #[inline]
+    fn count(&mut self, flow: &Flow, arrived: Instant) {
+        let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
+        let trusted = self.trusted.contains(record.src);
+        let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
+        let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
+        self.sketcher.add(&Sample { dst, class, trusted, start, end, packets, bytes, rate });
+        if !trusted {
+            self.sightings.add(Observation {
+                record,
+                exporter: flow.stream.source.ip(),
+                arrived,
+                start,
+                end,
+                rate,
+            });
+        }
+    }
+}
+
+impl Collector {
+    /// `since` is a moment from which the socket has been listening.
+    pub(crate) fn new(
+        plans: Plans,
+        settings: Settings,
+        decoder: Decoder,
+        incarnation: Incarnation,
+        since: Moment,
+    ) -> Self {
+        let exporters = Exporters::new(settings, decoder, since.instant, since.time);
+        Self {
+            streams: Streams::new(incarnation, exporters.first_window()),
+            exporters,
+            counter: Counter {
+                sketcher: Sketcher::new(plans.clone()),
+                sightings: Sightings::default(),
+                trusted: Trusted::new(&plans.newest().policy.trusted),
+            },
+            plans,
+            now: since,
+            read_through: since.instant,
+            ticked_through: since.instant,
+            released_through: Epoch::MIN,
+            drops: 0,
+            deltas: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn exporters(&self) -> &Exporters {
+        &self.exporters
+    }
+
+    pub(crate) fn set_plans(&mut self, plans: Plans) {
+        self.counter.trusted = Trusted::new(&plans.newest().policy.trusted);
+        self.counter.sketcher.set_plans(plans.clone());
+        self.plans = plans;
+    }
+
+    /// Sets the targets whose traffic is described in sightings. Call it again after `set_plans`.
+    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
+        self.counter.sightings.set_targets(targets, self.plans.newest());
+    }
+
+    pub(crate) fn handle_clock(&mut self, now: Moment) {
+        self.now = now;
+    }
+
+    pub(crate) fn handle_datagram(&mut self, datagram: Received) -> Result<(), Refusal> {
+        let Received { source, payload, arrived, drops } = datagram;
+        if arrived - self.ticked_through > LONGEST_DELTA {
+            self.handle_tick();
+            self.ticked_through = arrived;
+        }
+        self.handle_drops(drops, arrived);
+        self.read_through = self.read_through.max(arrived);
+        self.exporters
+            .handle_datagram(source, payload, arrived, &mut |flow: &Flow| self.counter.count(flow, arrived))
+    }
+
+    /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that
+    /// it had dropped `drops`.
+    ///
+    /// The kernel attaches its drop count only to the next datagram, and there may be none.
+    pub(crate) fn handle_empty(&mut self, asked: Range<Instant>, drops: u32) {
+        self.handle_drops(drops, asked.end);
+        self.read_through = self.read_through.max(asked.start);
+    }
+
+    fn handle_drops(&mut self, drops: u32, by: Instant) {
+        // A count from before the reading can be older than one that came on a datagram.
+        let new = drops.wrapping_sub(self.drops);
+        if new.cast_signed() > 0 {
+            self.drops = drops;
+            self.exporters.handle_socket_drops(new, by);
+        }
+    }
+
+    /// Closes the windows that have had their time, and makes deltas of everything since the last tick.
+    pub(crate) fn handle_tick(&mut self) {
+        let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
+        self.ticked_through = through;
+        self.streams.begin(read_at.epoch(), &self.plans);
+        self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.counter.count(flow, through));
+
+        self.released_through = self.released_through.max(read_at.epoch() - HELD_SECONDS);
+        while let Some(verdict) = self.exporters.poll_verdict() {
+            self.released_through = self.released_through.max(verdict.epoch);
+            self.streams.close(verdict.epoch, verdict.gaps, &self.plans);
+        }
+        for (shard, block) in self.counter.sketcher.take(self.released_through) {
+            self.streams.add_block(shard, block, &self.plans);
+        }
+        self.counter
+            .sightings
+            .poll(through, read_at, |shard, sighting| self.streams.add_sighting(shard, sighting));
+
+        let progress =
+            Progress { now: self.now.instant, read_at, seen_through: self.exporters.seen_through() };
+        self.streams.poll_deltas(progress, |shard, delta| self.deltas.push_back((shard, delta)));
+    }
+
+    pub(crate) fn poll_delta(&mut self) -> Option<(ShardId, Delta)> {
+        self.deltas.pop_front()
+    }
+}

@@ -1,0 +1,181 @@
+//! Joins the core to the socket, the cluster and the disk.
+
+use std::time::Duration;
+
+use floodwall_exporters::Settings;
+use floodwall_model::Instant;
+use floodwall_node::{Clock, Env, Frame, Input, Uplink};
+use floodwall_wire::Message;
+use rand::Rng;
+
+use crate::Socket;
+use crate::collector::{Collector, Moment};
+use crate::metrics::Metrics;
+use crate::outbox::{DeltaId, Outbox};
+use crate::saver::Saver;
+
+/// The time between deltas.
+pub(crate) const TICK: Duration = Duration::from_millis(20);
+/// The longest that reading may keep the node from its connections and timers.
+const LONGEST_READ: Duration = Duration::from_millis(5);
+const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
+/// Rules change hundreds of times a second in a large attack, and sightings run a second behind anyway.
+const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
+/// Old deltas are resent only while less than this waits for the replica.
+const RESEND_BACKLOG_BYTES: usize = 512 << 10;
+
+/// Runs a collector until the future is dropped. `socket` must already be listening.
+pub async fn run(env: Env, settings: Settings, socket: impl Socket) {
+    let listening_since = env.clock.instant();
+    let mut uplink = Uplink::start(env).await;
+    let now = moment(&uplink.env.clock);
+    let since = Moment { instant: listening_since, time: now.time_at(listening_since) };
+
+    let mut outbox = Outbox::default();
+    outbox.set_plans(uplink.plans());
+    let (saver, decoder) = Saver::start(uplink.env.disk.clone(), &mut outbox, now).await;
+    let incarnation = uplink.env.rng.random();
+    let collector = Collector::new(uplink.plans().clone(), settings, decoder, incarnation, since);
+    let metrics = Metrics::register(uplink.env.monitor.clone());
+    uplink.env.monitor.set_ready(true);
+
+    let start = now.instant;
+    let (next_tick, next_report, targets_due) = (start, start, Some(start));
+    Driver { uplink, socket, collector, outbox, saver, metrics, next_tick, next_report, targets_due }
+        .run()
+        .await
+}
+
+struct Driver<S> {
+    uplink: Uplink,
+    socket: S,
+    collector: Collector,
+    outbox: Outbox,
+    saver: Saver,
+    metrics: Metrics,
+    next_tick: Instant,
+    next_report: Instant,
+    /// When to tell the collector of rules that have changed.
+    targets_due: Option<Instant>,
+}
+
+impl<S: Socket> Driver<S> {
+    async fn run(mut self) {
+        let clock = self.uplink.env.clock.clone();
+        loop {
+            let emptied = self.read(&clock);
+            let now = moment(&clock);
+            if now.instant >= self.next_tick {
+                // The next tick keeps the beat, unless this one was a whole tick late.
+                let on_beat = self.next_tick + TICK;
+                self.next_tick = if on_beat > now.instant { on_beat } else { now.instant + TICK };
+                self.tick(now);
+            }
+            self.send_deltas(now.instant);
+            self.wait(&clock, emptied).await;
+        }
+    }
+
+    /// Handles the cluster's messages and the disk's answers until it is time to read again.
+    async fn wait(&mut self, clock: &Clock, emptied: bool) {
+        let (socket, next_tick) = (&mut self.socket, self.next_tick);
+        let mut time_to_read = std::pin::pin!(async {
+            // Under overload the kernel sheds. Yielding is all that the rest of the node needs.
+            if !emptied {
+                return tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                () = clock.sleep_until(next_tick) => {}
+                () = socket.filling() => {}
+            }
+        });
+        loop {
+            tokio::select! {
+                biased;
+                input = self.uplink.next() => match input {
+                    Input::Up(peer) => self.outbox.handle_up(&peer.name),
+                    Input::Message(peer, Message::Ack(ack)) => self.outbox.handle_ack(&peer.name, &ack, clock.instant()),
+                    Input::Plans(plans) => {
+                        self.outbox.set_plans(&plans);
+                        self.collector.set_plans(plans);
+                        self.targets_due = Some(clock.instant());
+                    }
+                    Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
+                    Input::Down(_) | Input::Message(..) => {}
+                },
+                written = self.saver.written() => if let Err(error) = written {
+                    tracing::error!(%error, "cannot save templates or spool deltas; detection goes on");
+                    self.metrics.disk_errors.inc();
+                    self.saver.handle_failure(&mut self.outbox, clock.instant());
+                },
+                () = &mut time_to_read => return,
+            }
+        }
+    }
+
+    /// Reads the socket for a while. Returns whether it got to the end.
+    fn read(&mut self, clock: &Clock) -> bool {
+        let (now, queue) = (moment(clock), self.socket.queue());
+        let asked = now.instant..clock.instant();
+        self.collector.handle_clock(now);
+        self.metrics.handle_queue(queue);
+        let (mut datagrams, mut bytes) = (0, 0);
+        let emptied = loop {
+            let more = self.socket.read(|datagram| {
+                (datagrams, bytes) = (datagrams + 1, bytes + datagram.payload.len() as u64);
+                if let Err(refusal) = self.collector.handle_datagram(datagram) {
+                    self.metrics.handle_refusal(refusal, datagram.source, now.instant);
+                }
+            });
+            if !more || clock.instant() - now.instant >= LONGEST_READ {
+                break !more;
+            }
+        };
+        if emptied {
+            self.collector.handle_empty(asked, queue.drops);
+        }
+        self.metrics.datagrams.inc_by(datagrams);
+        self.metrics.datagram_bytes.inc_by(bytes);
+        emptied
+    }
+
+    fn tick(&mut self, now: Moment) {
+        if self.targets_due.take_if(|due| *due <= now.instant).is_some() {
+            let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
+            self.collector.set_targets(filters.map(|filter| filter.target));
+        }
+        self.collector.handle_tick();
+
+        let net = &self.uplink.env.net;
+        self.outbox.enforce_bounds(now.instant);
+        self.outbox.poll_resends(now.instant, |replica, frame| {
+            net.backlog(replica).is_some_and(|bytes| bytes < RESEND_BACKLOG_BYTES)
+                && net.send_bulk(replica, frame)
+        });
+        self.saver.handle_tick(self.collector.exporters(), &mut self.outbox, now);
+        if now.instant >= self.next_report {
+            self.next_report = now.instant + BETWEEN_REPORTS;
+            self.metrics.report(self.collector.exporters(), self.outbox.stats());
+        }
+    }
+
+    fn send_deltas(&mut self, now: Instant) {
+        while let Some((shard, delta)) = self.collector.poll_delta() {
+            let id = DeltaId { shard, incarnation: delta.incarnation, sequence: delta.sequence };
+            let frame = Frame::new(&Message::Delta(delta));
+            // A replica that is down gets it when it is up again.
+            for replica in self.outbox.replicas(shard) {
+                self.uplink.env.net.send_frame(replica, &frame);
+            }
+            self.metrics.deltas.inc();
+            self.metrics.delta_bytes.inc_by(frame.0.len() as u64);
+            self.outbox.keep(id, frame, now);
+        }
+    }
+}
+
+fn moment(clock: &Clock) -> Moment {
+    let instant = clock.instant();
+    Moment { instant, time: clock.time_at(instant) }
+}

@@ -1,0 +1,266 @@
+//! Deltas that some replica has not acknowledged.
+//!
+//! A fresh delta goes to all its replicas at once, whatever they are still owed. What a replica missed
+//! follows in the bulk lane when it is back, so a backlog never delays detection.
+//!
+//! Memory holds every owed delta, within a bound. The disk is only for surviving a crash of this process,
+//! so it gets a delta only if a majority of its replicas still lack it after a second. A healthy cluster,
+//! or one with a replica down, writes nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwall_model::{Instant, NodeName, Plans, ShardId};
+use floodwall_node::Frame;
+use floodwall_wire::delta::{Ack, Incarnation};
+use rangemap::RangeSet;
+
+/// Past this, deltas that a majority has are dropped first, and then the oldest.
+const MAX_BYTES: usize = 24 << 20;
+/// What the bookkeeping for one delta costs.
+const OVERHEAD_BYTES: usize = 128;
+/// By this age a delta's windows are gone from the aggregators.
+const MAX_AGE: Duration = Duration::from_secs(300);
+const SPOOL_AFTER: Duration = Duration::from_secs(1);
+/// A replica that answers, yet has not taken a delta for this long, is sent it again.
+const RESEND_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct DeltaId {
+    pub(crate) shard: ShardId,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) sequence: u64,
+}
+
+/// What must change on disk.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct SpoolChanges {
+    /// Empty the spool first.
+    pub(crate) clear: bool,
+    pub(crate) insert: Vec<(DeltaId, Frame)>,
+    pub(crate) remove: Vec<DeltaId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct OutboxStats {
+    pub(crate) bytes: usize,
+    pub(crate) spooled_bytes: usize,
+    pub(crate) resent: u64,
+    /// Deltas given up before a majority had them.
+    pub(crate) abandoned: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    replicas: BTreeMap<ShardId, Vec<NodeName>>,
+    streams: BTreeMap<(ShardId, Incarnation), Stream>,
+    ledger: Ledger,
+}
+
+/// The running sums, and the disk's part in them.
+#[derive(Default)]
+struct Ledger {
+    stats: OutboxStats,
+    changes: SpoolChanges,
+}
+
+#[derive(Default)]
+struct Stream {
+    kept: BTreeMap<u64, Kept>,
+    debts: BTreeMap<NodeName, Debt>,
+}
+
+struct Kept {
+    frame: Frame,
+    made: Instant,
+    spooled: bool,
+}
+
+/// What one replica lacks of one stream.
+#[derive(Default)]
+struct Debt {
+    owed: RangeSet<u64>,
+    /// The part of `owed` that is not on its way.
+    to_resend: RangeSet<u64>,
+    resent_at: Option<Instant>,
+}
+
+impl Outbox {
+    /// A replica that has left the plans is owed nothing more.
+    pub(crate) fn set_plans(&mut self, plans: &Plans) {
+        self.replicas.clear();
+        for plan in plans.iter() {
+            let names = |shard| plan.replicas(shard).map(|member| member.name.clone()).collect();
+            self.replicas.extend((0..plan.shards).map(|shard| (shard, names(shard))));
+        }
+        for (&key, stream) in &mut self.streams {
+            stream
+                .debts
+                .retain(|name, _| self.replicas.get(&key.0).is_some_and(|names| names.contains(name)));
+            stream.forget_paid(key, 0..u64::MAX, &mut self.ledger);
+        }
+    }
+
+    pub(crate) fn replicas(&self, shard: ShardId) -> &[NodeName] {
+        self.replicas.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn stats(&self) -> OutboxStats {
+        self.ledger.stats
+    }
+
+    /// Keeps a delta that the caller is sending to its replicas now.
+    pub(crate) fn keep(&mut self, id: DeltaId, frame: Frame, now: Instant) {
+        self.insert(id, Kept { frame, made: now, spooled: false });
+    }
+
+    /// Takes up a delta that an earlier incarnation left on disk.
+    pub(crate) fn restore(&mut self, id: DeltaId, frame: Frame, made: Instant) {
+        self.ledger.stats.spooled_bytes += frame.0.len();
+        self.insert(id, Kept { frame, made, spooled: true });
+    }
+
+    fn insert(&mut self, id: DeltaId, kept: Kept) {
+        let stream = self.streams.entry((id.shard, id.incarnation)).or_default();
+        for name in self.replicas.get(&id.shard).into_iter().flatten() {
+            let debt = stream.debts.entry(name.clone()).or_default();
+            debt.owed.insert(only(id.sequence));
+            if kept.spooled {
+                debt.to_resend.insert(only(id.sequence));
+            }
+        }
+        self.ledger.stats.bytes += kept.frame.0.len() + OVERHEAD_BYTES;
+        stream.kept.insert(id.sequence, kept);
+    }
+
+    /// A replica has connected. Whatever was on its way before is lost.
+    pub(crate) fn handle_up(&mut self, replica: &str) {
+        for debt in self.streams.values_mut().filter_map(|stream| stream.debts.get_mut(replica)) {
+            debt.to_resend = debt.owed.clone();
+        }
+    }
+
+    pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
+        for (&key, stream) in self.streams.iter_mut().filter(|(key, _)| key.1 == ack.incarnation) {
+            let Some(debt) = stream.debts.get_mut(replica) else { continue };
+            let paid: Vec<_> = debt.owed.intersection(&ack.merged).collect();
+            for range in &paid {
+                debt.owed.remove(range.clone());
+                debt.to_resend.remove(range.clone());
+            }
+            let oldest = debt.owed.first().and_then(|range| stream.kept.get(&range.start));
+            let last_sent = oldest.map(|kept| kept.made.max(debt.resent_at.unwrap_or(kept.made)));
+            if debt.to_resend.is_empty() && last_sent.is_some_and(|sent| now - sent >= RESEND_AFTER) {
+                debt.to_resend = debt.owed.clone();
+            }
+            for range in paid {
+                stream.forget_paid(key, range, &mut self.ledger);
+            }
+        }
+    }
+
+    /// Offers each replica's missed deltas to `send`, oldest first, until it returns false for that replica.
+    pub(crate) fn poll_resends(&mut self, now: Instant, mut send: impl FnMut(&str, &Frame) -> bool) {
+        for stream in self.streams.values_mut() {
+            for (name, debt) in &mut stream.debts {
+                while let Some(sequence) = debt.to_resend.first().map(|range| range.start)
+                    && send(name, &stream.kept[&sequence].frame)
+                {
+                    debt.to_resend.remove(only(sequence));
+                    debt.resent_at = Some(now);
+                    self.ledger.stats.resent += 1;
+                }
+            }
+        }
+    }
+
+    /// Gives up deltas until the bounds on age and size hold.
+    pub(crate) fn enforce_bounds(&mut self, now: Instant) {
+        loop {
+            let full = self.ledger.stats.bytes > MAX_BYTES;
+            let oldest = self.streams.iter().filter_map(|(key, stream)| {
+                let (sequence, kept) = stream.kept.first_key_value()?;
+                (full || now - kept.made > MAX_AGE)
+                    .then(|| (stream.lacks_majority(*sequence), kept.made, *key, *sequence))
+            });
+            let Some((lacks_majority, _, key, sequence)) = oldest.min() else { break };
+            self.ledger.stats.abandoned += u64::from(lacks_majority);
+            let stream = self.streams.get_mut(&key).expect("the key was just found");
+            for debt in stream.debts.values_mut() {
+                debt.owed.remove(only(sequence));
+                debt.to_resend.remove(only(sequence));
+            }
+            stream.forget_paid(key, only(sequence), &mut self.ledger);
+        }
+        self.streams.retain(|_, stream| !stream.kept.is_empty());
+    }
+
+    /// The changes that bring the disk up to date. They are taken as made, unless `handle_spool_lost` follows.
+    pub(crate) fn poll_spool(&mut self, now: Instant) -> SpoolChanges {
+        for (&(shard, incarnation), stream) in &mut self.streams {
+            let at_risk = stream.lacking_majority();
+            for range in at_risk.iter() {
+                let due = stream
+                    .kept
+                    .range_mut(range.clone())
+                    .take_while(|(_, kept)| now - kept.made >= SPOOL_AFTER);
+                for (&sequence, kept) in due.filter(|(_, kept)| !kept.spooled) {
+                    kept.spooled = true;
+                    self.ledger.stats.spooled_bytes += kept.frame.0.len();
+                    self.ledger
+                        .changes
+                        .insert
+                        .push((DeltaId { shard, incarnation, sequence }, kept.frame.clone()));
+                }
+            }
+        }
+        std::mem::take(&mut self.ledger.changes)
+    }
+
+    /// A write has failed, so what is on disk is unknown. The next changes rebuild it.
+    pub(crate) fn handle_spool_lost(&mut self) {
+        for kept in self.streams.values_mut().flat_map(|stream| stream.kept.values_mut()) {
+            kept.spooled = false;
+        }
+        self.ledger.stats.spooled_bytes = 0;
+        self.ledger.changes = SpoolChanges { clear: true, ..SpoolChanges::default() };
+    }
+}
+
+impl Stream {
+    fn lacks_majority(&self, sequence: u64) -> bool {
+        2 * self.debts.values().filter(|debt| debt.owed.contains(&sequence)).count() >= self.debts.len()
+    }
+
+    /// Every delta for which `lacks_majority` holds. That can change only where some debt starts or ends.
+    fn lacking_majority(&self) -> RangeSet<u64> {
+        let ranges = self.debts.values().flat_map(|debt| debt.owed.iter());
+        let mut edges: Vec<_> = ranges.flat_map(|range| [range.start, range.end]).collect();
+        edges.sort_unstable();
+        edges.dedup();
+        edges.windows(2).filter(|pair| self.lacks_majority(pair[0])).map(|pair| pair[0]..pair[1]).collect()
+    }
+
+    /// Drops the deltas in `range` that no replica is owed.
+    fn forget_paid(
+        &mut self,
+        (shard, incarnation): (ShardId, Incarnation),
+        range: Range<u64>,
+        ledger: &mut Ledger,
+    ) {
+        let paid =
+            |sequence: &u64, _: &mut Kept| !self.debts.values().any(|debt| debt.owed.contains(sequence));
+        for (sequence, kept) in self.kept.extract_if(range, paid) {
+            ledger.stats.bytes -= kept.frame.0.len() + OVERHEAD_BYTES;
+            if kept.spooled {
+                ledger.stats.spooled_bytes -= kept.frame.0.len();
+                ledger.changes.remove.push(DeltaId { shard, incarnation, sequence });
+            }
+        }
+    }
+}
+
+fn only(sequence: u64) -> Range<u64> {
+    sequence..sequence + 1
+}

@@ -1,0 +1,110 @@
+//! Decides what to read back at the start, and when to write. One write runs at a time, off the event loop.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use floodwall_exporters::Exporters;
+use floodwall_flow::Decoder;
+use floodwall_model::{Instant, Time};
+use floodwall_node::Disk;
+use floodwall_wire::Message;
+
+use crate::collector::Moment;
+use crate::outbox::{Outbox, SpoolChanges};
+use crate::store::{Saved, Store, StoreError};
+
+const BETWEEN_WRITES: Duration = Duration::from_millis(250);
+const AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// Older templates and rates are not used. Routers may have changed since, and a stale rate is a false count.
+const LEARNED_LASTS_MS: i64 = 3_600_000;
+/// They are saved this often even if unchanged, to show that they are current.
+const LEARNED_RENEWED_MS: i64 = 600_000;
+
+type Write = Pin<Box<dyn Future<Output = Result<Store, StoreError>> + Send>>;
+
+pub(crate) struct Saver {
+    disk: Disk,
+    /// `None` during a write and after a failure.
+    store: Option<Store>,
+    write: Option<Write>,
+    next_write: Instant,
+    /// The revision of the decoder that is on disk, and when it was saved.
+    learned: Option<(u64, Time)>,
+}
+
+impl Saver {
+    /// Puts the spool back in `outbox`, and returns the decoder as it was.
+    pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Decoder) {
+        let (store, saved) = match async { Store::open(&disk).await?.load(&disk).await }.await {
+            Ok((store, saved)) => (Some(store), saved),
+            Err(error) => {
+                tracing::error!(%error, "starting without saved templates or spooled deltas");
+                (None, Saved::default())
+            }
+        };
+        for (id, frame) in saved.spool {
+            let age = match frame.decode() {
+                Ok(Message::Delta(delta))
+                    if (delta.incarnation, delta.sequence) == (id.incarnation, id.sequence) =>
+                {
+                    now.time.ms_since(delta.read_at).max(0)
+                }
+                _ => i64::MAX,
+            };
+            outbox.restore(id, frame, Instant(now.instant.0.saturating_sub(age.saturating_mul(1000))));
+        }
+        outbox.enforce_bounds(now.instant);
+
+        let fresh = saved.learned.filter(|(saved_at, _)| now.time.ms_since(*saved_at) < LEARNED_LASTS_MS);
+        let decoder = fresh.map_or(Ok(Decoder::default()), |(_, bytes)| postcard::from_bytes(&bytes));
+        let decoder = decoder.inspect_err(|error| tracing::error!(%error, "the saved templates are damaged"));
+        (
+            Self { disk, store, write: None, next_write: now.instant, learned: None },
+            decoder.unwrap_or_default(),
+        )
+    }
+
+    /// Starts a write, if there is something to write and it is time.
+    pub(crate) fn handle_tick(&mut self, exporters: &Exporters, outbox: &mut Outbox, now: Moment) {
+        if self.write.is_some() || now.instant < self.next_write {
+            return;
+        }
+        self.next_write = now.instant + BETWEEN_WRITES;
+        let decoder = exporters.decoder();
+        let current = self.learned.is_some_and(|(revision, saved_at)| {
+            revision == decoder.revision() && (0..LEARNED_RENEWED_MS).contains(&now.time.ms_since(saved_at))
+        });
+        let learned = (!current).then(|| {
+            self.learned = Some((decoder.revision(), now.time));
+            (now.time, postcard::to_stdvec(decoder).expect("a decoder has a postcard form"))
+        });
+        let spool = outbox.poll_spool(now.instant);
+        if learned.is_none() && spool == SpoolChanges::default() {
+            return;
+        }
+        let (disk, store) = (self.disk.clone(), self.store.take());
+        self.write = Some(Box::pin(async move {
+            let store = match store {
+                Some(store) => store,
+                None => Store::open(&disk).await?,
+            };
+            store.save(&disk, learned, spool).await
+        }));
+    }
+
+    /// Completes when the write in progress does. Dropping the future loses nothing.
+    pub(crate) async fn written(&mut self) -> Result<(), StoreError> {
+        let Some(write) = &mut self.write else { return std::future::pending().await };
+        let result = write.await;
+        self.write = None;
+        self.store = Some(result?);
+        Ok(())
+    }
+
+    /// After a failed write, everything is written afresh, but not at once.
+    pub(crate) fn handle_failure(&mut self, outbox: &mut Outbox, now: Instant) {
+        self.learned = None;
+        self.next_write = now + AFTER_FAILURE;
+        outbox.handle_spool_lost();
+    }
+}

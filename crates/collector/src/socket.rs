@@ -1,0 +1,36 @@
+//! The seam between the collector and its UDP socket.
+
+use std::net::SocketAddr;
+
+use floodwall_model::Instant;
+
+/// A datagram from a router.
+#[derive(Clone, Copy, Debug)]
+pub struct Received<'a> {
+    pub source: SocketAddr,
+    pub payload: &'a [u8],
+    /// When it reached this host, which may be long before it was read.
+    pub arrived: Instant,
+    /// How many datagrams the socket had dropped by then. It wraps.
+    pub drops: u32,
+}
+
+/// The state of a socket's receive queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queue {
+    pub capacity_bytes: u32,
+    /// How many datagrams the socket has dropped so far. It wraps.
+    pub drops: u32,
+}
+
+/// Where the collector's datagrams come from.
+pub trait Socket: Send {
+    fn queue(&mut self) -> Queue;
+
+    /// Hands over a batch of waiting datagrams, oldest first. Returns whether more may be waiting.
+    fn read(&mut self, each: impl FnMut(Received)) -> bool;
+
+    /// Completes when the queue should be read so that it does not overflow. The collector reads it at each
+    /// tick anyway, so this may never complete.
+    fn filling(&mut self) -> impl Future<Output = ()> + Send;
+}

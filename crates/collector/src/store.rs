@@ -1,0 +1,93 @@
+//! The collector's disk: what it has learned of its exporters, and the spool of deltas.
+//!
+//! Nothing here is needed for a right answer. Losing it costs partial windows, so a failing disk is
+//! reported and retried, and never stops the collector.
+
+use std::sync::Arc;
+
+use floodwall_model::Time;
+use floodwall_node::{Disk, DiskError, Frame};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+
+use crate::outbox::{DeltaId, SpoolChanges};
+
+/// The version of the tables below, and of what is encoded in them. Spooled deltas are in the wire format.
+const FORMAT: u32 = 100 * floodwall_wire::VERSION + 1;
+/// When it was saved, and the postcard form of what was learned.
+const LEARNED: TableDefinition<(), (i64, &[u8])> = TableDefinition::new("learned");
+/// Shard, incarnation and sequence number; and the frame.
+const SPOOL: TableDefinition<(u16, u64, u64), &[u8]> = TableDefinition::new("spool");
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StoreError {
+    #[error(transparent)]
+    Open(#[from] DiskError),
+    #[error("the collector's database failed: {0}")]
+    Database(#[from] redb::Error),
+}
+
+/// What an earlier incarnation left.
+#[derive(Default)]
+pub(crate) struct Saved {
+    pub(crate) learned: Option<(Time, Vec<u8>)>,
+    pub(crate) spool: Vec<(DeltaId, Frame)>,
+}
+
+/// An open database. An error consumes it, because redb must be opened again after one.
+pub(crate) struct Store(Arc<Database>);
+
+impl Store {
+    pub(crate) async fn open(disk: &Disk) -> Result<Self, StoreError> {
+        Ok(Self(disk.open("collector", FORMAT).await?))
+    }
+
+    pub(crate) async fn load(self, disk: &Disk) -> Result<(Self, Saved), StoreError> {
+        Ok(disk.offload(move || self.read().map(|saved| (self, saved))).await?)
+    }
+
+    pub(crate) async fn save(
+        self,
+        disk: &Disk,
+        learned: Option<(Time, Vec<u8>)>,
+        spool: SpoolChanges,
+    ) -> Result<Self, StoreError> {
+        Ok(disk.offload(move || self.write(learned, spool).map(|()| self)).await?)
+    }
+
+    fn read(&self) -> Result<Saved, redb::Error> {
+        let transaction = self.0.begin_read()?;
+        // Every write makes both tables.
+        let learned = match transaction.open_table(LEARNED) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(Saved::default()),
+            table => table?.get(())?.map(|entry| (Time(entry.value().0), entry.value().1.to_vec())),
+        };
+        let mut spool = Vec::new();
+        for entry in transaction.open_table(SPOOL)?.iter()? {
+            let (key, frame) = entry?;
+            let (shard, incarnation, sequence) = key.value();
+            spool.push((DeltaId { shard, incarnation, sequence }, Frame(frame.value().to_vec().into())));
+        }
+        Ok(Saved { learned, spool })
+    }
+
+    fn write(&self, learned: Option<(Time, Vec<u8>)>, changes: SpoolChanges) -> Result<(), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        if changes.clear {
+            transaction.delete_table(SPOOL)?;
+        }
+        {
+            let mut table = transaction.open_table(LEARNED)?;
+            if let Some((saved_at, bytes)) = learned {
+                table.insert((), (saved_at.0, bytes.as_slice()))?;
+            }
+            let mut spool = transaction.open_table(SPOOL)?;
+            for (id, frame) in changes.insert {
+                spool.insert((id.shard, id.incarnation, id.sequence), &frame.0[..])?;
+            }
+            for id in changes.remove {
+                spool.remove((id.shard, id.incarnation, id.sequence))?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+}
