@@ -1,0 +1,62 @@
+//! More floods than the routers have room for.
+
+use floodwall_model::{Class, ClassSet};
+use floodwall_rules::*;
+
+use crate::rig::*;
+
+fn with_budget(budget: u32, floods: &[&str]) -> Rig {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.policy.budget = budget);
+    floods.iter().for_each(|target| rig.flood(target, Class::Ntp));
+    rig
+}
+
+#[test]
+fn the_closest_neighbours_share_a_rule_so_that_a_new_flood_gets_its_own() {
+    let rig = with_budget(3, &["10.0.0.4/32", "10.0.0.6/32", "10.0.0.200/32", "2001:db8::1/128"]);
+    assert_eq!(rig.targets(), ["10.0.0.4/30", "10.0.0.200/32", "2001:db8::1/128"]);
+    let replaced = EndedBy::Replaced(rig.rule("10.0.0.4/30").id().clone());
+    assert_eq!(rig.ledger.history().filter(|rule| rule.ending.as_ref().unwrap().by == replaced).count(), 2);
+}
+
+#[test]
+fn a_cover_answers_every_flood_inside_it_and_widens_for_them() {
+    let mut rig = with_budget(1, &["10.0.0.4/32", "10.0.0.7/32"]);
+    rig.replan(|plan| plan.policy.budget = 10);
+    rig.flood("10.0.0.5/32", Class::Syn);
+    assert_eq!(rig.targets(), ["10.0.0.4/30"]);
+    assert_eq!(rig.rule("10.0.0.4/30").filter.classes, ClassSet::from_iter([Class::Ntp, Class::Syn]));
+}
+
+#[test]
+fn a_cover_is_held_by_one_hosts_flood_and_not_by_innocent_traffic() {
+    let mut rig = with_budget(1, &["10.0.0.4/32", "10.0.0.200/32"]);
+    assert_eq!(rig.lasts(&Second::quiet().dropped([Some(2 * LIMIT), Some(0)])), None);
+    assert!(matches!(rig.lasts(&Second::seen(&[(Class::Tcp, 5 * LIMIT)])), Some(60..=64)));
+}
+
+#[test]
+fn a_flood_with_no_neighbour_raises_an_alert_and_is_blocked_when_room_is_made() {
+    for stranger in ["10.0.1.129/32", "10.0.3.1/32"] {
+        let mut rig = with_budget(1, &["10.0.1.127/32", stranger]);
+        assert_eq!(rig.unblocked(stranger), Some(Origin::Alert(Unblocked::Budget)));
+        rig.apply(withdraw(&rig.rule("10.0.1.127/32"), 0)).unwrap();
+        rig.pass(1, &Second::quiet());
+        rig.flood(stranger, Class::Ntp);
+        assert_eq!((rig.targets(), rig.unblocked(stranger)), (vec![stranger.into()], None));
+    }
+}
+
+#[test]
+fn a_cover_takes_in_neither_an_operators_rule_nor_a_suppressed_target() {
+    let mut rig = with_budget(1, &[]);
+    rig.apply(block("10.0.0.4/32")).unwrap();
+    rig.flood("10.0.0.5/32", Class::Ntp);
+    assert_eq!(rig.targets(), ["10.0.0.4/32"]);
+
+    rig.apply(withdraw(&rig.rule("10.0.0.4/32"), 600)).unwrap();
+    rig.flood("10.0.0.1/32", Class::Ntp);
+    rig.flood("10.0.0.7/32", Class::Ntp);
+    assert_eq!(rig.targets(), ["10.0.0.1/32"]);
+}

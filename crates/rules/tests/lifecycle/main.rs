@@ -1,0 +1,8 @@
+//! The life of rules on one controller, with time that the tests turn by hand.
+
+mod budget;
+mod operator;
+mod quiet;
+mod replication;
+mod rig;
+mod start;

@@ -1,0 +1,182 @@
+//! When a rule goes, and what holds it.
+
+use floodwall_model::{Action, Class, ClassLimit, Role};
+use floodwall_rules::{Decider, Held};
+
+use crate::rig::*;
+
+#[track_caller]
+fn assert_goes_on_time(rig: &mut Rig, second: &Second) {
+    let lasted = rig.lasts(second);
+    assert!(matches!(lasted, Some(60..=64)), "lasted {lasted:?} s");
+}
+
+#[track_caller]
+fn assert_held(rig: &mut Rig, second: &Second) -> Held {
+    assert_eq!(rig.lasts(second), None);
+    rig.views()[0].held.clone().unwrap()
+}
+
+#[test]
+fn a_rule_goes_after_sixty_quiet_seconds() {
+    assert_goes_on_time(&mut Rig::flooded(), &Second::seen(&[(Class::Udp, 500), (Class::Tcp, 499)]));
+}
+
+#[test]
+fn a_pulse_restarts_the_count_even_in_the_last_second() {
+    for pulse in [Second::seen(&[(Class::Udp, 1500)]), Second::quiet().dropped([Some(1500), Some(0)])] {
+        let mut rig = Rig::flooded();
+        rig.pass(60, &Second::quiet());
+        rig.pass(1, &pulse);
+        assert_goes_on_time(&mut rig, &Second::quiet());
+    }
+}
+
+#[test]
+fn drops_that_are_not_exported_hold_the_rule_and_edges_add_up() {
+    let mut rig = Rig::flooded();
+    assert_eq!(assert_held(&mut rig, &Second::quiet().dropped([Some(600), Some(600)])), Held::Flood);
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
+fn traffic_both_exported_and_dropped_counts_once_and_unmatched_traffic_adds() {
+    let drops = [Some(800), Some(0)];
+    assert_goes_on_time(&mut Rig::flooded(), &Second::seen(&[(Class::Udp, 800)]).dropped(drops));
+    assert_held(&mut Rig::flooded(), &Second::seen(&[(Class::Tcp, 300)]).dropped(drops));
+}
+
+#[test]
+fn what_a_rate_limit_lets_through_adds_to_what_it_drops() {
+    let mut rig = Rig::flooded();
+    let row =
+        floodwall_model::Row { action: Action::RateLimit { bps: 600_000 }, ..row("acme", "10.0.0.0/16") };
+    rig.replan(|plan| plan.customers = vec![row].into());
+    assert_held(&mut rig, &Second::seen(&[(Class::Udp, 750)]).dropped([Some(750), Some(0)]));
+}
+
+#[test]
+fn a_limit_on_one_class_holds_its_rule_below_the_hosts_limit() {
+    let mut rig = Rig::new();
+    let mut row = row("acme", "10.0.0.0/16");
+    row.limits.by_class = vec![ClassLimit { classes: Class::Syn.into(), limit: limit(100) }];
+    rig.replan(|plan| plan.customers = vec![row].into());
+    rig.flood(VICTIM, Class::Syn);
+    assert_held(&mut rig, &Second::quiet().dropped([Some(200), Some(0)]));
+    assert_goes_on_time(&mut rig, &Second::seen(&[(Class::Tcp, 800)]).dropped([Some(50), Some(0)]));
+}
+
+#[test]
+fn what_is_missing_holds_a_rule_only_if_it_could_hide_the_flood() {
+    assert_goes_on_time(&mut Rig::flooded(), &Second::seen(&[(Class::Tcp, 300)]).missing(50));
+    let held = assert_held(&mut Rig::flooded(), &Second::quiet().missing(2000));
+    assert_eq!(held.to_string(), "what is missing could hide the flood: collector-3 (down)");
+}
+
+#[test]
+fn a_shard_that_says_nothing_holds_the_rule() {
+    let silent = Second { replicas: [None, None, None], ..Second::quiet() };
+    assert_eq!(assert_held(&mut Rig::flooded(), &silent), Held::NoReading);
+}
+
+#[test]
+fn one_well_informed_replica_is_enough_but_none_can_talk_a_flood_away() {
+    let (blind, loud) =
+        (Told { seen: vec![], allowance: 5000 }, Told { seen: vec![(Class::Udp, 2000)], allowance: 0 });
+    let with =
+        |other: Told| Second { replicas: [Some(Told::default()), Some(other), None], ..Second::quiet() };
+    assert_goes_on_time(&mut Rig::flooded(), &with(blind));
+    assert_held(&mut Rig::flooded(), &with(loud));
+}
+
+#[test]
+fn a_blind_second_breaks_the_run_unless_its_records_arrive_after_all() {
+    for (arrives, left) in [(false, 30..=34), (true, 0..=4)] {
+        let mut rig = Rig::flooded();
+        rig.pass(29, &Second::quiet());
+        let blind = rig.now.epoch();
+        rig.pass(1, &Second::quiet().missing(2000));
+        rig.pass(30, &Second::quiet());
+        if arrives {
+            rig.send_readings(blind, &Second::quiet());
+        }
+        assert!(left.contains(&rig.lasts(&Second::quiet()).unwrap()), "arrives: {arrives}");
+    }
+}
+
+#[test]
+fn a_late_record_that_makes_an_old_second_loud_restarts_the_count_from_there() {
+    let mut rig = Rig::flooded();
+    rig.pass(50, &Second::quiet());
+    rig.send_readings(rig.now.epoch() - 21, &Second::seen(&[(Class::Udp, 2000)]));
+    assert_eq!(rig.lasts(&Second::quiet()), Some(42));
+}
+
+#[test]
+fn a_silent_edge_holds_the_rule_only_if_it_carried_the_flood() {
+    let flooded = || {
+        let mut rig = Rig::flooded();
+        rig.pass(5, &Second::quiet().dropped([Some(2000), Some(10)]));
+        rig
+    };
+    assert_goes_on_time(&mut flooded(), &Second::quiet().dropped([Some(0), None]));
+
+    let (mut rig, without_carrier) = (flooded(), Second::quiet().dropped([None, Some(0)]));
+    assert_eq!(assert_held(&mut rig, &without_carrier), Held::SilentEdges(vec!["edge-0".into()]));
+    assert_held(&mut rig, &without_carrier);
+    rig.replan(|plan| {
+        plan.members.retain(|member| member.role != Role::Enforcer || &*member.name != "edge-0")
+    });
+    assert!(rig.lasts(&without_carrier).is_some(), "retiring the edge releases the rule");
+}
+
+#[test]
+fn an_edge_that_was_down_before_the_flood_holds_nothing() {
+    let (mut rig, without) = (Rig::new(), Second::quiet().dropped([Some(0), None]));
+    rig.pass(4, &without);
+    rig.flood(VICTIM, Class::Udp);
+    assert_goes_on_time(&mut rig, &without);
+}
+
+#[test]
+fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
+    let mut rig = Rig::flooded();
+    rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
+    rig.decider = Decider::default();
+    let without = Second::quiet().dropped([None, Some(0)]);
+    assert_eq!(assert_held(&mut rig, &without), Held::SilentEdges(vec!["edge-0".into()]));
+    assert!(rig.lasts(&without).is_some());
+}
+
+#[test]
+fn a_restarted_controller_counts_from_its_own_start() {
+    let mut rig = Rig::flooded();
+    rig.pass(50, &Second::quiet());
+    rig.decider = Decider::default();
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
+fn a_step_in_true_time_does_not_shorten_the_hold() {
+    for step in [-3600, -30, 45, 3600] {
+        let mut rig = Rig::flooded();
+        rig.pass(20, &Second::quiet());
+        let before = rig.now.epoch();
+        rig.now = rig.now.plus_ms(step * 1000);
+        // Replicas may well call the seconds that were skipped empty.
+        (before - 2..rig.now.epoch()).for_each(|epoch| rig.send_readings(epoch, &Second::quiet()));
+        assert_goes_on_time(&mut rig, &Second::quiet());
+    }
+}
+
+#[test]
+fn a_flood_that_keeps_returning_is_held_longer_until_it_stays_away() {
+    let mut rig = Rig::new();
+    let mut holds = Vec::new();
+    for pause in [1, 1, 1, 1, 1, 301] {
+        rig.pass(pause, &Second::quiet());
+        rig.flood(VICTIM, Class::Udp);
+        holds.push(rig.lasts(&Second::quiet()).unwrap() / 10 * 10);
+    }
+    assert_eq!(holds, [60, 120, 240, 480, 480, 60]);
+}

@@ -1,0 +1,274 @@
+//! A leader whose proposals commit at once, with three replicas and two edges.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwall_model::*;
+use floodwall_rules::*;
+use floodwall_wire::delta::Detail;
+use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
+use floodwall_wire::evidence::{Evidence, Reading};
+use ipnet::IpNet;
+
+pub(crate) const VICTIM: &str = "10.0.0.7/32";
+/// The limit on a host, in packets a second.
+pub(crate) const LIMIT: u64 = 1000;
+
+pub(crate) fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+pub(crate) fn packets(packets: u64) -> Volume {
+    Volume { packets, bytes: packets * 100 }
+}
+
+pub(crate) fn limit(pps: u64) -> Limit {
+    Limit { pps, bps: u64::MAX }
+}
+
+pub(crate) fn row(customer: &str, prefix: &str) -> Row {
+    let limits = Limits {
+        host: limit(LIMIT),
+        subnet: limit(10 * LIMIT),
+        prefix: limit(100 * LIMIT),
+        by_class: vec![],
+    };
+    Row {
+        customer: customer.into(),
+        prefix: net(prefix),
+        limits,
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    }
+}
+
+pub(crate) fn rows() -> Vec<Row> {
+    vec![
+        row("acme", "10.0.0.0/16"),
+        row("bolt", "10.0.1.128/25"),
+        row("acme", "10.0.2.0/25"),
+        row("bolt", "2001:db8::/32"),
+    ]
+}
+
+pub(crate) fn block(target: &str) -> Command {
+    let (by, comment) = ("operator".into(), String::new());
+    Command::Block(Block { target: net(target), classes: ClassSet::ALL, action: None, by, comment })
+}
+
+pub(crate) fn withdraw(rule: &Rule, suppress_seconds: u32) -> Command {
+    let (by, comment) = ("operator".into(), String::new());
+    Command::Withdraw(Withdrawal { id: rule.id().clone(), suppress_seconds, by, comment })
+}
+
+/// What replicas and edges say about every ruled target in a second. `None` is silence.
+#[derive(Clone)]
+pub(crate) struct Second {
+    pub(crate) replicas: [Option<Told>; 3],
+    pub(crate) edges: [Option<u64>; 2],
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Told {
+    pub(crate) seen: Vec<(Class, u64)>,
+    pub(crate) allowance: u64,
+}
+
+impl Second {
+    pub(crate) fn quiet() -> Self {
+        Self::seen(&[])
+    }
+
+    pub(crate) fn seen(seen: &[(Class, u64)]) -> Self {
+        let told = Some(Told { seen: seen.to_vec(), allowance: 0 });
+        Self { replicas: [told.clone(), told.clone(), told], edges: [Some(0); 2] }
+    }
+
+    pub(crate) fn missing(mut self, allowance: u64) -> Self {
+        self.replicas.iter_mut().flatten().for_each(|told| told.allowance = allowance);
+        self
+    }
+
+    pub(crate) fn dropped(self, edges: [Option<u64>; 2]) -> Self {
+        Self { edges, ..self }
+    }
+}
+
+pub(crate) struct Rig {
+    pub(crate) ledger: Ledger,
+    pub(crate) decider: Decider,
+    pub(crate) plan: Plan,
+    pub(crate) now: Time,
+    instant: Instant,
+    /// The seconds whose readings are on their way.
+    late: BTreeMap<Epoch, Second>,
+}
+
+macro_rules! context {
+    ($rig:expr) => {
+        Context { ledger: &$rig.ledger, plan: &$rig.plan, now: $rig.now, instant: $rig.instant }
+    };
+}
+
+impl Rig {
+    pub(crate) fn new() -> Self {
+        let edge = |name: &str| Member {
+            name: name.into(),
+            role: Role::Enforcer,
+            peer: String::new(),
+            http: String::new(),
+            shard: None,
+        };
+        let members = vec![edge("edge-0"), edge("edge-1")];
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: rows().into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let (ledger, decider, late) = Default::default();
+        let mut rig = Self { ledger, decider, plan, now: Time(1_800_000_000_000), instant: Instant(1), late };
+        rig.pass(5, &Second::quiet());
+        rig
+    }
+
+    /// A rig with a rule against UDP to the victim.
+    pub(crate) fn flooded() -> Self {
+        let mut rig = Self::new();
+        rig.flood(VICTIM, Class::Udp);
+        rig
+    }
+
+    pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Plan)) {
+        edit(&mut self.plan);
+        self.plan.version += 1;
+        self.ledger.apply_plan(&self.plan, self.now);
+    }
+
+    pub(crate) fn apply(&mut self, command: Command) -> Result<Option<Arc<Rule>>, Refusal> {
+        self.ledger.apply(&command, self.now, &self.plan)
+    }
+
+    /// Fresh proof of a flood at twice a host's limit, from a replica that knows the rules.
+    pub(crate) fn crossing(&self, target: &str, class: Class) -> Crossing {
+        let matched = self.ledger.rule(net(target)).map_or(ClassSet::NONE, |rule| rule.filter.classes);
+        Crossing {
+            target: net(target),
+            level: Level::Host,
+            limit: ClassLimit { classes: ClassSet::ALL, limit: limit(LIMIT) },
+            span_end: self.now,
+            traffic: vec![(class, packets(2 * LIMIT))],
+            matched,
+            classes: matched | class.into(),
+            arrived_at: self.now,
+            detected_at: self.now,
+        }
+    }
+
+    pub(crate) fn hear(&mut self, crossing: Crossing) {
+        self.decider.handle_evidence(
+            &"replica-0".into(),
+            Evidence::Crossings(vec![crossing]),
+            context!(self),
+        );
+    }
+
+    pub(crate) fn flood(&mut self, target: &str, class: Class) {
+        self.hear(self.crossing(target, class));
+        self.lead();
+    }
+
+    pub(crate) fn lead(&mut self) {
+        for command in self.decider.poll_commands(context!(self)) {
+            self.apply(command).unwrap();
+        }
+    }
+
+    pub(crate) fn provisional(&mut self) -> Vec<Filter> {
+        self.decider.poll_provisional(context!(self)).map_or(Vec::new(), |provisional| provisional.filters)
+    }
+
+    pub(crate) fn rule(&self, target: &str) -> Arc<Rule> {
+        self.ledger.rule(net(target)).unwrap_or_else(|| panic!("no rule on {target}")).clone()
+    }
+
+    pub(crate) fn targets(&self) -> Vec<String> {
+        self.ledger.filters().map(|filter| filter.target.to_string()).collect()
+    }
+
+    pub(crate) fn unblocked(&self, target: &str) -> Option<Origin> {
+        self.ledger.alert(net(target)).map(|alert| alert.origin.clone())
+    }
+
+    pub(crate) fn views(&self) -> Vec<RuleView> {
+        self.decider.rules(context!(self))
+    }
+
+    pub(crate) fn edge_views(&self, rule: &Rule) -> Vec<EdgeView> {
+        self.decider.edges(rule, context!(self))
+    }
+
+    /// Edges report a second as it ends, and replicas two seconds later.
+    pub(crate) fn pass(&mut self, seconds: u32, second: &Second) {
+        for _ in 0..seconds {
+            let epoch = self.now.epoch();
+            for _ in 0..10 {
+                self.decider.handle_tick(context!(self));
+                self.lead();
+                self.now = self.now.plus_ms(100);
+                self.instant = self.instant + std::time::Duration::from_millis(100);
+            }
+            self.report_drops(epoch, second);
+            self.late.insert(epoch, second.clone());
+            if let Some(earlier) = self.late.remove(&(epoch - 2)) {
+                self.send_readings(epoch - 2, &earlier);
+            }
+        }
+    }
+
+    /// For how many more whole seconds like this one a rule stays in force, if under ten minutes.
+    pub(crate) fn lasts(&mut self, second: &Second) -> Option<u32> {
+        (0..600).find(|_| {
+            self.pass(1, second);
+            self.ledger.rules().len() == 0
+        })
+    }
+
+    pub(crate) fn send_readings(&mut self, epoch: Epoch, second: &Second) {
+        for (index, told) in second.replicas.iter().enumerate() {
+            let Some(told) = told else { continue };
+            let lacking =
+                Missing { kind: MissingKind::Collector, name: "collector-3".into(), reason: "down".into() };
+            let readings = self.ledger.filters().map(|filter| Reading {
+                target: filter.target,
+                seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
+                allowance: Some(packets(told.allowance)),
+                missing: Vec::from_iter((told.allowance > 0).then(|| lacking.clone())),
+                detail: Detail {
+                    source_ports: told.seen.iter().map(|(_, count)| (123, packets(*count))).collect(),
+                    ..Detail::default()
+                },
+            });
+            let evidence = Evidence::Readings { epoch, readings: readings.collect() };
+            self.decider.handle_evidence(&format!("replica-{index}").into(), evidence, context!(self));
+        }
+    }
+
+    fn report_drops(&mut self, epoch: Epoch, second: &Second) {
+        for (index, count) in second.edges.iter().enumerate() {
+            let Some(dropped) = count.map(packets) else { continue };
+            let filters = self.ledger.filters().map(|filter| Dropped {
+                target: filter.target,
+                rate: dropped,
+                added: dropped,
+            });
+            let drops = Some(Drops { epoch, filters: filters.filter(|_| dropped != Volume::ZERO).collect() });
+            let report =
+                EdgeReport { installed: vec![(self.ledger.version(), self.now)], drops, trouble: None };
+            self.decider.handle_edge(&format!("edge-{index}").into(), &report, context!(self));
+        }
+    }
+}
