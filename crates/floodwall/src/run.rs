@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use floodwall_config::Config;
+use floodwall_config::{Config, Node};
 use floodwall_model::Role;
+use floodwall_node::{http, process};
 use nix::sys::signal::Signal;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.
@@ -22,6 +23,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
     die_with_parent()?;
     let config = Config::load(&args.dir)?;
     let node = config.node(&args.node)?;
+    process::init_logging();
+    process::block_on(node.role, serve(&config, node))
+}
+
+async fn serve(config: &Config, node: &Node) -> Result<()> {
+    let credentials = config.secrets().credentials(node)?;
+    let env = process::start(process::Settings {
+        me: node.member(),
+        members: config.members(),
+        credentials: credentials.clone(),
+        data_dir: config.data_dir(&node.name),
+        peer_listen: node.peer_listen(),
+    })
+    .await?;
+    let monitor = env.monitor.clone();
+    let serve_http = |routes| http::serve(node.http_listen(), &credentials, monitor, routes);
     match node.role {
         Role::Collector => bail!("this build has no collector"),
 
@@ -29,7 +46,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
         Role::Controller => bail!("this build has no controller"),
 
-        Role::Enforcer => bail!("this build has no enforcer"),
+        Role::Enforcer => {
+            let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
+            serve_http(config.secrets().tokens()?.protect(edge.routes())).await?;
+            match run.await {}
+        }
     }
 }
 
