@@ -20,8 +20,15 @@ pub(crate) struct Unanswered {
 }
 
 impl Unanswered {
-    pub(crate) fn handle_sent(&mut self, crossings: &[Crossing], now: Instant) {
-        self.crossings.extend(crossings.iter().map(|crossing| (crossing.target, (crossing.clone(), now))));
+    /// Notes crossings that are about to be sent. One that only renews an unanswered one keeps the time at
+    /// which that was first proved.
+    pub(crate) fn handle_found(&mut self, crossings: &mut [Crossing], now: Instant) {
+        for crossing in crossings {
+            if let Some((earlier, _)) = self.crossings.get(&crossing.target) {
+                crossing.detected_at = crossing.detected_at.min(earlier.detected_at);
+            }
+            self.crossings.insert(crossing.target, (crossing.clone(), now));
+        }
     }
 
     /// A crossing is answered, or out of date, once its target's rule is not the one that it was judged under.

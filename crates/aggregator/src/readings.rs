@@ -175,9 +175,7 @@ fn read(
 ) -> Reading {
     let seen = traffic.reading(target, epoch);
     watch.raise_peaks(&seen.collectors);
-    if watch.first_read.is_some_and(|first| first <= epoch) {
-        watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window.is_pending());
-    }
+    watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
     let (allowance, missing) = allowance(watch, window, sources);
     Reading { target, seen: seen.classes, allowance, missing, detail: watch.take_detail(epoch) }
 }

@@ -202,10 +202,10 @@ impl Replica {
     pub fn detect(&mut self, now: Now) {
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let heard = collectors.iter().filter_map(|id| self.streams.seen_through(*id, now.instant));
-        let crossings = self.windows.live.poll_crossings(now.time, heard.min().unwrap_or(now.time));
+        let mut crossings = self.windows.live.poll_crossings(now.time, heard.min().unwrap_or(now.time));
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(crossings.len() as u64);
-            self.unanswered.handle_sent(&crossings, now.instant);
+            self.unanswered.handle_found(&mut crossings, now.instant);
             self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
         }
     }

@@ -14,7 +14,7 @@ use floodwall_wire::replica::{FloodShares, Share};
 use ipnet::IpNet;
 
 use crate::streams::{CollectorId, Streams, Unclosed};
-use crate::window::Lack;
+use crate::window::{Lack, Window};
 
 /// How many settled seconds the estimate of late traffic looks back on.
 const LATE_SAMPLES: usize = 5;
@@ -27,7 +27,7 @@ pub(crate) struct Watch {
     /// False if the rule is older than this replica and all that it has learned from.
     witnessed: bool,
     shares: BTreeMap<CollectorId, Share>,
-    /// The first reading of each second that was still open then.
+    /// The first reading of each second since the rule.
     first_readings: BTreeMap<Epoch, Volume>,
     /// For the last few settled seconds, how much arrived after the first reading.
     late: VecDeque<Volume>,
@@ -106,18 +106,20 @@ impl Watch {
         }
     }
 
-    /// Notes a reading, to learn how much of this flood comes from slow exporters.
-    pub(crate) fn note_reading(&mut self, epoch: Epoch, seen: Volume, pending: bool) {
-        if pending {
-            self.first_readings.entry(epoch).or_insert(seen);
+    /// Notes a reading, to learn how much of this flood comes from slow exporters. A second from before the
+    /// rule tells that only if it is revised, as when an exporter has just turned slow.
+    pub(crate) fn note_reading(&mut self, epoch: Epoch, seen: Volume, window: &Window) {
+        let first = if self.first_read.is_some_and(|first| first <= epoch) {
+            *self.first_readings.entry(epoch).or_insert(seen)
+        } else if window.revised {
+            Volume::ZERO
+        } else {
+            return;
+        };
+        if window.is_pending() {
             return;
         }
-        let late = match self.first_readings.remove(&epoch) {
-            Some(first) => seen.zip(first, u64::saturating_sub),
-            None if self.first_readings.is_empty() => Volume::ZERO,
-            None => return,
-        };
-        self.late.push_back(late);
+        self.late.push_back(seen.zip(first, u64::saturating_sub));
         if self.late.len() > LATE_SAMPLES {
             self.late.pop_front();
         }
