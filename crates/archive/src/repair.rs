@@ -102,9 +102,13 @@ mod tests {
 
     const DAY: Epoch = 86_400;
 
+    fn only(range: Range<Epoch>) -> RangeSet<Epoch> {
+        std::iter::once(range).collect()
+    }
+
     #[test]
     fn minutes_past_the_retention_expire() {
-        let saved = RangeSet::from_iter([0..31 * DAY]);
+        let saved = only(0..31 * DAY);
         assert_eq!(expiry(&saved, 30, Time::start_of(31 * DAY + 5)), DAY);
     }
 
@@ -119,13 +123,13 @@ mod tests {
 
     #[test]
     fn a_clock_that_jumps_back_deletes_nothing() {
-        let saved = RangeSet::from_iter([100 * DAY..140 * DAY]);
+        let saved = only(100 * DAY..140 * DAY);
         assert!(expiry(&saved, 30, Time::start_of(50 * DAY)) < 100 * DAY);
     }
 
     #[test]
     fn what_has_expired_here_is_not_fetched_again() {
-        let (ours, theirs) = (RangeSet::from_iter([120..180]), RangeSet::from_iter([0..300]));
+        let (ours, theirs) = (only(120..180), only(0..300));
         assert_eq!(lacking(&ours, &theirs, 60).collect::<Vec<_>>(), [240, 180, 60]);
     }
 }
