@@ -42,7 +42,11 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     match node.role {
         Role::Collector => bail!("this build has no collector"),
 
-        Role::Aggregator => bail!("this build has no aggregator"),
+        Role::Aggregator => {
+            serve_http(axum::Router::new()).await?;
+            floodwall_aggregator::run(env).await;
+            Ok(())
+        }
 
         Role::Controller => bail!("this build has no controller"),
 
