@@ -41,7 +41,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, CertError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let cert_pem = Self::params().self_signed(&key)?.pem();
         Ok(Self { cert_pem, issuer: Issuer::new(Self::params(), key) })
     }
@@ -70,7 +70,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let cert_pem = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Credentials { authority_pem: self.cert_pem(), cert_pem, key_pem: key.serialize_pem() })
     }
@@ -141,6 +141,11 @@ impl Credentials {
     fn key(&self) -> Result<PrivateKeyDer<'static>, pem::Error> {
         PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
     }
+}
+
+/// rcgen's default is P-384, whose handshakes ring takes several milliseconds over.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]

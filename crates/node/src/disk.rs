@@ -84,6 +84,13 @@ fn open_stamped(storage: &dyn Storage, name: &str, format: u32) -> Result<(Datab
 /// The result of [`Disk::offload`]. It never comes if the node stops before the work has run.
 pub struct Offloaded<T>(Option<oneshot::Receiver<T>>);
 
+impl<T> Offloaded<T> {
+    /// The result, if the work has ended.
+    pub(crate) fn try_take(&mut self) -> Option<T> {
+        self.0.as_mut()?.try_recv().ok().inspect(|_| self.0 = None)
+    }
+}
+
 impl<T> Future for Offloaded<T> {
     type Output = T;
 

@@ -125,6 +125,9 @@ impl Uplink {
         while self.ready.is_empty() {
             if self.reporter.is_due() {
                 self.report();
+            } else if let Some(decoded) = self.fetcher.try_decoded() {
+                self.fetcher.handle_decoded(decoded);
+                self.poll_plans();
             } else {
                 let event = self.env.inbox.try_recv()?;
                 self.handle_event(event);

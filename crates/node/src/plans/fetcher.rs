@@ -82,6 +82,10 @@ impl Fetcher {
         }
     }
 
+    pub(crate) fn try_decoded(&mut self) -> Option<Decoded> {
+        self.decoding.as_mut()?.try_take()
+    }
+
     pub(crate) fn handle_decoded(&mut self, (digest, bytes, plan): Decoded) {
         self.decoding = None;
         match plan {

@@ -7,8 +7,8 @@ mod tls;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use floodwall_model::{Member, NodeName, Role};
 use rand::SeedableRng;
@@ -28,6 +28,8 @@ const CONTROLLER_THREADS: usize = 4;
 const BLOCKING_THREADS: usize = 16;
 /// How long writes that are under way get to finish when a node is told to stop.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
+/// The most that an aggregator delays a message to read it together with others.
+const NAP: Duration = Duration::from_millis(2);
 const DEFAULT_LOG: &str = "info,openraft=error";
 
 /// What a process needs to become a node.
@@ -88,6 +90,9 @@ pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Resul
         builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(CONTROLLER_THREADS);
     }
+    if role == Role::Aggregator {
+        builder.on_thread_park(nap_between_polls());
+    }
     let runtime = builder.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
@@ -103,6 +108,18 @@ pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Resul
     });
     runtime.shutdown_timeout(STOP_PATIENCE);
     outcome
+}
+
+/// Waking a thread costs sender and receiver more than the message that wakes it, and an aggregator gets
+/// thousands a second. So it goes to wait on its sockets at most once in [`NAP`], and what arrives while it
+/// naps wakes nobody. When it is idle or has work queued, it does not nap.
+fn nap_between_polls() -> impl Fn() + Send + Sync {
+    let last_poll = Mutex::new(Instant::now());
+    move || {
+        let mut last_poll = last_poll.lock().unwrap();
+        std::thread::sleep(NAP.saturating_sub(last_poll.elapsed()));
+        *last_poll = Instant::now();
+    }
 }
 
 /// Logs to standard error. `FLOODWALL_LOG` sets the levels, as in `warn,floodwall_node=debug`, and
