@@ -176,3 +176,32 @@ async fn wiped_member_gets_a_snapshot_and_the_whole_cluster_restarts_from_snapsh
     cluster.start_all().await;
     assert_eq!(cluster.read_soon(wiped).await, numbers);
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_that_heard_from_everyone_keeps_the_highest_ballot_when_its_holder_dies() {
+    let mut cluster = Cluster::running(3).await;
+    let [deposed, ..] = cluster.roles::<3>().await;
+    cluster.world.isolate(deposed);
+    sleep(Duration::from_secs(2)).await;
+    let [leader, x, y] = cluster.roles().await;
+    let wiped = if x == deposed { y } else { x };
+    cluster.push(leader, 1).await.unwrap();
+    cluster.kill(leader);
+    cluster.kill(wiped);
+    cluster.world.heal();
+    cluster.world.cut(leader, deposed);
+    cluster.world.cut(deposed, leader);
+    cluster.start_from(wiped, DiskImage::default()).await;
+    sleep(Duration::from_secs(2)).await;
+
+    // The leader's machine runs just long enough to give its account.
+    cluster.start(leader).await;
+    while cluster.members[wiped].charter().is_none() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.kill(leader);
+    cluster.assert_all_wait().await;
+    cluster.world.heal();
+    cluster.start(leader).await;
+    assert_eq!(cluster.read_soon(deposed).await, [1]);
+}
