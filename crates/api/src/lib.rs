@@ -97,7 +97,7 @@ impl Aggregators for Handle {
     }
 
     fn plans(&self) -> Option<Plans> {
-        Handle::plans(self)
+        Some(self.plans_or_files())
     }
 
     fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {

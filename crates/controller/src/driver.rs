@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::{Instant, Plans, Role};
+use floodwall_model::{Instant, Plans, Role, Time};
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_rules::{Command, Decider};
 use floodwall_wire::Message;
@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::metrics::{Detail, Metrics};
 use crate::state::{Change, Proposal, State};
-use crate::{Files, Handle, files};
+use crate::{Handle, files};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -32,14 +32,14 @@ pub(crate) async fn run(
     handle: Handle,
     downlink: Downlink,
     member: impl Future<Output = Stopped> + Send + 'static,
-    files: Files,
+    files_written_at: Time,
 ) -> Stopped {
     // In a task of its own, so that heartbeats take turns with evidence. It ends when the set is dropped.
     let mut tasks = JoinSet::new();
     tasks.spawn(member);
     let mut driver = Driver::new(handle.clone(), downlink);
     let mut ticker = handle.0.clock.ticker(TICK);
-    let mut report = std::pin::pin!(files::report(&handle, files).fuse());
+    let mut report = std::pin::pin!(files::report(&handle, files_written_at).fuse());
     loop {
         let may_act = tokio::select! {
             biased;

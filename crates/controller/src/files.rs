@@ -22,13 +22,11 @@ pub struct Files {
 }
 
 /// Returns once the controller has caught up and its files have had their say.
-pub(crate) async fn report(handle: &Handle, Files { plan, written_at }: Files) {
+pub(crate) async fn report(handle: &Handle, written_at: Time) {
     let shared = &handle.0;
     let (consensus, me) = (&shared.consensus, &shared.me);
-    let draft = shared.disk.offload({
-        let plan = plan.clone();
-        move || Draft::new(plan, written_at)
-    });
+    let plan = shared.configured.clone();
+    let draft = shared.disk.offload(move || Draft::new(Plan::clone(&plan), written_at));
     while consensus.barrier().await.is_err() || !shared.clock.is_synced() {
         sleep(RETRY_AFTER).await;
     }
@@ -36,7 +34,7 @@ pub(crate) async fn report(handle: &Handle, Files { plan, written_at }: Files) {
     let clock_error_ms = shared.roster.get(me).map_or(0, |health| health.clock_error_ms);
     draft.source.written_at = written_at.plus_ms(-clock_error_ms).min(handle.now());
 
-    let objection = consensus.charter().and_then(|charter| charter.objection(&plan));
+    let objection = consensus.charter().and_then(|charter| charter.objection(&shared.configured));
     if let Some(why) = &objection {
         tracing::error!("the configuration is not used: {why}");
     }

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub(crate) queries: Calls<Reply>,
     /// The plans that this controller has handed out.
     pub(crate) plans: watch::Sender<Option<Plans>>,
+    /// What the files said when this controller started.
+    pub(crate) configured: Arc<Plan>,
     state: watch::Receiver<State>,
     decider: Mutex<Decider>,
 }
@@ -45,7 +47,7 @@ pub(crate) struct Shared {
 pub struct Handle(pub(crate) Arc<Shared>);
 
 impl Handle {
-    pub(crate) fn new(downlink: &mut Downlink, consensus: Consensus<State>) -> Self {
+    pub(crate) fn new(downlink: &mut Downlink, consensus: Consensus<State>, configured: Arc<Plan>) -> Self {
         let roster = downlink.roster();
         let env = &mut downlink.env;
         Self(Arc::new(Shared {
@@ -58,6 +60,7 @@ impl Handle {
             roster,
             queries: Calls::new(env.rng.random()),
             plans: watch::Sender::default(),
+            configured,
             decider: Mutex::default(),
         }))
     }
@@ -74,6 +77,12 @@ impl Handle {
     /// The committed plans. `None` until this controller has caught up.
     pub fn plans(&self) -> Option<Plans> {
         self.0.plans.borrow().clone()
+    }
+
+    /// The committed plans, or until this controller has caught up, what its own files say. That is enough
+    /// to find the replicas of a saved minute, which needs no leader.
+    pub fn plans_or_files(&self) -> Plans {
+        self.plans().unwrap_or_else(|| Plans::new(self.0.configured.clone()))
     }
 
     /// The leader, if this controller is in touch with one.

@@ -10,6 +10,8 @@ mod handle;
 mod metrics;
 mod state;
 
+use std::sync::Arc;
+
 use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
@@ -25,6 +27,6 @@ pub async fn start(
 ) -> Result<(Handle, impl Future<Output = Stopped> + Send), DiskError> {
     let (consensus, member) = Consensus::open(&mut env, Charter::of(&files.plan)).await?;
     let mut downlink = Downlink::new(env);
-    let handle = Handle::new(&mut downlink, consensus);
-    Ok((handle.clone(), driver::run(handle, downlink, member, files)))
+    let handle = Handle::new(&mut downlink, consensus, Arc::new(files.plan));
+    Ok((handle.clone(), driver::run(handle, downlink, member, files.written_at)))
 }

@@ -89,6 +89,8 @@ async fn report(api: &Api, view: &View, breakdown: &Breakdown) -> Json<Report> {
 }
 
 async fn named_window(api: &Api, epoch: &str) -> Result<Arc<View>, Error> {
+    // Which shards a window needs is known only from the committed plan.
+    api.plan()?;
     match epoch.parse() {
         Ok(epoch) => api.traffic.view(Period::Window(epoch)).await,
         Err(_) if epoch == "latest" => api.traffic.latest().await,
@@ -250,6 +252,8 @@ fn span(
     usual: i64,
     longest: i64,
 ) -> Result<Range<Epoch>, Error> {
+    // A series adds up every shard of the committed plan.
+    api.plan()?;
     let to = to.unwrap_or(api.traffic.now().epoch());
     let from = from.unwrap_or(to.saturating_sub(usual));
     if !(0..=longest).contains(&to.saturating_sub(from)) {
