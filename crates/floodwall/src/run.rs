@@ -23,7 +23,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     die_with_parent()?;
     let config = Config::load(&args.dir)?;
     let node = config.node(&args.node)?;
-    process::init_logging();
+    let _log = process::init_logging();
     process::block_on(node.role, serve(&config, node))
 }
 

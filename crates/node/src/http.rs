@@ -10,20 +10,24 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::{Listener, ListenerExt};
-use axum::{Json, Router};
+use axum::serve::Listener;
+use axum::{BoxError, Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 
 use crate::Monitor;
 use crate::certs::{CertError, Credentials, token_digest};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// While this many handshakes are under way, new connections wait in the kernel.
-const MAX_HANDSHAKES: usize = 256;
+/// A connection that takes longer to send its next request's head is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// More than this wait in the kernel, so HTTP clients cannot use up the descriptors that peers need.
+const MAX_CONNECTIONS: usize = 2048;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -46,20 +50,38 @@ pub async fn serve(
         .with_state(monitor)
         .merge(routes);
     let tcp = TcpListener::bind(address).await.map_err(|source| ServeError::Listen { address, source })?;
-    if address.ip().is_loopback() {
-        tokio::spawn(axum::serve(tcp.tap_io(|stream| send_at_once(stream)), app).into_future());
-    } else {
-        let acceptor = Arc::new(credentials.https_server()?).into();
-        tokio::spawn(
-            axum::serve(TlsListener { tcp, acceptor, handshakes: JoinSet::new() }, app).into_future(),
-        );
-    }
+    let tls = (!address.ip().is_loopback()).then(|| credentials.https_server()).transpose()?;
+    tokio::spawn(accept(tcp, tls.map(|config| Arc::new(config).into()), app));
     Ok(())
 }
 
-/// Turns Nagle's algorithm off. That fails only on a socket that is already dead.
-fn send_at_once(stream: &TcpStream) {
-    let _ = stream.set_nodelay(true);
+async fn accept(mut listener: TcpListener, tls: Option<TlsAcceptor>, app: Router) {
+    let connections = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = connections.clone().acquire_owned().await {
+        let (tcp, from) = Listener::accept(&mut listener).await;
+        let (tls, app) = (tls.clone(), app.clone());
+        tokio::spawn(async move {
+            if let Err(error) = converse(tcp, tls, app).await {
+                tracing::debug!(%from, %error, "an HTTP connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn converse(tcp: TcpStream, tls: Option<TlsAcceptor>, app: Router) -> Result<(), BoxError> {
+    tcp.set_nodelay(true)?;
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    let service = TowerToHyperService::new(app);
+    match tls {
+        None => http.serve_connection(TokioIo::new(tcp), service).await?,
+        Some(tls) => {
+            let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(tcp)).await??;
+            http.serve_connection(TokioIo::new(stream), service).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn healthz(State(monitor): State<Monitor>) -> (StatusCode, &'static str) {
@@ -75,39 +97,6 @@ async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
         [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
         monitor.metrics(),
     )
-}
-
-/// Runs handshakes side by side, so that a slow client holds up no other.
-struct TlsListener {
-    tcp: TcpListener,
-    acceptor: TlsAcceptor,
-    handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
-}
-
-impl Listener for TlsListener {
-    type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
-        loop {
-            tokio::select! {
-                Some(ended) = self.handshakes.join_next() => {
-                    if let Ok(Some(accepted)) = ended {
-                        return accepted;
-                    }
-                }
-                (stream, from) = Listener::accept(&mut self.tcp), if self.handshakes.len() < MAX_HANDSHAKES => {
-                    send_at_once(&stream);
-                    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(stream));
-                    self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, from)) });
-                }
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.tcp.local_addr()
-    }
 }
 
 /// What a request's token allows. Protected handlers find it among the request's extensions.
@@ -173,5 +162,34 @@ fn only_reads(request: &Request) -> bool {
         Method::GET | Method::HEAD => true,
         Method::POST => route.is_some_and(|route| route.as_str().ends_with("/counts")),
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Role;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+    use crate::certs::Authority;
+
+    #[tokio::test]
+    async fn https_is_valid_for_the_node_s_host_and_a_silent_client_holds_up_no_other() {
+        let authority = Authority::generate().unwrap();
+        let credentials = authority.issue("ctl", Role::Controller, &["192.0.2.7".into()]).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let tls = Arc::new(credentials.https_server().unwrap()).into();
+        tokio::spawn(accept(listener, Some(tls), Router::new().route("/", get(async || "hello"))));
+
+        let _silent = TcpStream::connect(address).await.unwrap();
+        let connector = TlsConnector::from(Arc::new(credentials.peer_client().unwrap()));
+        let tcp = TcpStream::connect(address).await.unwrap();
+        let mut stream = connector.connect("192.0.2.7".try_into().unwrap(), tcp).await.unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.ends_with("hello"), "{response}");
     }
 }

@@ -15,6 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -30,6 +31,8 @@ const BLOCKING_THREADS: usize = 16;
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that an aggregator delays a message to read it together with others.
 const NAP: Duration = Duration::from_millis(2);
+/// Log lines that may wait to be written.
+const LOG_LINES: usize = 2048;
 const DEFAULT_LOG: &str = "info,openraft=error";
 
 /// What a process needs to become a node.
@@ -124,18 +127,23 @@ fn nap_between_polls() -> impl Fn() + Send + Sync {
 
 /// Logs to standard error. `FLOODWALL_LOG` sets the levels, as in `warn,floodwall_node=debug`, and
 /// `FLOODWALL_LOG_FORMAT=json` makes each line a JSON object.
-pub fn init_logging() {
+///
+/// A thread of its own writes the lines, and drops them if it falls behind, so a stuck pipe or a slow disk
+/// never holds up a block. Dropping the guard writes out what is left.
+#[must_use]
+pub fn init_logging() -> WorkerGuard {
     let asked = std::env::var("FLOODWALL_LOG").ok().map(|levels| levels.parse::<Targets>());
     let levels = match &asked {
         Some(Ok(levels)) => levels.clone(),
         _ => DEFAULT_LOG.parse().expect("the default levels parse"),
     };
-    // A closed standard error is no reason for a node to stop, which reporting it there would make it do.
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES).finish(io::stderr());
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let json = std::env::var("FLOODWALL_LOG_FORMAT").is_ok_and(|format| format == "json");
     let lines = if json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(lines).with(levels).init();
     if let Some(Err(error)) = asked {
         tracing::warn!(%error, "FLOODWALL_LOG is not a list of levels, so the default applies");
     }
+    guard
 }

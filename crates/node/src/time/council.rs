@@ -98,7 +98,8 @@ impl Council {
             return belief();
         }
         let (low, high) = middles(votes)?;
-        let nearer_high = |belief: i64| belief.abs_diff(high) + BELIEF_ERROR_US < belief.abs_diff(low);
+        let nearer_high =
+            |belief: i64| belief.abs_diff(high).saturating_add(BELIEF_ERROR_US) < belief.abs_diff(low);
         Some(if low != high && belief().is_some_and(nearer_high) { high } else { low })
     }
 }
