@@ -264,3 +264,93 @@ impl Stream {
 fn only(sequence: u64) -> Range<u64> {
     sequence..sequence + 1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REPLICAS: [&str; 3] = ["a", "b", "c"];
+
+    fn outbox() -> Outbox {
+        Outbox {
+            replicas: [(0, REPLICAS.map(NodeName::from).into()), (1, REPLICAS.map(NodeName::from).into())]
+                .into(),
+            ..Outbox::default()
+        }
+    }
+
+    fn at(seconds: u64) -> Instant {
+        Instant(0) + Duration::from_secs(seconds)
+    }
+
+    /// A delta whose bytes are all its sequence number. Each shard has an incarnation of the same number.
+    fn keep(outbox: &mut Outbox, shard: ShardId, sequence: u64, len: usize, now: Instant) {
+        outbox.keep(
+            DeltaId { shard, incarnation: shard.into(), sequence },
+            Frame(vec![sequence as u8; len].into()),
+            now,
+        );
+    }
+
+    fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
+        outbox.handle_ack(replica, &Ack { incarnation, merged: [merged].into() }, now);
+    }
+
+    fn resent(outbox: &mut Outbox, now: Instant) -> Vec<u8> {
+        let mut resent = Vec::new();
+        outbox.poll_resends(now, |_, frame| {
+            resent.push(frame.0[0]);
+            true
+        });
+        resent
+    }
+
+    #[test]
+    fn a_replica_that_restarts_is_sent_only_what_it_never_acknowledged() {
+        let mut outbox = outbox();
+        (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
+        ack(&mut outbox, "a", 0, 0..2, at(0));
+        ack(&mut outbox, "a", 0, 4..5, at(0));
+        outbox.handle_up("a");
+        assert_eq!(resent(&mut outbox, at(1)), [2, 3, 5]);
+        assert!(resent(&mut outbox, at(1)).is_empty());
+    }
+
+    #[test]
+    fn a_replica_that_answers_but_skips_a_delta_is_sent_it_again_now_and_then() {
+        let mut outbox = outbox();
+        (0..2).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
+        let resends = [2, 3, 4, 6].map(|now| {
+            ack(&mut outbox, "a", 0, 1..2, at(now));
+            resent(&mut outbox, at(now)).len()
+        });
+        assert_eq!(resends, [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn only_what_a_majority_lacks_is_spooled_and_it_leaves_the_disk_when_all_have_it() {
+        let mut outbox = outbox();
+        (0..3).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
+        ack(&mut outbox, "a", 0, 0..3, at(0));
+        ack(&mut outbox, "b", 0, 0..2, at(0));
+        assert_eq!(outbox.poll_spool(at(0)), SpoolChanges::default());
+        let id = DeltaId { shard: 0, incarnation: 0, sequence: 2 };
+        assert_eq!(outbox.poll_spool(at(1)).insert, [(id, Frame(vec![2].into()))]);
+
+        REPLICAS.into_iter().for_each(|replica| ack(&mut outbox, replica, 0, 0..3, at(2)));
+        assert_eq!((outbox.poll_spool(at(2)).remove, outbox.stats()), (vec![id], OutboxStats::default()));
+    }
+
+    #[test]
+    fn when_full_it_drops_what_a_majority_has_before_older_deltas_that_nobody_has() {
+        let mut outbox = outbox();
+        (0..10).for_each(|sequence| keep(&mut outbox, 0, sequence, 1 << 20, at(0)));
+        (0..30).for_each(|sequence| keep(&mut outbox, 1, sequence, 1 << 20, at(1)));
+        ["a", "b"].into_iter().for_each(|replica| ack(&mut outbox, replica, 1, 0..30, at(1)));
+        outbox.enforce_bounds(at(1));
+        assert!(outbox.stats().bytes <= MAX_BYTES && outbox.stats().abandoned == 0);
+
+        outbox.enforce_bounds(at(2) + MAX_AGE);
+        assert_eq!((outbox.stats().bytes, outbox.stats().abandoned), (0, 10));
+    }
+}

@@ -230,3 +230,20 @@ impl<K: PartialEq> Heaviest<K> {
         self.0.into_iter().take(SENT).map(|followed| (followed.key, followed.own)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heavy_port_that_comes_late_survives_a_spray_of_light_ones() {
+        let (mut ports, one) = (Heaviest::default(), Volume { packets: 1, bytes: 1 });
+        for light in 1000..9000u16 {
+            ports.add(light, one);
+            if light > 5000 && light % 4 == 0 {
+                ports.add(123, one);
+            }
+        }
+        assert_eq!(ports.into_top()[0], (123, Volume { packets: 999, bytes: 999 }));
+    }
+}

@@ -12,7 +12,7 @@ use floodwall_wire::delta::{Close, Delta, Gap, Incarnation, Sighting};
 
 /// The longest that a shard goes without a delta. Its detection waits on every collector's progress.
 const HEARTBEAT: Duration = Duration::from_millis(100);
-/// How many closed windows' totals are kept. Aggregators keep fewer.
+/// How many closed windows' totals are kept. A block for an older window goes without a new close.
 const CLOSED_WINDOWS_KEPT: Epoch = 600;
 
 pub(crate) struct Streams {

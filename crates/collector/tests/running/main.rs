@@ -1,0 +1,206 @@
+//! The collector as its replicas see it, through faults of the network, the disk and the process.
+
+mod rig;
+
+use std::sync::Arc;
+
+use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Time, Volume};
+use floodwall_node::RuleSet;
+use floodwall_node::memory::DiskImage;
+use floodwall_wire::delta::Delta;
+
+use crate::rig::{COLLECTOR, Publish, REPLICAS, ROUTER, Rig, SECOND, sleep_ms};
+
+#[tokio::test(start_paused = true)]
+async fn steady_export_gives_complete_windows_on_every_replica_and_spools_nothing() {
+    let mut rig = Rig::warm().await;
+    let first = rig.epoch();
+    rig.play(6).await;
+    for (replica, epoch) in (0..3).flat_map(|replica| (first..first + 3).map(move |epoch| (replica, epoch))) {
+        assert_eq!(rig.notes(replica).complete(epoch), Some(SECOND));
+    }
+    assert_eq!(rig.metric("collector_spooled_bytes"), Some(0.0));
+    assert_eq!(rig.metric("collector_resent_deltas_total"), Some(0.0));
+    assert_eq!(rig.metric(r#"exporter_sampling_rate{exporter="127.0.0.9"}"#), Some(1000.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_no_exporter_it_beats_and_closes_only_the_windows_that_it_listened_through() {
+    let mut rig = Rig::idle().await;
+    sleep_ms(2500).await;
+    let restarted_in = rig.epoch();
+    rig.restart();
+    sleep_ms(6000).await;
+    let notes = rig.notes(0);
+    assert_eq!(notes.close(restarted_in), None);
+    assert_eq!(notes.complete(restarted_in + 1), Some(Count::ZERO));
+    assert!(rig.world.now().ms_since(notes.0.last().unwrap().read_at) <= 120);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_cut_off_holds_up_no_other_and_gets_what_it_missed() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.world.isolate(REPLICAS[2]);
+    rig.play(20).await;
+    assert_eq!((rig.notes(0).complete(epoch), rig.notes(2).complete(epoch)), (Some(SECOND), None));
+    assert_eq!(rig.metric("collector_spooled_bytes"), Some(0.0), "a majority has everything");
+
+    rig.world.heal();
+    rig.play(5).await;
+    assert!((epoch..epoch + 20).all(|epoch| rig.notes(2).complete(epoch) == Some(SECOND)));
+    assert!(rig.metric("collector_unacknowledged_bytes").unwrap() < 1000.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deltas_spooled_before_a_crash_are_resent_under_their_old_identity_even_from_an_old_disk() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.world.isolate(COLLECTOR);
+    rig.play(8).await;
+    let old_disk = rig.world.disk_image(COLLECTOR);
+    rig.world.crash(COLLECTOR);
+    rig.world.heal();
+    rig.restart();
+    rig.play(4).await;
+    assert!((epoch..epoch + 4).all(|epoch| rig.notes(1).complete(epoch) == Some(SECOND)));
+    assert_eq!(rig.notes(1).close(epoch + 7), None, "what was lost is not closed");
+    assert_eq!(rig.metric("collector_spooled_bytes"), Some(0.0));
+
+    rig.world.restore_disk(COLLECTOR, old_disk);
+    rig.restart();
+    rig.play(4).await;
+    let notes = rig.notes(1);
+    assert!(notes.0.len() > notes.distinct().len() + 100, "the old spool was sent again");
+    assert!((epoch..epoch + 4).all(|epoch| notes.complete(epoch) == Some(SECOND)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn templates_and_rates_survive_a_crash_and_without_them_windows_are_partial() {
+    let mut rig = Rig::warm().await;
+    rig.restart();
+    rig.play(12).await;
+    assert_eq!(rig.notes(0).complete(rig.epoch() - 4), Some(SECOND));
+
+    rig.world.restore_disk(COLLECTOR, DiskImage::default());
+    rig.restart();
+    rig.play(20).await;
+    assert!(rig.notes(0).gaps(rig.epoch() - 12).contains(&"unknown template"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_stops_no_delta_and_the_spool_is_written_once_there_is_room() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.world.set_disk_full(COLLECTOR, true);
+    rig.world.isolate(REPLICAS[1]);
+    rig.world.isolate(REPLICAS[2]);
+    rig.play(8).await;
+    assert_eq!(rig.notes(0).complete(epoch), Some(SECOND));
+    assert!(rig.metric("collector_disk_errors_total").unwrap() >= 1.0);
+
+    rig.world.set_disk_full(COLLECTOR, false);
+    rig.play(7).await;
+    rig.world.crash(COLLECTOR);
+    rig.world.heal();
+    rig.restart();
+    rig.play(4).await;
+    assert_eq!(rig.notes(2).complete(epoch), Some(SECOND));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_the_socket_rides_out_moves_no_record_and_makes_no_old_one_look_new() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.set_paused(true);
+    rig.play(2).await;
+    rig.set_paused(false);
+    rig.play(8).await;
+    let notes = rig.notes(0);
+    assert!((epoch - 1..epoch + 4).all(|epoch| notes.complete(epoch) == Some(SECOND)));
+    let carries_it = |delta: &&Delta| delta.blocks.iter().any(|block| block.epoch == epoch);
+    assert!(notes.0.iter().find(carries_it).unwrap().read_at < Time::start_of(epoch).plus_ms(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_make_their_windows_partial_though_no_datagram_follows_them() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.set_paused(true);
+    rig.play(8).await;
+    rig.set_paused(false);
+    sleep_ms(8000).await;
+    let notes = rig.notes(0);
+    assert_eq!(notes.complete(epoch), Some(SECOND), "this second was in the socket");
+    assert!((epoch + 3..epoch + 8).all(|epoch| notes.gaps(epoch).contains(&"socket drop")));
+    assert!(!notes.gaps(epoch + 11).contains(&"socket drop"));
+    assert!(rig.metric("collector_socket_drops_total").unwrap() >= 500.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_for_a_closed_window_brings_a_new_close() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.play(6).await;
+    assert_eq!(rig.notes(0).complete(epoch), Some(SECOND));
+    rig.send_record(Time::start_of(epoch).plus_ms(500));
+    rig.play(1).await;
+    assert_eq!(rig.notes(0).complete(epoch).map(|total| total.records), Some(101));
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_and_strangers_are_counted_and_cost_no_record() {
+    let mut rig = Rig::warm().await;
+    let epoch = rig.epoch();
+    rig.deliver(([127, 0, 0, 10], 4000).into(), b"");
+    rig.deliver((ROUTER.0, 4001).into(), &[0, 5, 0, 1, 0]);
+    rig.deliver(([192, 0, 2, 1], 4000).into(), &[[0, 5].as_slice(), &[0; 22]].concat());
+    rig.play(5).await;
+    assert_eq!(rig.notes(0).complete(epoch), Some(SECOND));
+    assert_eq!(rig.metric(r#"collector_refused_datagrams_total{reason="undecodable"}"#), Some(2.0));
+    assert_eq!(rig.metric(r#"collector_refused_datagrams_total{reason="not_allowed"}"#), Some(1.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_begun_before_its_plan_arrived_is_closed_under_the_old_one() {
+    let mut rig = Rig::warm().await;
+    rig.play(1).await;
+    sleep_ms(100).await;
+    let epoch = rig.epoch();
+    let plan = Plan { version: 2, from: epoch, ..Plan::clone(rig.plans.newest()) };
+    rig.plans.push(Arc::new(plan));
+    assert!(rig.controller.send(Publish::Plans(rig.plans.clone())).is_ok());
+    rig.play(6).await;
+    assert_eq!([epoch, epoch + 1].map(|epoch| rig.notes(0).close(epoch).unwrap().plan), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
+    let rig = Rig::warm().await;
+    let filter = |target: &str| Filter {
+        rule_id: target.into(),
+        target: target.parse().unwrap(),
+        classes: ClassSet::ALL,
+        except: vec![],
+        action: Action::Drop,
+        blackhole: false,
+    };
+    let filters = ["10.0.0.1/32", "10.0.0.0/24", "10.0.0.2/32"]
+        .map(filter)
+        .map(|filter| (filter.rule_id.clone(), filter));
+    assert!(rig.controller.send(Publish::Rules(RuleSet { version: 1, filters: filters.into() })).is_ok());
+    sleep_ms(4000).await;
+
+    let notes = rig.notes(0);
+    let sightings: Vec<_> = notes.0.iter().flat_map(|delta| &delta.sightings).collect();
+    let targets: Vec<_> = sightings.iter().map(|sighting| sighting.target.to_string()).collect();
+    assert_eq!(targets, ["10.0.0.0/24", "10.0.0.1/32"]);
+    let [(exporter, Volume { packets, .. })] = sightings[1].detail.exporters[..] else {
+        panic!("one exporter")
+    };
+    assert!(
+        exporter == std::net::IpAddr::from(ROUTER.0) && (70_000..=100_000).contains(&packets),
+        "{packets}"
+    );
+    assert_eq!(sightings[1].detail.source_networks[0].0.to_string(), "192.0.2.0/24");
+}

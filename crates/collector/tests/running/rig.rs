@@ -1,0 +1,227 @@
+//! A real collector in a simulated world, with a router in front and replicas that only take notes behind.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use floodwall_collector::memory::MemorySocket;
+use floodwall_exporters::Settings;
+use floodwall_model::{Action, Count, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
+use floodwall_node::memory::{World, member};
+use floodwall_node::{Downlink, Env, Event, Monitor, RuleSet};
+use floodwall_wire::Message;
+use floodwall_wire::delta::{Ack, Close, Delta, Incarnation};
+use rangemap::RangeSet;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+
+pub(crate) const COLLECTOR: &str = "collector";
+pub(crate) const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+pub(crate) const ROUTER: ([u8; 4], u16) = ([127, 0, 0, 9], 4000);
+/// What `Rig::play` sends in a second: a record of one packet of 100 bytes every 10 ms, at one in 1,000.
+pub(crate) const SECOND: Count = Count { records: 100, packets: 100_000, bytes: 10_000_000 };
+/// The socket holds about three seconds of that.
+const QUEUE_BYTES: u32 = 300 * 40;
+
+/// What one replica has been sent, in order.
+#[derive(Clone, Default)]
+pub(crate) struct Notes(pub(crate) Vec<Delta>);
+
+impl Notes {
+    /// Each delta once. Two with one identity must be the same.
+    pub(crate) fn distinct(&self) -> BTreeMap<(Incarnation, u64), &Delta> {
+        let mut distinct = BTreeMap::new();
+        for delta in &self.0 {
+            assert_eq!(*distinct.entry((delta.incarnation, delta.sequence)).or_insert(delta), delta);
+        }
+        distinct
+    }
+
+    pub(crate) fn merged(&self, epoch: Epoch) -> Count {
+        let blocks = self.distinct().into_values().flat_map(|delta| &delta.blocks);
+        blocks.filter(|block| block.epoch == epoch).map(|block| block.total).sum()
+    }
+
+    pub(crate) fn close(&self, epoch: Epoch) -> Option<&Close> {
+        self.distinct().into_values().flat_map(|delta| &delta.closes).rfind(|close| close.epoch == epoch)
+    }
+
+    /// The window's total, if it is closed with nothing missing.
+    pub(crate) fn complete(&self, epoch: Epoch) -> Option<Count> {
+        self.close(epoch)
+            .filter(|close| close.gaps.is_empty() && close.total == self.merged(epoch))
+            .map(|close| close.total)
+    }
+
+    pub(crate) fn gaps(&self, epoch: Epoch) -> Vec<&str> {
+        self.close(epoch).expect("the window is closed").gaps.iter().map(|gap| gap.reason.as_str()).collect()
+    }
+}
+
+pub(crate) enum Publish {
+    Plans(Plans),
+    Rules(RuleSet),
+}
+
+pub(crate) struct Rig {
+    pub(crate) world: World,
+    pub(crate) plans: Plans,
+    pub(crate) controller: mpsc::UnboundedSender<Publish>,
+    notes: [Arc<Mutex<Notes>>; 3],
+    process: Process,
+    sequence: u32,
+}
+
+struct Process {
+    socket: MemorySocket,
+    monitor: Monitor,
+    paused: watch::Sender<bool>,
+    task: JoinHandle<()>,
+}
+
+impl Process {
+    fn start(world: &World) -> Self {
+        let env = world.env(COLLECTOR);
+        let (socket, monitor) = (MemorySocket::new(env.clock.clone(), QUEUE_BYTES), env.monitor.clone());
+        let mut run = Box::pin(floodwall_collector::run(env, Settings::default(), socket.clone()));
+        let (paused, mut is_paused) = watch::channel(false);
+        let task = tokio::spawn(async move {
+            loop {
+                let running = !*is_paused.borrow_and_update();
+                tokio::select! {
+                    biased;
+                    Ok(()) = is_paused.changed() => {}
+                    () = &mut run, if running => {}
+                }
+            }
+        });
+        Self { socket, monitor, paused, task }
+    }
+}
+
+impl Rig {
+    /// A cluster whose router has sent nothing.
+    pub(crate) async fn idle() -> Self {
+        let mut members =
+            vec![member("controller", Role::Controller, None), member(COLLECTOR, Role::Collector, None)];
+        members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
+        let world = World::new(1, members.clone());
+        let limit = Limit { pps: 1_000_000, bps: u64::MAX };
+        let row = Row {
+            customer: "acme".into(),
+            prefix: "10.0.0.0/16".parse().unwrap(),
+            limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+            action: Action::Drop,
+            alert_only: false,
+            blackhole: false,
+        };
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: vec![row].into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let plans = Plans::new(Arc::new(plan));
+
+        let (controller, published) = mpsc::unbounded_channel();
+        tokio::spawn(publish(world.env("controller"), published));
+        assert!(controller.send(Publish::Plans(plans.clone())).is_ok());
+        let notes = REPLICAS.map(|name| {
+            let notes = Arc::<Mutex<Notes>>::default();
+            tokio::spawn(take_notes(world.env(name), notes.clone()));
+            notes
+        });
+        let rig = Self { process: Process::start(&world), world, plans, controller, notes, sequence: 0 };
+        sleep_ms(5).await;
+        rig
+    }
+
+    /// A cluster whose router has sent steadily for long enough to be trusted. A second has just begun.
+    pub(crate) async fn warm() -> Self {
+        let mut rig = Self::idle().await;
+        let template = [2, 28, 256, 5, 8, 4, 12, 4, 2, 2, 1, 2, 153, 8].map(u16::to_be_bytes).concat();
+        let options = [3, 18, 257, 2, 1, 144, 1, 34, 2].map(u16::to_be_bytes).concat();
+        rig.send_sets(&[template, options, vec![1, 1, 0, 7, 1, 3, 232]].concat(), 1);
+        rig.play(8).await;
+        rig
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.world.now().epoch()
+    }
+
+    pub(crate) fn notes(&self, replica: usize) -> Notes {
+        self.notes[replica].lock().unwrap().clone()
+    }
+
+    pub(crate) fn metric(&self, name: &str) -> Option<f64> {
+        let text = self.process.monitor.metrics();
+        text.lines().find_map(|line| line.strip_prefix("floodwall_")?.strip_prefix(name)?.trim().parse().ok())
+    }
+
+    pub(crate) fn set_paused(&self, paused: bool) {
+        self.process.paused.send_replace(paused);
+    }
+
+    pub(crate) fn restart(&mut self) {
+        self.process.task.abort();
+        self.process = Process::start(&self.world);
+    }
+
+    pub(crate) async fn play(&mut self, seconds: u32) {
+        for _ in 0..seconds * 100 {
+            self.send_record(self.world.now());
+            sleep_ms(10).await;
+        }
+    }
+
+    /// A packet from 192.0.2.7 to 10.0.0.1.
+    pub(crate) fn send_record(&mut self, at: Time) {
+        let set =
+            [&[1, 0, 0, 24][..], &[192, 0, 2, 7, 10, 0, 0, 1], &[0, 1, 0, 100], &at.0.to_be_bytes()].concat();
+        self.send_sets(&set, 1);
+    }
+
+    fn send_sets(&mut self, sets: &[u8], records: u32) {
+        let header = [10 << 16 | (16 + sets.len() as u32), self.epoch() as u32, self.sequence, 1];
+        self.deliver(ROUTER.into(), &[&header.map(u32::to_be_bytes).concat(), sets].concat());
+        self.sequence += records;
+    }
+
+    pub(crate) fn deliver(&self, source: SocketAddr, payload: &[u8]) -> bool {
+        self.process.socket.deliver(source, payload)
+    }
+}
+
+pub(crate) async fn sleep_ms(ms: u64) {
+    tokio::time::sleep(Duration::from_millis(ms)).await;
+}
+
+async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>) {
+    let mut downlink = Downlink::new(env);
+    loop {
+        tokio::select! {
+            biased;
+            Some(next) = published.recv() => match next {
+                Publish::Plans(plans) => downlink.publish_plans(plans),
+                Publish::Rules(rules) => downlink.publish_rules(rules),
+            },
+            _ = downlink.next() => {}
+        }
+    }
+}
+
+async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
+    let mut merged = BTreeMap::<Incarnation, RangeSet<u64>>::new();
+    loop {
+        if let Event::Message(peer, Message::Delta(delta)) = env.inbox.recv().await {
+            let (incarnation, merged) = (delta.incarnation, merged.entry(delta.incarnation).or_default());
+            merged.insert(delta.sequence..delta.sequence + 1);
+            env.net.send(&peer.name, &Message::Ack(Ack { incarnation, merged: merged.clone() }));
+            notes.lock().unwrap().0.push(delta);
+        }
+    }
+}
