@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use floodwall_config::{Config, Node};
 use floodwall_model::Role;
 use floodwall_node::{http, process};
@@ -40,7 +40,14 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     let monitor = env.monitor.clone();
     let serve_http = |routes| http::serve(node.http_listen(), &credentials, monitor, routes);
     match node.role {
-        Role::Collector => bail!("this build has no collector"),
+        Role::Collector => {
+            let address = node.flows_listen().context("a collector needs a flows_port")?;
+            let socket = floodwall_collector::UdpSocket::bind(address, &env.clock)
+                .with_context(|| format!("cannot receive flows on {address}"))?;
+            serve_http(axum::Router::new()).await?;
+            floodwall_collector::run(env, config.file.exporters.clone(), socket).await;
+            Ok(())
+        }
 
         Role::Aggregator => {
             serve_http(axum::Router::new()).await?;

@@ -25,7 +25,8 @@ fn roles(cluster: &Cluster) -> [&'static str; 3] {
 /// Blocks an address, and returns the acknowledged rule's id.
 fn block(cluster: &Cluster, controller: &str, address: &str) -> String {
     eventually("the rule to be acknowledged", || {
-        let (status, rule) = cluster.request("POST", controller, "/api/v1/rules", &json!({"target": address}));
+        let (status, rule) =
+            cluster.request("POST", controller, "/api/v1/rules", &json!({"target": address}));
         (status / 100 == 2).then(|| rule["id"].as_str().unwrap().to_owned())
     })
 }
@@ -108,7 +109,8 @@ fn controller_on_an_old_or_empty_disk_waits_for_the_only_other_holder_of_a_rule(
 
         // Each refusal has waited for a leader for longer than an election takes.
         for name in [forgetful, lagging, forgetful] {
-            let status = eventually("an answer", || Some(cluster.get(name, "/api/v1/rules").0).filter(|s| *s != 0));
+            let status =
+                eventually("an answer", || Some(cluster.get(name, "/api/v1/rules").0).filter(|s| *s != 0));
             assert_eq!((status, cluster.get(name, "/healthz").0), (503, 503));
         }
         assert_eq!(filters(&cluster), acknowledged.iter().cloned().collect());
