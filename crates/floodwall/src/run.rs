@@ -1,10 +1,12 @@
 //! `floodwall run`: one node, in the foreground.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwall_config::{Config, Node};
-use floodwall_model::Role;
+use floodwall_controller::Files;
+use floodwall_model::{Role, Time};
 use floodwall_node::{http, process};
 use nix::sys::signal::Signal;
 
@@ -55,7 +57,12 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             Ok(())
         }
 
-        Role::Controller => bail!("this build has no controller"),
+        Role::Controller => {
+            let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
+            let api = floodwall_api::Api::new(controller, config.clone());
+            serve_http(api.router(&config.secrets().tokens()?)).await?;
+            Err(run.await.into())
+        }
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
@@ -63,6 +70,17 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             match run.await {}
         }
     }
+}
+
+fn files(config: &Config) -> Result<Files> {
+    let customers = config.customers_source()?;
+    let mut written_at = Time::default();
+    for path in [&config.source().path, &customers.path] {
+        // Unlike the time of modification, this also moves when an older file is renamed into place.
+        let file = std::fs::metadata(path)?;
+        written_at = written_at.max(Time(file.ctime() * 1000 + file.ctime_nsec() / 1_000_000));
+    }
+    Ok(Files { plan: config.plan_with(&customers)?, written_at })
 }
 
 pub(crate) fn die_with_parent() -> Result<()> {
