@@ -31,6 +31,11 @@ impl Unanswered {
         }
     }
 
+    /// Whether this replica has itself proved a flood on `target`, or on a part of it.
+    pub(crate) fn has_any_inside(&self, target: IpNet) -> bool {
+        self.crossings.range(target..).next().is_some_and(|(first, _)| target.contains(first))
+    }
+
     /// A crossing is answered, or out of date, once its target's rule is not the one that it was judged under.
     pub(crate) fn handle_rules(&mut self, rules: &BTreeMap<IpNet, ClassSet>) {
         self.crossings.retain(|target, (crossing, _)| {

@@ -52,7 +52,6 @@ pub(crate) struct Readings {
     read: BTreeMap<Epoch, Read>,
     /// Open seconds that were read while a target's late traffic was unknown, now that it is known.
     second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
-    rules_known: bool,
 }
 
 impl Readings {
@@ -62,25 +61,18 @@ impl Readings {
             whole_from: now + READ_SETTLED,
             read: BTreeMap::new(),
             second_looks: BTreeMap::new(),
-            rules_known: false,
         }
-    }
-
-    pub(crate) fn rules_known(&self) -> bool {
-        self.rules_known
     }
 
     pub(crate) fn watches(&self, target: &IpNet) -> bool {
         self.watches.contains_key(target)
     }
 
-    /// Sets the targets that this shard reads. `witnessed` is whether it has seen the new ones' floods start.
-    pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, witnessed: bool) {
+    /// Sets the targets that this shard reads. `witnessed` says whether it saw a new one's flood start.
+    pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, witnessed: impl Fn(IpNet) -> bool) {
         let mut old = std::mem::take(&mut self.watches);
-        let witnessed = witnessed && self.rules_known;
-        let watch = |target| (target, old.remove(&target).unwrap_or_else(|| Watch::new(witnessed)));
+        let watch = |target| (target, old.remove(&target).unwrap_or_else(|| Watch::new(witnessed(target))));
         self.watches = targets.into_iter().map(watch).collect();
-        self.rules_known = true;
     }
 
     pub(crate) fn handle_sighting(&mut self, collector: CollectorId, sighting: Sighting) {
@@ -89,8 +81,24 @@ impl Readings {
         }
     }
 
-    pub(crate) fn export_shares(&self, streams: &Streams) -> Vec<FloodShares> {
-        self.watches.iter().map(|(target, watch)| watch.export(*target, streams)).collect()
+    /// Has every target's shares asked for once more.
+    pub(crate) fn doubt_shares(&mut self) {
+        self.watches.values_mut().for_each(|watch| watch.asks_left = watch.asks_left.max(1));
+    }
+
+    /// The targets whose shares to ask the siblings for.
+    pub(crate) fn take_share_requests(&mut self) -> Vec<IpNet> {
+        let asking = self.watches.iter_mut().filter(|(_, watch)| watch.asks_left > 0);
+        asking
+            .map(|(target, watch)| {
+                watch.asks_left -= 1;
+                *target
+            })
+            .collect()
+    }
+
+    pub(crate) fn export_shares(&self, targets: &[IpNet], streams: &Streams) -> Vec<FloodShares> {
+        targets.iter().filter_map(|target| Some(self.watches.get(target)?.export(*target, streams))).collect()
     }
 
     pub(crate) fn handle_shares(&mut self, shares: Vec<FloodShares>, streams: &mut Streams) {

@@ -31,7 +31,7 @@ const FAR_BACK: Epoch = 60;
 /// How long a replica that is catching up keeps the deltas that its sibling may not have had yet.
 const REPLAY: Duration = Duration::from_secs(3);
 /// The least time between two requests for the siblings' flood shares.
-const SHARES_INTERVAL: Duration = Duration::from_secs(10);
+const SHARES_INTERVAL: Duration = Duration::from_secs(3);
 const SHARES_PER_MESSAGE: usize = 64;
 
 /// What a replica wants done.
@@ -80,7 +80,6 @@ pub struct Replica {
     ticked: Now,
     attentive_from: Instant,
     next_beat: Instant,
-    shares_wanted: bool,
     next_shares: Instant,
     pub(crate) outputs: VecDeque<Output>,
     metrics: Metrics,
@@ -108,7 +107,6 @@ impl Replica {
             ticked: now,
             attentive_from: now.instant + SILENCE,
             next_beat: now.instant,
-            shares_wanted: true,
             next_shares: now.instant,
             outputs: VecDeque::new(),
             metrics,
@@ -146,12 +144,12 @@ impl Replica {
     /// Takes the whole committed rule set: each target, and what its rule matches.
     pub fn handle_rules(&mut self, rules: BTreeMap<IpNet, ClassSet>) {
         self.windows.live.set_rules(rules.iter().map(|(target, classes)| (*target, *classes)));
-        self.unanswered.handle_rules(&rules);
         let before = std::mem::replace(&mut self.rules, rules);
         let mine = self.rules.keys().copied().filter(|target| {
             if before.contains_key(target) { self.readings.watches(target) } else { self.reads(*target) }
         });
-        self.readings.set_targets(mine.collect(), true);
+        self.readings.set_targets(mine.collect(), |target| self.unanswered.has_any_inside(target));
+        self.unanswered.handle_rules(&self.rules);
     }
 
     /// Whether this shard reads a ruled target. The first shard reads one whose row has been removed, so
@@ -200,6 +198,9 @@ impl Replica {
 
     /// Looks for crossings in what has been merged.
     pub fn detect(&mut self, now: Now) {
+        if let Some(time) = self.streams.take_step_back() {
+            self.windows.set_aside_from(time);
+        }
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let heard = collectors.iter().filter_map(|id| self.streams.seen_through(*id, now.instant));
         let mut crossings = self.windows.live.poll_crossings(now.time, heard.min().unwrap_or(now.time));
@@ -227,8 +228,9 @@ impl Replica {
                     self.adopt(epoch, copy, now);
                 }
             }
-            Exchange::FetchShares => {
-                for shares in self.readings.export_shares(&self.streams).chunks(SHARES_PER_MESSAGE) {
+            Exchange::FetchShares(targets) => {
+                for shares in self.readings.export_shares(&targets, &self.streams).chunks(SHARES_PER_MESSAGE)
+                {
                     self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Shares(shares.to_vec())));
                 }
             }
@@ -246,7 +248,7 @@ impl Replica {
         if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
             self.metrics.windows_copied.inc();
             // A replica that missed deltas may have missed a flood's peak with them.
-            self.shares_wanted = true;
+            self.readings.doubt_shares();
         }
     }
 
@@ -254,10 +256,12 @@ impl Replica {
         for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
         }
-        let can_ask = self.readings.rules_known() && self.siblings.count_live(now.instant) > 0;
-        if self.shares_wanted && can_ask && now.instant >= self.next_shares {
-            (self.shares_wanted, self.next_shares) = (false, now.instant + SHARES_INTERVAL);
-            self.tell_siblings(&Exchange::FetchShares);
+        if now.instant >= self.next_shares && self.siblings.count_live(now.instant) > 0 {
+            let targets = self.readings.take_share_requests();
+            if !targets.is_empty() {
+                self.next_shares = now.instant + SHARES_INTERVAL;
+                self.tell_siblings(&Exchange::FetchShares(targets));
+            }
         }
     }
 
@@ -364,11 +368,11 @@ impl Replica {
 
     fn tidy(&mut self, now: Now) {
         let plan = self.plans.at(now.time.epoch() - 2);
-        if plan.version != self.reading_plan.version && self.readings.rules_known() {
+        if plan.version != self.reading_plan.version {
             self.reading_plan = plan.clone();
             // A target that moves here with its row has had the start of its flood watched elsewhere.
             let mine = self.rules.keys().copied().filter(|target| self.reads(*target)).collect();
-            self.readings.set_targets(mine, false);
+            self.readings.set_targets(mine, |_| false);
         }
         self.windows.forget_old(now);
         self.streams.forget_before(self.windows.horizon(), now.instant);

@@ -18,6 +18,8 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
 const MAX_RANGES: usize = 256;
+/// A collector whose time falls by more than this from one delta to the next has stepped back.
+const STEP_MS: i64 = 30;
 
 /// This process's short name for a collector.
 pub(crate) type CollectorId = u16;
@@ -71,6 +73,7 @@ struct Collector {
 pub(crate) struct Streams {
     ids: BTreeMap<NodeName, CollectorId>,
     collectors: Vec<Collector>,
+    stepped_back_to: Option<Time>,
 }
 
 impl Streams {
@@ -117,6 +120,9 @@ impl Streams {
             stream.hole_opened_at = Some(now.instant);
         }
         if delta.sequence >= next {
+            if stream.read_at.ms_since(delta.read_at) > STEP_MS {
+                self.stepped_back_to = Some(self.stepped_back_to.unwrap_or(delta.read_at).min(delta.read_at));
+            }
             stream.advanced_at = now.instant;
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
@@ -133,6 +139,11 @@ impl Streams {
             stream.merged.insert(starts[0]..starts[1]);
         }
         true
+    }
+
+    /// The earliest time to which any collector's clock has stepped back since the last call.
+    pub(crate) fn take_step_back(&mut self) -> Option<Time> {
+        self.stepped_back_to.take()
     }
 
     pub(crate) fn merged(&self, (id, incarnation): StreamId) -> Option<&RangeSet<u64>> {

@@ -22,9 +22,11 @@ const LATE_SAMPLES: usize = 5;
 const DETAIL_ENTRIES: usize = 8;
 /// How many seconds' sightings wait for their reading.
 const DETAIL_SECONDS: usize = 4;
+/// How often a replica that did not see a flood start asks for a sibling that did.
+const ASKS: u8 = 3;
 
 pub(crate) struct Watch {
-    /// False if the rule is older than this replica and all that it has learned from.
+    /// False if neither this replica nor any that it has learned from saw the flood start.
     witnessed: bool,
     shares: BTreeMap<CollectorId, Share>,
     /// The first reading of each second since the rule.
@@ -32,6 +34,8 @@ pub(crate) struct Watch {
     /// For the last few settled seconds, how much arrived after the first reading.
     late: VecDeque<Volume>,
     details: BTreeMap<Epoch, Detail>,
+    /// How many more times to ask the siblings for their shares.
+    pub(crate) asks_left: u8,
     /// The first second that was read for this rule.
     pub(crate) first_read: Option<Epoch>,
 }
@@ -67,6 +71,7 @@ impl Watch {
             first_readings: BTreeMap::new(),
             late: VecDeque::new(),
             details: BTreeMap::new(),
+            asks_left: if witnessed { 0 } else { ASKS },
             first_read: None,
         }
     }
@@ -183,7 +188,9 @@ impl Watch {
 
     /// Learns from a sibling. Peaks only rise, so learning twice or in any order is harmless.
     pub(crate) fn absorb(&mut self, theirs: FloodShares, streams: &mut Streams) {
-        self.witnessed |= theirs.witnessed;
+        if theirs.witnessed {
+            (self.witnessed, self.asks_left) = (true, 0);
+        }
         if self.late.is_empty() {
             self.late.extend(theirs.late);
         }

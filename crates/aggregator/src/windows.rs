@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwall_detect::Traffic;
 use floodwall_model::{Count, Epoch, Instant, Plans, Time};
-use floodwall_sketch::Block;
+use floodwall_sketch::{Block, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::{StreamCopy, WindowCopy};
@@ -193,6 +193,27 @@ impl Windows {
         }
         window.touch(now.instant);
         true
+    }
+
+    /// Takes the windows that a step back to `time` makes collectors live through again out of detection's
+    /// sight. Their counts go on, but two stretches of innocent traffic in one second would look like a flood.
+    pub(crate) fn set_aside_from(&mut self, time: Time) {
+        let empty = Summary::default().encode();
+        for (epoch, window) in &mut self.ledgers {
+            if window.detected == Count::ZERO || (*epoch < time.epoch() - 2 && !window.is_pending()) {
+                continue;
+            }
+            if window.copied.is_none() {
+                self.copies.restore(*epoch, self.live.summary(*epoch)).expect("its own summary is sound");
+                window.copied = Some(BTreeMap::new());
+            }
+            self.live.restore(*epoch, empty.clone()).expect("an empty summary is sound");
+            window.detected = Count::ZERO;
+            if window.status != Status::Open {
+                self.live.settle(*epoch);
+                self.copies.settle(*epoch);
+            }
+        }
     }
 
     pub(crate) fn compact(&mut self, now: Time) {

@@ -16,7 +16,7 @@ pub enum Exchange {
     FetchWindow(Epoch),
     /// `None` if the sender no longer has the window.
     Window(Epoch, Option<WindowCopy>),
-    FetchShares,
+    FetchShares(Vec<IpNet>),
     /// One of the answers to `FetchShares`.
     Shares(Vec<FloodShares>),
 }

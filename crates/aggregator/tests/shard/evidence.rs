@@ -130,3 +130,18 @@ async fn a_flood_that_comes_late_is_allowed_for_in_open_seconds() {
     }
     assert_eq!(shard.allowance(4), Some(FLOOD));
 }
+
+#[tokio::test(start_paused = true)]
+async fn seconds_lived_twice_after_a_step_back_are_no_flood_and_a_real_one_is_still_proved() {
+    for step_ms in [300, 5000, 3_600_000] {
+        let mut shard = Shard::start().await;
+        shard.collectors[0].flood = HOST_PPS * 85 / 100 / 20;
+        shard.run(8.0).await;
+        shard.world.step_clock("controller", -step_ms);
+        shard.run(3.0).await;
+        assert_eq!(shard.crossings, [], "a step of {step_ms} ms");
+        shard.collectors[0].flood = FLOOD / 20;
+        shard.run(0.6).await;
+        assert!(!shard.crossings.is_empty(), "a step of {step_ms} ms");
+    }
+}

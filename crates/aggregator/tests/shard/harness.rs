@@ -10,7 +10,7 @@ use floodwall_model::{
     Time, Volume,
 };
 use floodwall_node::memory::{World, member};
-use floodwall_node::{Downlink, Env, Event, Monitor, Net, RuleSet};
+use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Sample, Sketcher, Summary};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Close, Delta, Detail, Gap, Sighting};
@@ -51,6 +51,8 @@ pub(crate) struct Collector {
     /// How many seconds after its end a window is closed.
     pub(crate) wait: Epoch,
     pub(crate) gaps: Vec<Gap>,
+    /// The version of the plan that its closes name.
+    pub(crate) plan: u64,
 }
 
 impl Collector {
@@ -68,6 +70,7 @@ impl Collector {
             flood: 0,
             wait: 1,
             gaps: Vec::new(),
+            plan: 1,
         }
     }
 
@@ -111,7 +114,7 @@ impl Collector {
         self.closed_through = closing.iter().copied().fold(self.closed_through, Epoch::max);
         let close = |epoch: &Epoch| Close {
             epoch: *epoch,
-            plan: 1,
+            plan: self.plan,
             total: self.totals.get(epoch).copied().unwrap_or_default(),
             gaps: self.gaps.clone(),
         };
@@ -143,6 +146,7 @@ pub(crate) struct Shard {
     replicas: BTreeMap<&'static str, (JoinHandle<()>, Monitor)>,
     controller: Downlink,
     net: Net,
+    pub(crate) clock: Clock,
     answer: Option<Reply>,
     steps: tokio::time::Interval,
     incarnations: u64,
@@ -182,6 +186,7 @@ impl Shard {
         let plans = Plans::new(Arc::new(plan));
         let env = world.env("controller");
         let (net, steps) = (env.net.clone(), env.clock.ticker(Duration::from_millis(50)));
+        let clock = env.clock.clone();
         let mut controller = Downlink::new(env);
         controller.publish_plans(plans.clone());
         controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
@@ -196,6 +201,7 @@ impl Shard {
             replicas: BTreeMap::new(),
             controller,
             net,
+            clock,
             answer: None,
             steps,
             incarnations: 0,
@@ -206,7 +212,7 @@ impl Shard {
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
-        self.world.now().epoch()
+        self.clock.now().epoch()
     }
 
     pub(crate) fn kill(&mut self, name: &str) {
@@ -230,12 +236,22 @@ impl Shard {
             self.world.env(["x", "y"][index]),
             &self.plans,
             self.incarnations,
-            self.world.now(),
+            self.clock.now(),
         );
     }
 
     pub(crate) fn monitor(&self, name: &str) -> &Monitor {
         &self.replicas[name].1
+    }
+
+    /// Publishes a changed plan, which the collectors do not hear of. Returns its first window.
+    pub(crate) fn change_plan(&mut self, change: impl FnOnce(&mut Plan)) -> Epoch {
+        let mut plan = Plan::clone(self.plans.newest());
+        (plan.version, plan.from) = (plan.version + 1, self.epoch() + 3);
+        change(&mut plan);
+        self.plans.push(Arc::new(plan));
+        self.controller.publish_plans(self.plans.clone());
+        self.plans.newest().from
     }
 
     pub(crate) fn block_victim(&mut self) {
@@ -268,7 +284,7 @@ impl Shard {
         let event = tokio::select! {
             biased;
             _ = self.steps.tick() => {
-                let now = self.world.now();
+                let now = self.clock.now();
                 return self.collectors.iter_mut().for_each(|collector| collector.step(now));
             }
             event = self.controller.next() => event,

@@ -186,3 +186,41 @@ async fn all_three_restart_at_once_and_show_no_window_silently_low() {
     assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Partial);
     assert_complete(&mut shard, "a", epoch + 2..epoch + 5).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_on_an_old_plan_makes_windows_partial_from_the_new_plans_first() {
+    let mut shard = Shard::start().await;
+    let from = shard.change_plan(|_| {});
+    shard.run(9.0).await;
+    assert_complete(&mut shard, "a", from - 2..from).await;
+    assert_eq!(missing(&shard.part("a", Window(from)).await).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_collector_is_missed_only_in_the_windows_before_its_retirement() {
+    let mut shard = Shard::start().await;
+    shard.collectors[1].running = false;
+    let from = shard.change_plan(|plan| plan.members.retain(|member| &*member.name != "y"));
+    shard.run(4.0).await;
+    shard.restart_collector(0);
+    shard.collectors[0].plan = 2;
+    shard.run(7.0).await;
+    assert!(missing(&shard.part("a", Window(from - 1)).await).contains(&(MissingKind::Collector, "y")));
+    let after = shard.part("a", Window(from + 3)).await;
+    assert_eq!((after.status, packets(&after)), (Status::Complete, BACKGROUND / 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_seconds_that_a_step_ahead_skips_never_existed_and_earlier_ones_stay() {
+    let mut shard = Shard::start().await;
+    let before = shard.epoch() - 3;
+    shard.collectors.iter_mut().for_each(|collector| collector.running = false);
+    shard.world.step_clock("controller", 3_600_000);
+    shard.run(2.0).await;
+    (0..2).for_each(|index| shard.restart_collector(index));
+    let after = shard.epoch() + 2;
+    shard.run(60.0).await;
+    assert_complete(&mut shard, "a", before..before + 1).await;
+    assert_eq!(shard.ask("a", Window(after - 20)).await, Reply::NotFound);
+    assert_complete(&mut shard, "a", after..after + 5).await;
+}
