@@ -1,0 +1,56 @@
+# True time between nodes
+
+True time is the median of the controllers' clocks. A record may land in the wrong window only within 50 ms
+of a boundary, and correcting the router's clock can use 20 ms of that. So nodes have to agree to within
+about 10 ms, across sites that are 80 ms apart, and one bad controller clock must not move them.
+
+## Estimating one remote clock
+
+`experiments/clock_filters.py` tries four estimators on twelve pings half a second apart, over a path of
+40 ms each way plus a random extra. The figures are p50 / p99 of the error in milliseconds, 20,000 trials each.
+
+| estimator | extra 0–10 ms | extra exponential, mean 10 ms | 0–2 ms, and a fifth stall for 0–200 ms |
+| --- | --- | --- | --- |
+| newest ping | 1.47 / 4.47 | 3.54 / 22.90 | 0.53 / 96.79 |
+| median of the pings | 0.48 / 1.94 | 1.04 / 4.97 | 0.16 / 8.63 |
+| quickest round trip | 0.70 / 3.03 | 0.79 / 4.22 | 0.18 / 0.75 |
+| **intersection of the intervals** | 0.29 / 1.56 | 0.31 / 1.96 | 0.10 / 0.44 |
+
+The quickest round trip was the plan. It needs one ping to be lucky in both directions, and under uniform
+jitter it loses even to the median. The intersection takes the luckiest trip out and the luckiest trip back
+from different pings, and halves the error.
+
+It also settles a question that the others leave to a threshold: is an odd sample a step or a delay? A delay
+only widens its own interval. A step makes the intervals disjoint, which no delay can do. The price is that a
+step smaller than the round trip is not proved, and is taken up only as the old samples leave, in six seconds.
+
+## Combining the controllers
+
+The obvious design has every node take the median of the three raw clocks. It was dropped on paper. With one
+controller down there are two votes, and any rule for choosing between them lets a bad clock win.
+
+| remedy | what it still gets wrong |
+| --- | --- |
+| remember the silent controller's offset | A node that starts during the outage has nothing to remember. |
+| let the node's own clock break the tie | Collectors with different errors choose differently, and split a flood across windows. |
+| follow the Raft leader | One bad clock is followed outright, and every failover is a step. |
+| **controllers take the median, and nodes follow them** | Two hops add up two errors. The test across sites allows 8 ms for both. |
+
+Remembered votes then live only on the controllers, which pass them on in pongs. Two details came out of
+thinking through long outages:
+
+- A remembered vote runs on the oscillator of whoever remembers it. Two controllers at +200 and −200 ppm would
+  be 240 ms apart after ten minutes, if that vote were the median. So the memory of the controller whose name
+  sorts first leads. A test has exactly this case.
+- If no running controller has heard the missing one, the other nodes break the tie. Their current belief
+  cannot be used: it comes from the controllers, and is stale by a path's delay on arrival, so the loop would
+  creep backwards. Only each node's first ping counts.
+
+## Kernel timestamps
+
+The kernel stamps datagrams with the wall clock, which can step while they wait in the socket. Reading the gap
+between the wall and monotonic clocks once a batch shows that a step has come, and between which two reads.
+A stamp then has two readings, and for any step longer than the time between those reads only one is possible.
+
+That wall clock is read through `rustix`, not the C library. A tool that fakes a process's time does not fake
+the kernel's stamps, and mixing the two would shift every arrival by the faked amount.
