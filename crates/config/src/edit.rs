@@ -84,9 +84,14 @@ impl Config {
     }
 
     /// Writes `hosts/HOST` for each machine: a folder with only what that machine's nodes need.
-    pub fn write_bundles(&self) -> Result<PathBuf, Error> {
-        let bundles = self.dir.join("hosts");
-        for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
+    /// A cluster on loopback needs none, and a bundle cannot make others.
+    pub fn refresh_bundles(&self) -> Result<Option<PathBuf>, Error> {
+        let (bundles, hosts) =
+            (self.dir.join("hosts"), self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>());
+        if hosts.iter().all(|host| **host == Machine::loopback().host) || self.dir.join(THIS_HOST).exists() {
+            return Ok(None);
+        }
+        for host in hosts {
             let bundle = bundles.join(host);
             let mut document = self.document();
             fs::create_dir_all(&bundle).map_err(|error| Error::in_file(&bundle, error))?;
@@ -100,7 +105,7 @@ impl Config {
             replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"))?;
             replace_file(&bundle.join(CONFIG_FILE), &document.to_string())?;
         }
-        Ok(bundles)
+        Ok(Some(bundles))
     }
 
     fn document(&self) -> DocumentMut {
@@ -115,6 +120,12 @@ impl Config {
     }
 
     fn with_text(&self, text: String) -> Result<Self, Error> {
+        if self.dir.join(THIS_HOST).exists() {
+            return Err(Error::in_file(
+                &self.dir,
+                "this is one host's bundle; change the folder that `init` wrote",
+            ));
+        }
         Self::parse(Source { path: self.source.path.clone(), text })
     }
 

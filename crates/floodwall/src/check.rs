@@ -4,17 +4,21 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use floodwall_api::routes::cluster::Exporters;
 use floodwall_config::rate::{self, Unit};
 use floodwall_config::{Config, LimitTable, Source, named_limits, parse_customers};
 use floodwall_model::{Customers, Limit};
 use serde_json::json;
 
+use crate::client::{Client, Route};
 use crate::output;
 
 /// With fewer sampled packets than this in a second, a crossing needs a second span to confirm it.
 const ENOUGH_SAMPLES: u64 = 50;
 /// A limit in bits is judged by full-size packets, which give the fewest samples.
 const BITS_A_PACKET: u64 = 1500 * 8;
+/// What is assumed where no router's rate is known.
+pub(crate) const USUAL_SAMPLING_RATE: u32 = 1000;
 /// The most warnings printed without `--json`.
 const MOST_SHOWN: usize = 20;
 
@@ -22,7 +26,7 @@ const MOST_SHOWN: usize = 20;
 pub(crate) struct Args {
     /// A cluster's folder, or a customer file alone
     path: PathBuf,
-    /// Judge the limits for routers that sample one packet in N [default: the sparsest rate known]
+    /// Judge the limits for routers that sample one packet in N [default: the sparsest rate known, else 1000]
     #[arg(long, value_name = "N")]
     sampling_rate: Option<NonZeroU32>,
     /// Print JSON, with every row as it was understood
@@ -31,6 +35,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
+    let mut sampling_rate = args.sampling_rate.map(u32::from);
     let (customers, mut warnings) = if args.path.is_file() {
         (parse_customers(&Source::read(&args.path)?, &LimitTable::default())?, Vec::new())
     } else {
@@ -38,29 +43,43 @@ pub(crate) fn run(args: Args) -> Result<()> {
         for node in config.local_nodes()? {
             config.secrets().credentials(node)?;
         }
-        (config.plan()?.customers, config.site_risks())
+        let customers = config.plan()?.customers;
+        sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
+        (customers, config.site_risks())
     };
-    if let Some(rate) = args.sampling_rate {
-        warnings.extend(too_small(&customers, rate.get().into()));
-    }
+    warnings.extend(too_small(&customers, sampling_rate.unwrap_or(USUAL_SAMPLING_RATE)));
     if args.json {
         return output::json(&json!({ "warnings": warnings, "rows": customers.rows() }));
     }
     for warning in warnings.iter().take(MOST_SHOWN) {
-        println!("warning: {warning}");
+        output::line(format!("warning: {warning}"))?;
     }
     if warnings.len() > MOST_SHOWN {
-        println!("warning: and {} more; --json lists them all", warnings.len() - MOST_SHOWN);
+        output::line(format!("warning: and {} more; --json lists them all", warnings.len() - MOST_SHOWN))?;
     }
-    println!("{} is valid: {} prefixes.", args.path.display(), customers.rows().len());
-    Ok(())
+    output::line(format!("{} is valid: {} prefixes.", args.path.display(), customers.rows().len()))
 }
 
-fn too_small(customers: &Customers, sampling_rate: u64) -> impl Iterator<Item = String> {
-    let least_pps = ENOUGH_SAMPLES * sampling_rate;
+/// The sparsest sampling among the configured routers and, if the cluster is running, those that it hears.
+pub(crate) fn sparsest_rate(config: &Config) -> Option<u32> {
+    let configured =
+        config.file.exporters.routers.iter().filter_map(|router| router.sampling_rate).map(u32::from);
+    let heard = Client::new(config).and_then(|client| client.get::<Exporters>(Route::new("exporters")));
+    let heard = heard.into_iter().flat_map(|all| all.exporters).flat_map(|one| one.health.sampling_rates);
+    configured.chain(heard).max()
+}
+
+/// The smallest limit that sampling resolves well.
+pub(crate) fn least_limit(sampling_rate: u32) -> Limit {
+    let pps = ENOUGH_SAMPLES * u64::from(sampling_rate);
+    Limit { pps, bps: pps * BITS_A_PACKET }
+}
+
+fn too_small(customers: &Customers, sampling_rate: u32) -> impl Iterator<Item = String> {
+    let least = least_limit(sampling_rate);
     customers.rows().iter().flat_map(move |row| {
         let units = move |(subject, limit): (&'static str, Limit)| {
-            [(subject, Unit::Packets, limit.pps, least_pps), (subject, Unit::Bits, limit.bps, least_pps * BITS_A_PACKET)]
+            [(subject, Unit::Packets, limit.pps, least.pps), (subject, Unit::Bits, limit.bps, least.bps)]
         };
         let small = named_limits(&row.limits).flat_map(units).filter(|(.., limit, least)| limit < least);
         small.map(move |(subject, unit, limit, least)| {

@@ -1,20 +1,169 @@
-//! Speaks to a running cluster over HTTP.
+//! Speaks to a running cluster over HTTP, through whichever controller can answer.
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use floodwall_api::Failure;
 use floodwall_config::Config;
+use floodwall_model::{Member, Role};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use ureq::Agent;
+use ureq::http::{Method, Request, StatusCode};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::output::Exit;
+
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough to send and agree on a large customer file.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The arguments of every command that asks a running cluster.
+#[derive(clap::Args)]
+pub(crate) struct Cluster {
+    /// The cluster's folder
+    pub(crate) dir: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+}
+
+impl Cluster {
+    pub(crate) fn connect(&self) -> Result<Client> {
+        Client::new(&Config::load(&self.dir)?)
+    }
+}
 
 /// An HTTP client that trusts only the cluster's own authority and uses no proxy.
 pub(crate) fn agent(config: &Config, timeout: Duration) -> Result<Agent> {
     let authority = Certificate::from_pem(config.secrets().authority_pem()?.as_bytes())?;
     let tls = TlsConfig::builder()
         .root_certs(RootCerts::new_with_certs(&[authority]))
-        .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .unversioned_rustls_crypto_provider(floodwall_node::certs::provider())
         .build();
     let builder = Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0);
     Ok(builder.http_status_as_error(false).timeout_global(Some(timeout)).build().into())
+}
+
+/// Whether a node has caught up and serves.
+pub(crate) fn is_healthy(agent: &Agent, node: &Member) -> bool {
+    agent.get(format!("{}/healthz", node.http)).call().is_ok_and(|answer| answer.status() == StatusCode::OK)
+}
+
+/// A path under `/api/v1`, with its query.
+pub(crate) struct Route(String);
+
+impl Route {
+    pub(crate) fn new(path: impl Into<String>) -> Self {
+        Self(path.into())
+    }
+
+    /// Adds a path segment that came from the user.
+    pub(crate) fn item(self, name: &str) -> Self {
+        Self(format!("{}/{}", self.0, form_urlencoded::byte_serialize(name.as_bytes()).collect::<String>()))
+    }
+
+    pub(crate) fn with(self, key: &str, value: impl ToString) -> Self {
+        let pair =
+            form_urlencoded::Serializer::new(String::new()).append_pair(key, &value.to_string()).finish();
+        Self(format!("{}{}{pair}", self.0, if self.0.contains('?') { '&' } else { '?' }))
+    }
+
+    pub(crate) fn maybe(self, key: &str, value: Option<impl ToString>) -> Self {
+        value.into_iter().fold(self, |route, value| route.with(key, value))
+    }
+}
+
+pub(crate) struct Client {
+    agent: Agent,
+    token: String,
+    controllers: Vec<Member>,
+    /// The controller to try first: the last that answered.
+    current: Cell<usize>,
+}
+
+impl Client {
+    /// Probes all controllers at once and starts with the quickest, so that a frozen one costs no time.
+    pub(crate) fn new(config: &Config) -> Result<Self> {
+        let token = std::env::var("FLOODWALL_TOKEN").or_else(|_| config.secrets().operator_token())?;
+        let controllers: Vec<_> =
+            config.members().into_iter().filter(|node| node.role == Role::Controller).collect();
+        let (probe, (healthy, first)) = (agent(config, PROBE_TIMEOUT)?, mpsc::channel());
+        for (index, controller) in controllers.iter().cloned().enumerate() {
+            let (probe, healthy) = (probe.clone(), healthy.clone());
+            std::thread::spawn(move || is_healthy(&probe, &controller) && healthy.send(index).is_ok());
+        }
+        drop(healthy);
+        Ok(Self {
+            agent: agent(config, READ_TIMEOUT)?,
+            token,
+            controllers,
+            current: first.recv().unwrap_or(0).into(),
+        })
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, route: Route) -> Result<T> {
+        self.call(Method::GET, &route, "")
+    }
+
+    pub(crate) fn delete<T: DeserializeOwned>(&self, route: Route) -> Result<T> {
+        self.call(Method::DELETE, &route, "")
+    }
+
+    pub(crate) fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        route: Route,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.call(method, &route, &serde_json::to_string(body)?)
+    }
+
+    /// Every change that the API offers is harmless if made twice, so any request may be tried again.
+    fn call<T: DeserializeOwned>(&self, method: Method, route: &Route, body: &str) -> Result<T> {
+        let (first, mut excuses) = (self.current.get(), Vec::new());
+        for index in (first..self.controllers.len()).chain(0..first) {
+            let controller = &self.controllers[index];
+            let (status, answer) = match self.call_one(controller, &method, route, body) {
+                Ok(answered) => answered,
+                Err(error) => {
+                    excuses.push(format!("\n  {} at {}: {error}", controller.name, controller.http));
+                    continue;
+                }
+            };
+            self.current.set(index);
+            if status.is_success() {
+                return serde_json::from_slice(&answer)
+                    .with_context(|| format!("{}'s answer", controller.name));
+            }
+            let why = serde_json::from_slice(&answer).map_or(status.to_string(), |Failure { error }| error);
+            match status {
+                StatusCode::NOT_FOUND => bail!(Exit::NotFound(why)),
+                _ if status.is_server_error() => excuses.push(format!("\n  {}: {why}", controller.name)),
+                _ => bail!(why),
+            }
+        }
+        bail!(Exit::Unavailable(excuses.concat()))
+    }
+
+    fn call_one(
+        &self,
+        controller: &Member,
+        method: &Method,
+        route: &Route,
+        body: &str,
+    ) -> Result<(StatusCode, Vec<u8>)> {
+        let request =
+            (Request::builder().method(method).uri(format!("{}/api/v1/{}", controller.http, route.0)))
+                .header("Authorization", format!("Bearer {}", self.token))
+                .body(body)?;
+        let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
+        let mut response =
+            self.agent.run(self.agent.configure_request(request).timeout_global(Some(timeout)).build())?;
+        Ok((response.status(), response.body_mut().with_config().read_to_vec()?))
+    }
 }

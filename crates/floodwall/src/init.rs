@@ -41,8 +41,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     };
     let config = Config::create(&args.dir, &Source::read(&args.customers)?, &layout, args.base_port)?;
     println!("Wrote {} with {} nodes.", config.source().path.display(), layout.nodes.len());
-    if args.inventory.is_some() {
-        let bundles = config.write_bundles()?;
+    if let Some(bundles) = config.refresh_bundles()? {
         println!(
             "Copy each folder in {} to its host, and run `floodwall up` on it there.",
             bundles.display()

@@ -5,18 +5,27 @@ mod check;
 mod client;
 mod decode;
 mod demo;
+mod explain;
+mod export;
 mod init;
 mod load;
 mod nodes;
 mod output;
+mod reload;
+mod resize;
+mod rules;
 mod run;
 mod sim;
+mod status;
+mod suggest;
 mod token;
+mod top;
+mod units;
 mod up;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Turns routers' sampled flow export into per-second breakdowns and blocks floods at the edge.
 #[derive(Parser)]
@@ -42,6 +51,30 @@ enum Command {
     Nodes(nodes::Args),
     /// Print the operator's API token
     Token(token::Args),
+    /// Show the health of the nodes and routers
+    Status(status::Args),
+    /// Show the busiest customers, prefixes, hosts or protocols
+    Top(top::Args),
+    /// List, add and withdraw rules
+    Rules(rules::Args),
+    /// Say who owns an address, and why it is or is not blocked
+    Explain(explain::Args),
+    /// Apply the edited customers, limits, policy and nodes to the running cluster
+    Reload(reload::Args),
+    /// Write a range of saved minutes as CSV or JSON Lines
+    Export(export::Args),
+    /// Propose limits from the saved peaks
+    Suggest(suggest::Args),
+    /// Add collectors, enforcers or a shard to the configuration
+    Add(resize::Add),
+    /// Take collectors or enforcers out of the configuration
+    Retire(resize::Retire),
+    /// Move a machine's nodes to another machine
+    Replace(resize::Replace),
+    /// Print a shell's completion script
+    Completions {
+        shell: clap_complete::Shell,
+    },
     Decode(decode::Args),
     /// Play simulated routers at a running cluster
     Sim(sim::Args),
@@ -58,9 +91,26 @@ fn main() -> ExitCode {
         Command::Run(args) => run::run(args),
         Command::Nodes(args) => nodes::run(args),
         Command::Token(args) => token::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
+        Command::Rules(args) => rules::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Reload(args) => reload::run(args),
+        Command::Export(args) => export::run(args),
+        Command::Suggest(args) => suggest::run(args),
+        Command::Add(args) => resize::add(args),
+        Command::Retire(args) => resize::retire(args),
+        Command::Replace(args) => resize::replace(args),
+        Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Bench(args) => bench::run(args),
     };
     output::exit_code(outcome)
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "floodwall", &mut script);
+    output::line(String::from_utf8(script)?)
 }

@@ -9,7 +9,12 @@ use comfy_table::presets::NOTHING;
 use serde::Serialize;
 
 pub(crate) fn json(value: &impl Serialize) -> Result<()> {
-    Ok(writeln!(stdout(), "{}", serde_json::to_string_pretty(value)?)?)
+    line(serde_json::to_string_pretty(value)?)
+}
+
+/// Like `println!`, but a closed pipe is an error and not a panic.
+pub(crate) fn line(text: impl Display) -> Result<()> {
+    Ok(writeln!(stdout(), "{text}")?)
 }
 
 pub(crate) struct Table(comfy_table::Table);
@@ -28,12 +33,23 @@ impl Table {
     }
 
     pub(crate) fn print(&self) -> Result<()> {
-        Ok(writeln!(stdout(), "{}", self.0.trim_fmt())?)
+        line(self.0.trim_fmt())
     }
 }
 
 pub(crate) fn or_dash(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
+}
+
+/// The failures that have exit codes of their own. Any other is 1, and wrong usage is 2.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Exit {
+    #[error("no controller could answer:{0}")]
+    Unavailable(String),
+    #[error("the cluster has {0} problem(s)")]
+    Degraded(usize),
+    #[error("{0}")]
+    NotFound(String),
 }
 
 /// Reports a failure. A reader that closed the pipe, as `head` does, has all that it wanted.
@@ -43,5 +59,10 @@ pub(crate) fn exit_code(outcome: Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     eprintln!("error: {error:#}");
-    ExitCode::FAILURE
+    ExitCode::from(match error.downcast_ref() {
+        None => 1,
+        Some(Exit::Unavailable(_)) => 3,
+        Some(Exit::Degraded(_)) => 4,
+        Some(Exit::NotFound(_)) => 5,
+    })
 }

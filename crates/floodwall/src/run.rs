@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
 use floodwall_controller::Files;
 use floodwall_model::{Role, Time};

@@ -16,11 +16,10 @@ use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use crate::client;
 use crate::run::{PARENT, die_with_parent};
+use crate::{client, output};
 
 const POLL: Duration = Duration::from_millis(50);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// How long nodes get to stop before they are killed.
 const GRACE: Duration = Duration::from_secs(3);
@@ -79,22 +78,18 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
         child_ended.recv().await;
         for (name, status) in children.reap() {
             // Whoever read our output may have gone, and that is no reason to stop the other nodes.
-            let notice = format!("{name} ended ({status}); `floodwall run` starts it again\n");
-            _ = std::io::Write::write_all(&mut std::io::stdout(), notice.as_bytes());
+            _ = output::line(format!("{name} ended ({status}); `floodwall run` starts it again"));
         }
     }
 }
 
 async fn wait_until_serving(config: &Config, nodes: &[&Node]) -> Result<()> {
-    let agent = client::agent(config, PROBE_TIMEOUT)?;
+    let agent = client::agent(config, client::PROBE_TIMEOUT)?;
     let mut reminded = Instant::now();
     for node in nodes {
         loop {
-            let request = agent.get(format!("{}/healthz", node.member().http));
-            if tokio::task::spawn_blocking(|| request.call())
-                .await?
-                .is_ok_and(|answer| answer.status() == 200)
-            {
+            let (agent, member) = (agent.clone(), node.member());
+            if tokio::task::spawn_blocking(move || client::is_healthy(&agent, &member)).await? {
                 break;
             }
             if reminded.elapsed() > REMIND_EVERY {

@@ -3,6 +3,7 @@
 mod header;
 #[cfg(test)]
 mod tests;
+mod write;
 
 use std::collections::HashMap;
 
@@ -10,6 +11,7 @@ use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
 
 use self::header::{Column, Header};
+pub use self::write::{as_text_cell, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, Source, parse_network};
 
@@ -90,12 +92,12 @@ fn parse_name(cell: &str) -> Result<String, String> {
     } else if cell.chars().count() > LONGEST_NAME {
         Err(format!("the name is longer than {LONGEST_NAME} characters"))
     } else {
-        Ok(cell.into())
+        Ok(write::from_text_cell(cell).into())
     }
 }
 
 /// Reads `drop`, or `rate-limit` and a rate in bits a second.
-pub fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
+fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
     const RATE_LIMIT: &str = "rate-limit";
     let unknown =
         || format!("{text:?} is not an action; write drop, or rate-limit and a rate: rate-limit 100M");

@@ -76,3 +76,13 @@ fn a_file_that_could_be_misread_is_refused() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn a_written_file_reads_back_the_same_and_holds_no_formula() {
+    let text =
+        "customer,prefix,syn_pps,action,blackhole\n\"=SUM(1,2)\",10.0.0.0/8,,rate-limit 1M,y\n'q',::1,1500\n";
+    let customers = read(text).unwrap();
+    let written = write_customers(customers.rows());
+    assert!(written.contains("\n\"'=SUM(1,2)\","), "{written}");
+    assert_eq!(read(written), Ok(customers));
+}

@@ -1,0 +1,59 @@
+//! Writes a customer file that reads back as the same rows.
+
+use std::borrow::Cow;
+
+use floodwall_model::{Action, Row};
+
+use crate::{named_limits, rate};
+
+/// What a spreadsheet takes as the start of a formula.
+const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
+
+/// Marks a cell as text, with an apostrophe, if a spreadsheet would otherwise run it as a formula.
+pub fn as_text_cell(text: &str) -> Cow<'_, str> {
+    if looks_like_formula(text) { format!("'{text}").into() } else { text.into() }
+}
+
+/// Undoes [`as_text_cell`].
+pub(super) fn from_text_cell(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| looks_like_formula(text)).unwrap_or(cell)
+}
+
+fn looks_like_formula(text: &str) -> bool {
+    text.trim_start_matches('\'').starts_with(FORMULA_STARTS)
+}
+
+/// The rows as CSV, with every limit that any of them has spelled out.
+pub fn write_customers(rows: &[Row]) -> String {
+    let mut subjects = Vec::new();
+    for (subject, _) in rows.iter().flat_map(|row| named_limits(&row.limits)) {
+        if !subjects.contains(&subject) {
+            subjects.push(subject);
+        }
+    }
+    let mut headings = vec!["customer".into(), "prefix".into()];
+    headings.extend(subjects.iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")]));
+    headings.extend(["action", "alert_only", "blackhole"].map(String::from));
+
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    for record in [headings].into_iter().chain(rows.iter().map(|row| cells(row, &subjects))) {
+        csv.write_record(record).expect("every record has a cell for each heading");
+    }
+    String::from_utf8(csv.into_inner().expect("a vector has room")).expect("the cells are text")
+}
+
+fn cells(row: &Row, subjects: &[&str]) -> Vec<String> {
+    let mut cells = vec![as_text_cell(&row.customer).into(), row.prefix.to_string()];
+    for subject in subjects {
+        let limit = named_limits(&row.limits).find(|(name, _)| name == subject);
+        cells.extend(
+            limit.map_or([rate::UNLIMITED; 2], |(_, limit)| [limit.pps, limit.bps]).map(rate::format),
+        );
+    }
+    cells.push(match row.action {
+        Action::Drop => "drop".into(),
+        Action::RateLimit { bps } => format!("rate-limit {}", rate::format(bps)),
+    });
+    cells.extend([row.alert_only, row.blackhole].map(|flag| if flag { "yes" } else { "no" }.into()));
+    cells
+}

@@ -1,0 +1,79 @@
+//! Rates, times and names as the command line reads and shows them.
+
+use floodwall_api::routes::rule::Rate;
+use floodwall_model::{Epoch, Time, Volume};
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Three significant digits and a power of ten: `2.50 Gbps`.
+pub(crate) fn scaled(amount: f64, unit: &str) -> String {
+    let (mut amount, mut prefix) = (amount, "");
+    for larger in ["k", "M", "G", "T", "P"] {
+        if amount >= 999.5 {
+            (amount, prefix) = (amount / 1000.0, larger);
+        }
+    }
+    let decimals =
+        if prefix.is_empty() { 0 } else { usize::from(amount < 99.95) + usize::from(amount < 9.995) };
+    format!("{amount:.decimals$} {prefix}{unit}")
+}
+
+/// One second's traffic.
+pub(crate) fn traffic(second: Volume) -> String {
+    format!("{}, {}", scaled(second.packets as f64, "pps"), scaled(second.bytes as f64 * 8.0, "bps"))
+}
+
+pub(crate) fn limit(limit: Rate) -> String {
+    let units = [(limit.pps, "pps"), (limit.bps, "bps")];
+    let set: Vec<_> = units.into_iter().filter_map(|(rate, unit)| Some(scaled(rate? as f64, unit))).collect();
+    if set.is_empty() { "unlimited".into() } else { set.join(", ") }
+}
+
+/// A moment in UTC, to the second.
+pub(crate) fn moment(time: Time) -> String {
+    Timestamp::from_second(time.epoch()).map_or(time.0.to_string(), |time| time.to_string())
+}
+
+/// Reads a Unix second, a time such as `2027-01-05T12:00Z`, `now`, or how long ago, such as `90m` or `7d`.
+pub(crate) fn parse_moment(text: &str) -> Result<Epoch, String> {
+    let ago = |span: Span| Timestamp::now().to_zoned(TimeZone::UTC).checked_sub(span.abs()).ok();
+    let moment = match text.parse() {
+        Ok(second) => Timestamp::from_second(second).ok(),
+        Err(_) if text == "now" => Some(Timestamp::now()),
+        Err(_) => text.parse().ok().or_else(|| Some(ago(text.parse().ok()?)?.timestamp())),
+    };
+    let help =
+        "write a Unix second, a time with its zone like 2027-01-05T12:00Z, or how long ago like 90m or 7d";
+    moment.map(Timestamp::as_second).ok_or(help.into())
+}
+
+/// Reads a variant by its name in the API.
+pub(crate) fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    serde_json::from_value(text.to_lowercase().into()).map_err(|error| error.to_string())
+}
+
+/// A variant's name in the API.
+pub(crate) fn name(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_has_three_digits_even_where_it_rounds_up() {
+        let shown = [0.0, 999.0, 1000.0, 9_996.0, 999_600.0, 2.5e9].map(|rate| scaled(rate, "pps"));
+        assert_eq!(shown, ["0 pps", "999 pps", "1.00 kpps", "10.0 kpps", "1.00 Mpps", "2.50 Gpps"]);
+    }
+
+    #[test]
+    fn a_time_needs_its_zone_and_a_span_counts_back_from_now() {
+        assert_eq!(parse_moment("1970-01-01T01:01+01:00"), Ok(60));
+        assert!(parse_moment("2027-01-05T12:00").is_err());
+        let week_ago = parse_moment("7d").unwrap();
+        assert_eq!((Timestamp::now().as_second() - week_ago) / 3600, 7 * 24);
+    }
+}
