@@ -10,13 +10,16 @@
 //! lost, either set holds a replica that still knows of X. Promises are not written down at all. Instead an
 //! `Accept` names the life of the process that promised, and a later life ignores it.
 //!
+//! Rounds start from true time in milliseconds. Counting from one, replicas that had all restarted could agree
+//! in a low round, and a disk restored afterwards could bring back a lone vote from a higher one.
+//!
 //! If no promise carries a vote, the proposer is free to choose, and takes the most complete candidate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Instant, NodeName};
+use floodwall_model::{Instant, NodeName, Time};
 use floodwall_wire::minutes::{Ballot, Candidate, Life, Promise, Step, Vote};
 
 const REPLICAS: usize = 3;
@@ -95,7 +98,7 @@ impl Agreement {
     }
 
     /// Starts an attempt when one is due, and moves it on when it has waited long enough.
-    pub(crate) fn poll(&mut self, me: &Voter, now: Instant) -> Vec<Action> {
+    pub(crate) fn poll(&mut self, me: &Voter, now: Instant, time: Time) -> Vec<Action> {
         let actions = self.propose(now);
         if !actions.is_empty() || self.likeliest().is_none() {
             return actions;
@@ -105,7 +108,7 @@ impl Agreement {
         if now < *self.next_attempt.get_or_insert(now + wait) {
             return Vec::new();
         }
-        self.highest_round = self.highest_round.max(self.promised.round) + 1;
+        self.highest_round = self.highest_round.max(self.promised.round).max(time.0.unsigned_abs()) + 1;
         let ballot = Ballot { round: self.highest_round, proposer: me.life };
         self.attempt = Some(Attempt::Preparing { ballot, since: now, promises: BTreeMap::new() });
         self.next_attempt = Some(now + ATTEMPT + TURN * me.turn);

@@ -314,7 +314,8 @@ impl Keeper {
         if self.store.is_some() {
             for start in self.agreements.keys().copied().collect::<Vec<_>>() {
                 let voter = self.voter(start);
-                let actions = self.agreements.get_mut(&start).map(|agreement| agreement.poll(&voter, now));
+                let actions =
+                    self.agreements.get_mut(&start).map(|agreement| agreement.poll(&voter, now, time));
                 self.act(start, actions.unwrap_or_default(), now);
             }
             self.maintain(now, time);

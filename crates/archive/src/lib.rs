@@ -10,6 +10,8 @@ mod minute;
 mod repair;
 mod sealed;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use handle::{Archive, Health, Surroundings};
 pub use minute::Draft;

@@ -72,7 +72,7 @@ impl Shard {
 
     fn poll(&mut self, at: usize) {
         let node = &mut self.nodes[at];
-        let actions = node.agreement.poll(&node.voter, self.now);
+        let actions = node.agreement.poll(&node.voter, self.now, Time(self.now.0 / 1000));
         self.act(at, actions);
     }
 
@@ -145,7 +145,7 @@ fn a_wiped_replica_waits_for_the_only_other_one_that_knows_the_minute() {
 
 #[test]
 fn no_schedule_of_losses_restarts_and_rollbacks_chooses_two_values() {
-    for seed in 0..3000 {
+    for seed in 0..20_000 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut shard = Shard::new([1, 2, 3]);
         let unreliable = rng.random_range(0..3);

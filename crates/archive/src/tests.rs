@@ -1,0 +1,112 @@
+//! The store and its repair, on real files.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_sketch::Summary;
+use floodwall_wire::minutes::Exchange;
+use floodwall_wire::query::{Part, Status, Subject};
+
+use crate::keeper::{Input, Keeper};
+use crate::minute::{Draft, Minute, span};
+use crate::store::Store;
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+
+fn value(start: Epoch) -> bytes::Bytes {
+    let second = Part {
+        status: Status::Complete,
+        missing: Vec::new(),
+        revised: false,
+        saved: false,
+        superseded: false,
+        shards: 1,
+        summary: Summary::default().encode(),
+    };
+    let draft = Draft { start, open: false, seconds: vec![second], absent: None };
+    Minute::render(&draft).unwrap().into_candidate().value
+}
+
+fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {
+    let mut keeper = Keeper::new(name.into(), 0, Instant(0), time);
+    let (store, contents) =
+        Store::open(Arc::new(redb::Database::create(folder.join(name)).unwrap())).unwrap();
+    keeper.handle_opened(store, contents);
+    keeper.handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), retention_days: 1 }, Instant(0));
+    keeper
+}
+
+fn give(keeper: &mut Keeper, start: Epoch, value: bytes::Bytes) {
+    keeper.handle(Input::Sibling("c".into(), Exchange::Saved(start, value)), Instant(0));
+}
+
+/// Runs `a` and `b`, with `c` down.
+fn run(keepers: &mut [Keeper; 2], seconds: u64, time: Time) {
+    for second in 0..seconds {
+        let now = Instant(0) + Duration::from_secs(second);
+        for (from, to) in [(0, 1), (1, 0)] {
+            keepers[from].handle_tick(now, time);
+            while let Some((name, exchange)) = keepers[from].poll_send() {
+                if *name == *NAMES[to] {
+                    keepers[to].handle(Input::Sibling(NAMES[from].into(), exchange), now);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_minute_that_rots_on_disk_is_found_and_fetched_again_unasked() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
+    for name in ["a", "b"] {
+        give(&mut keeper(folder.path(), name, time), 60, value(60));
+    }
+    let mut file = std::fs::read(folder.path().join("a")).unwrap();
+    let at = file.windows(value(60).len()).position(|bytes| *bytes == value(60)).unwrap();
+    file[at + 3] ^= 1;
+    std::fs::write(folder.path().join("a"), file).unwrap();
+
+    let mut keepers = ["a", "b"].map(|name| keeper(folder.path(), name, time));
+    assert!(keepers[0].view(time).store.unwrap().read(60).is_err());
+    run(&mut keepers, 15, time);
+    let view = keepers[0].view(time);
+    assert_eq!((view.damaged, view.store.unwrap().read(60).unwrap().0), (1, value(60)));
+}
+
+#[test]
+fn bytes_that_are_damaged_or_of_another_minute_are_not_saved() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
+    let mut keeper = keeper(folder.path(), "a", time);
+    give(&mut keeper, 60, value(120));
+    give(&mut keeper, 60, value(60).slice(1..));
+    let view = keeper.view(time);
+    assert!(view.inventory.saved.is_empty() && view.failure.is_none());
+}
+
+#[test]
+fn expired_minutes_are_deleted_from_disk_and_not_fetched_back() {
+    let (folder, end) = (tempfile::tempdir().unwrap(), 86_400 + 180);
+    let time = Time::start_of(end + 5);
+    // Only the oldest minutes are really written, since a day of them would take a day's worth of syncs.
+    let mut keepers = ["a", "b"].map(|name| {
+        let mut keeper = keeper(folder.path(), name, time);
+        (0..5).for_each(|minute| give(&mut keeper, minute * 60, value(minute * 60)));
+        let view = keeper.view(time);
+        let mut inventory = view.inventory;
+        inventory.saved.insert(300..end);
+        keeper.handle_opened(view.store.unwrap(), crate::store::Contents { inventory, votes: Vec::new() });
+        keeper
+    });
+    keepers[1]
+        .handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), retention_days: 2 }, Instant(0));
+    run(&mut keepers, 5, time);
+    let on_disk = |keeper: &Keeper| -> Vec<Epoch> {
+        let points = keeper.view(time).store.unwrap().series(&Subject::Carrier, 0..end).unwrap();
+        points.iter().map(|point| point.epoch).collect()
+    };
+    assert_eq!(on_disk(&keepers[0]), [180, 240]);
+    assert_eq!(on_disk(&keepers[1]), [0, 60, 120, 180, 240]);
+    assert!(!keepers[0].view(time).saved_elsewhere.overlaps(&span(0)));
+}
