@@ -190,36 +190,37 @@ fn flows(
     result
 }
 
-/// Finds announced rates for one set. Neighbouring records nearly always share one, so the last is kept.
+/// Finds announced rates for one set. Its records share a few samplers and interfaces, so answers are kept.
 struct RateFinder<'a> {
     sessions: &'a Sessions,
     key: Key,
     template: u16,
     by_interface: bool,
-    last: Option<(Selection, Option<NonZeroU32>)>,
+    found: [Option<(Selection, Option<NonZeroU32>)>; 4],
 }
 
 impl<'a> RateFinder<'a> {
     fn new(sessions: &'a Sessions, key: Key, template: u16) -> Self {
         let by_interface = sessions.announcements(key).any(|announced| announced.rates.vary_by_interface());
-        Self { sessions, key, template, by_interface, last: None }
+        Self { sessions, key, template, by_interface, found: [None; _] }
     }
 
     #[inline(always)]
     fn find(&mut self, sampler: Option<u64>, interface: u32) -> Option<NonZeroU32> {
         let interface = if self.by_interface { interface } else { 0 };
         let selection = Selection { sampler, interface, template: self.template };
-        match self.last {
-            Some((last, rate)) if last == selection => rate,
-            _ => self.look_up(selection),
+        let slot = (sampler.unwrap_or(0) as usize ^ interface as usize) % self.found.len();
+        match self.found[slot] {
+            Some((known, rate)) if known == selection => rate,
+            _ => self.look_up(selection, slot),
         }
     }
 
     #[inline(never)]
-    fn look_up(&mut self, selection: Selection) -> Option<NonZeroU32> {
+    fn look_up(&mut self, selection: Selection, slot: usize) -> Option<NonZeroU32> {
         let find = |announced: &Announced| announced.rates.find(selection);
         let rate = self.sessions.announcements(self.key).find_map(find);
-        self.last = Some((selection, rate));
+        self.found[slot] = Some((selection, rate));
         rate
     }
 }
