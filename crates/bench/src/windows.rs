@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use floodwall_model::{Count, Epoch, Protocol, Time, subnet_of};
-use floodwall_traffic::World;
+use floodwall_traffic::{Scenario, World};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -79,8 +79,9 @@ pub(crate) struct Answer {
 }
 
 /// The windows that an undisturbed cluster must complete: after the warm-up, and before the routers stop.
-pub(crate) fn steady_windows(start: Time, seconds: u32) -> Range<Epoch> {
-    start.epoch() + WARM_UP_SECONDS..start.epoch() + i64::from(seconds) - 2
+pub(crate) fn steady_windows(start: Time, scenario: &Scenario) -> Range<Epoch> {
+    let last = i64::from(scenario.seconds) - i64::from(scenario.longest_flow()) - 2;
+    start.epoch() + WARM_UP_SECONDS..start.epoch() + last
 }
 
 /// Returns the answers, and the errors of the questions that got none.
@@ -91,15 +92,15 @@ pub(crate) fn watch(
     deadline: &Deadline,
 ) -> (Vec<Answer>, Vec<String>) {
     let scenario = world.scenario();
-    let steady = steady_windows(start, scenario.seconds);
+    let steady = steady_windows(start, scenario);
+    let lag_ms = i64::from(scenario.routers.export_lag_ms) + i64::from(scenario.longest_flow()) * 1000;
     let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
     let audited: Vec<Epoch> =
         audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
     let targets = targets(world);
     let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
     for epoch in start.epoch()..steady.end {
-        let settled =
-            Time::start_of(epoch + 1).plus_ms(SETTLE_MS + i64::from(scenario.routers.export_lag_ms));
+        let settled = Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms);
         if !deadline.sleep_until(settled) {
             break;
         }

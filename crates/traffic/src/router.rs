@@ -86,11 +86,10 @@ impl Router {
     pub(crate) fn new(world: &World, id: u32, start: Time) -> Self {
         let profile = &world.routers[id as usize];
         let boot = Boot(start.plus_ms(-3_600_000 - profile.dice.fork(1).below(0, 1 << 32) as i64));
-        let longest_flow = world.scenario().floods.iter().map(|flood| flood.flow_seconds).max();
         Self {
             id,
             start,
-            encoder: encoder(profile, boot, longest_flow.unwrap_or(0) as u16),
+            encoder: encoder(profile, boot, world.scenario().longest_flow() as u16),
             link: Link { dice: profile.dice.fork(2), datagrams: 0 },
             cache: VecDeque::new(),
             exported_through: start,

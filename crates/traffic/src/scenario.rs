@@ -213,6 +213,11 @@ impl Scenario {
         Ok(toml::from_str(text)?)
     }
 
+    /// The longest flow record, in seconds. Routers announce it as their active timeout, unless it is zero.
+    pub fn longest_flow(&self) -> u32 {
+        self.floods.iter().map(|flood| flood.flow_seconds).max().unwrap_or(0)
+    }
+
     pub(crate) fn check(&self) -> Result<(), ScenarioError> {
         let (network, routers) = (&self.network, &self.routers);
         let share = |value: f64| (0.0..=1.0).contains(&value);

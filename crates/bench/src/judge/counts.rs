@@ -45,7 +45,7 @@ pub(super) fn judge(
     seen: &Observations,
     wrong: &mut Vec<String>,
 ) -> CountScore {
-    let steady = steady_windows(start, world.scenario().seconds);
+    let steady = steady_windows(start, world.scenario());
     let mut score = CountScore { unanswered: seen.unanswered.clone(), ..CountScore::default() };
     let mut findings = Findings::default();
     let totals = truth.totals();
