@@ -10,6 +10,9 @@
 //! lost, either set holds a replica that still knows of X. Promises are not written down at all. Instead an
 //! `Accept` names the life of the process that promised, and a later life ignores it.
 //!
+//! A promise that does not vouch counts only if the proposer knew of that life before it asked. Otherwise the
+//! other promises could be older than the restart, and miss a ballot that the earlier life had promised.
+//!
 //! Rounds start from true time in milliseconds. Counting from one, replicas that had all restarted could agree
 //! in a low round, and a disk restored afterwards could bring back a lone vote from a higher one.
 //!
@@ -69,6 +72,8 @@ pub(crate) struct Agreement {
     vote: Option<Vote>,
     candidate: Option<Candidate>,
     attempt: Option<Attempt>,
+    /// The restarted replicas that were known before the present attempt began.
+    known_lives: BTreeSet<Life>,
     highest_round: u64,
     next_attempt: Option<Instant>,
 }
@@ -116,6 +121,13 @@ impl Agreement {
     }
 
     pub(crate) fn handle(&mut self, from: &NodeName, step: Step, me: &Voter, now: Instant) -> Vec<Action> {
+        if let Step::Promise(Promise { remembers: false, life, .. }) = step
+            && life != me.life
+            && self.known_lives.insert(life)
+            && matches!(self.attempt, Some(Attempt::Preparing { .. }))
+        {
+            (self.attempt, self.next_attempt) = (None, Some(now));
+        }
         match (step, &mut self.attempt) {
             (Step::Prepare(ballot), _) => vec![Action::Send(from.clone(), self.promise(ballot, me))],
             (Step::Accept { life, vote }, _) if life == me.life && vote.ballot == self.promised => {

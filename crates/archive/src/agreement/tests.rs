@@ -145,7 +145,8 @@ fn a_wiped_replica_waits_for_the_only_other_one_that_knows_the_minute() {
 
 #[test]
 fn no_schedule_of_losses_restarts_and_rollbacks_chooses_two_values() {
-    for seed in 0..20_000 {
+    // The last seed has a replica promise one proposer, restart, and then promise a lower ballot.
+    for seed in (0..20_000).chain([78_881]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut shard = Shard::new([1, 2, 3]);
         let unreliable = rng.random_range(0..3);
