@@ -35,6 +35,11 @@ on the senders' clocks. It is a hook in the aggregator's runtime, `nap_between_p
 What is left is flat. The kernel has 56% and no function has 8%. Tuning will not remove it; only fewer
 messages will.
 
+The controllers had the same trouble in another form. With 150 idle enforcers (a debug build, two runs each),
+each used 7 to 9% of a core on pings and reports alone. The event loop was the future given to `block_on`, which
+on a multi-threaded runtime has a thread of its own, so every message crossed threads twice. Spawned as a task,
+it uses 3.4 to 4.0%.
+
 ## Large messages beside small ones
 
 With one ordered stream, whatever follows a large message waits for all of it. There were three ways out.

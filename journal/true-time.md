@@ -46,6 +46,13 @@ thinking through long outages:
   cannot be used: it comes from the controllers, and is stale by a path's delay on arrival, so the loop would
   creep backwards. Only each node's first ping counts.
 
+## Starting with no controller
+
+At first any node with a cached plan started after two seconds on its own wall clock. That trades a right
+answer for availability: a collector 300 ms off would close windows as complete with another second's records
+in them, and an aggregator a month ahead would delete saved minutes. Those two now wait for one controller,
+which need not have a quorum. Nothing could be blocked or shown without one anyway.
+
 ## Kernel timestamps
 
 The kernel stamps datagrams with the wall clock, which can step while they wait in the socket. Reading the gap

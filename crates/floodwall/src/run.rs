@@ -61,7 +61,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
             let api = floodwall_api::Api::new(controller, config.clone());
             serve_http(api.router(&config.secrets().tokens()?)).await?;
-            Err(run.await.into())
+            // As a task it shares a thread with the connection that wakes it. Here it would have its own.
+            Err(tokio::spawn(run).await?.into())
         }
 
         Role::Enforcer => {

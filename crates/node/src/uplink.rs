@@ -15,7 +15,7 @@ use crate::rules::Mirrors;
 use crate::time::Follower;
 use crate::{Env, Event, Peer, RuleSet};
 
-/// How long a starting node waits for the controllers before it goes by its cached plans and its own clock.
+/// How long a starting node waits for the controllers before it goes by its cached plans.
 const PATIENCE: Duration = Duration::from_millis(2000);
 /// The most inputs that are kept for a role that has not yet started.
 const EARLY_INPUTS: usize = 4096;
@@ -64,8 +64,10 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    /// Returns once the node has plans and true time. With no controller in reach it settles for cached
-    /// plans and the wall clock, and with no cached plans it waits.
+    /// Returns once the node has plans and true time. If no controller offers plans, cached ones will do.
+    ///
+    /// Only an enforcer will start without true time. On a wrong clock, a collector would call windows
+    /// complete that hold another second's records, and an aggregator would delete minutes that are not old.
     pub async fn start(env: Env) -> Self {
         let give_up = env.clock.instant() + PATIENCE;
         let mut uplink = Self {
@@ -79,11 +81,15 @@ impl Uplink {
             ready: VecDeque::new(),
             env,
         };
+        let mut warned = false;
         while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
             if uplink.env.clock.instant() >= give_up {
                 uplink.plans = uplink.plans.or_else(|| uplink.fetcher.cached());
-                if uplink.plans.is_some() {
-                    tracing::warn!("no controller has given the time; starting on this machine's clock");
+                let synced = uplink.env.clock.is_synced();
+                if !std::mem::replace(&mut warned, true) && !synced {
+                    tracing::warn!("no controller has given the time yet");
+                }
+                if uplink.plans.is_some() && (synced || uplink.env.me.role == Role::Enforcer) {
                     break;
                 }
             }
@@ -221,7 +227,7 @@ impl Uplink {
     }
 
     /// Boils the early inputs down to who is connected and the newest rules. To the role it is as if its
-    /// connections had just been made.
+    /// connections had just been made; collectors resend what is not acknowledged.
     fn drop_early_messages(&mut self) {
         let mut connected = BTreeSet::new();
         for input in self.ready.drain(..) {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use floodwall_node::memory::Conditions;
+use floodwall_model::Role;
+use floodwall_node::memory::{Conditions, member};
 
 use crate::{CONTROLLERS, Cluster, EDGES, wait_ms};
 
@@ -120,4 +121,19 @@ async fn drifting_clocks_are_followed_and_a_remembered_vote_does_not_part_the_co
     wait_ms(600_000).await;
     // The silent controller's vote now runs on ctl-a's oscillator: 200 ppm of ten minutes.
     cluster.assert_time(120, 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_with_cached_plans_does_not_start_until_it_has_true_time() {
+    let mut cluster = Cluster::with_clock_errors(1, &[]);
+    cluster.start_all();
+    wait_ms(1000).await;
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    let image = cluster.world.disk_image("edge-1");
+    cluster.world.add(member("collector", Role::Collector, None));
+    cluster.world.restore_disk("collector", image);
+    cluster.start(&["collector", "edge-1"]);
+    wait_ms(30_000).await;
+    assert!(cluster.seen("edge-1").plans.is_some());
+    assert!(cluster.seen("collector").plans.is_none());
 }
