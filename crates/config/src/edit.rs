@@ -155,8 +155,12 @@ impl Tables {
         table["shard"] = node.shard.map_or(Item::None, |shard| value(i64::from(shard)));
         set_machine(&mut table, &node.machine);
         let host = &node.machine.host;
-        let flows = (node.role == Role::Collector).then_some("flows_port");
-        for key in ["http_port", "peer_port"].into_iter().chain(flows) {
+        let second = match node.role {
+            Role::Collector => Some("flows_port"),
+            Role::Aggregator | Role::Controller => Some("peer_port"),
+            Role::Enforcer => None,
+        };
+        for key in ["http_port"].into_iter().chain(second) {
             let last = self.ports.range((host.clone(), 0)..=(host.clone(), u16::MAX)).next_back();
             let port = last.map_or(Some(base_port), |(_, port)| port.checked_add(1));
             let port =

@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 
 use floodwall_model::{Member, Plan, Role};
 
-pub use customers::{as_text_cell, parse_customers, write_customers};
+pub use customers::{as_text_cell, ignored_columns, parse_customers, write_customers};
 pub use error::Error;
 pub use file::File;
 pub use inventory::{Layout, Machine, Placement, Sizes, place};

@@ -28,6 +28,10 @@ impl LimitName {
         })
     }
 
+    pub(crate) fn all() -> impl Iterator<Item = String> {
+        SUBJECTS.into_iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")])
+    }
+
     /// All the names, for an error message.
     pub(crate) fn choices() -> String {
         format!("one of {} followed by _pps or _bps", SUBJECTS.join(", "))

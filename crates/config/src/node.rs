@@ -26,8 +26,9 @@ pub struct Node {
     /// A group of machines that can fail together.
     pub site: Option<String>,
     listen: Option<IpAddr>,
-    peer_port: NonZeroU16,
     http_port: NonZeroU16,
+    /// Aggregators and controllers only. The others dial them.
+    peer_port: Option<NonZeroU16>,
     /// Collectors only.
     flows_port: Option<NonZeroU16>,
     /// Enforcers only. Left out, the edge is simulated.
@@ -40,7 +41,7 @@ impl Node {
         Member {
             name: self.name.as_str().into(),
             role: self.role,
-            peer: self.authority(self.peer_port),
+            peer: self.peer_port.map(|port| self.authority(port)).unwrap_or_default(),
             http: format!("{scheme}://{}", self.authority(self.http_port)),
             shard: self.shard,
         }
@@ -51,8 +52,8 @@ impl Node {
         self.flows_port.map(|port| self.authority(port))
     }
 
-    pub fn peer_listen(&self) -> SocketAddr {
-        (self.listen_address(), self.peer_port.get()).into()
+    pub fn peer_listen(&self) -> Option<SocketAddr> {
+        self.peer_port.map(|port| (self.listen_address(), port.get()).into())
     }
 
     pub fn http_listen(&self) -> SocketAddr {
@@ -64,7 +65,7 @@ impl Node {
     }
 
     pub(crate) fn ports(&self) -> impl Iterator<Item = u16> {
-        [self.peer_port, self.http_port].into_iter().chain(self.flows_port).map(NonZeroU16::get)
+        [Some(self.http_port), self.peer_port, self.flows_port].into_iter().flatten().map(NonZeroU16::get)
     }
 
     /// A machine known by a DNS name listens on all its IPv4 addresses, as the name may move among them.
@@ -87,6 +88,9 @@ impl Node {
         check_host(&self.host)?;
         if self.shard.is_some() != (self.role == Role::Aggregator) {
             return Err("aggregators, and only they, have a `shard`".into());
+        }
+        if self.peer_port.is_some() != matches!(self.role, Role::Aggregator | Role::Controller) {
+            return Err("aggregators and controllers, and only they, have a `peer_port`".into());
         }
         if self.flows_port.is_some() != (self.role == Role::Collector) {
             return Err("collectors, and only they, have a `flows_port`".into());

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use floodwall_api::routes::cluster::Exporters;
 use floodwall_config::rate::{self, Unit};
-use floodwall_config::{Config, LimitTable, Source, named_limits, parse_customers};
-use floodwall_model::{Customers, Limit};
+use floodwall_config::{Config, LimitTable, Source, ignored_columns, named_limits, parse_customers};
+use floodwall_model::{Customers, Limit, Role, Row};
 use serde_json::json;
 
 use crate::client::{Client, Route};
@@ -36,20 +36,33 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let mut sampling_rate = args.sampling_rate.map(u32::from);
-    let (customers, mut warnings) = if args.path.is_file() {
-        (parse_customers(&Source::read(&args.path)?, &LimitTable::default())?, Vec::new())
+    let (source, customers, mut warnings) = if args.path.is_file() {
+        let source = Source::read(&args.path)?;
+        let customers = parse_customers(&source, &LimitTable::default())?;
+        (source, customers, Vec::new())
     } else {
         let config = Config::load(&args.path)?;
-        for node in config.local_nodes()? {
-            config.secrets().credentials(node)?;
+        let nodes = config.local_nodes()?;
+        nodes.iter().try_for_each(|node| config.secrets().credentials(node).map(drop))?;
+        if nodes.iter().all(|node| node.role != Role::Controller) {
+            return report(&args, &config.site_risks(), &[]);
         }
-        let customers = config.plan()?.customers;
+        let source = config.customers_source()?;
+        let customers = config.plan_with(&source)?.customers;
         sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
-        (customers, config.site_risks())
+        (source, customers, config.site_risks())
     };
+    warnings.extend(
+        ignored_columns(&source)?.iter().map(|heading| format!("the column {heading:?} is not read")),
+    );
     warnings.extend(too_small(&customers, sampling_rate.unwrap_or(USUAL_SAMPLING_RATE)));
+    report(&args, &warnings, customers.rows())
+}
+
+/// Only the bundles of controllers' hosts have customers.
+fn report(args: &Args, warnings: &[String], rows: &[Row]) -> Result<()> {
     if args.json {
-        return output::json(&json!({ "warnings": warnings, "rows": customers.rows() }));
+        return output::json(&json!({ "warnings": warnings, "rows": rows }));
     }
     for warning in warnings.iter().take(MOST_SHOWN) {
         output::line(format!("warning: {warning}"))?;
@@ -57,7 +70,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     if warnings.len() > MOST_SHOWN {
         output::line(format!("warning: and {} more; --json lists them all", warnings.len() - MOST_SHOWN))?;
     }
-    output::line(format!("{} is valid: {} prefixes.", args.path.display(), customers.rows().len()))
+    output::line(format!("{} is valid: {} prefixes.", args.path.display(), rows.len()))
 }
 
 /// The sparsest sampling among the configured routers and, if the cluster is running, those that it hears.

@@ -28,7 +28,7 @@ pub(crate) struct Args {
     /// How many controllers: 3 survive one failure, and 5 survive two
     #[arg(long, value_name = "N", default_value_t = 3)]
     controllers: u16,
-    /// The first port on each machine; a node takes two, and a collector three
+    /// The first port on each machine; a node takes two at most
     #[arg(long, value_name = "P", default_value_t = 7400, value_parser = value_parser!(u16).range(1..))]
     base_port: u16,
 }

@@ -14,6 +14,7 @@ use floodwall_model::Role;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::run::{PARENT, die_with_parent};
@@ -83,17 +84,25 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
     }
 }
 
+/// Waits until every node is healthy, and then until every controller can show the latest second.
 async fn wait_until_serving(config: &Config, nodes: &[&Node]) -> Result<()> {
     let agent = client::agent(config, client::PROBE_TIMEOUT)?;
+    let mut checks: Vec<_> = nodes.iter().map(|node| (node, "healthz", None)).collect();
+    for node in nodes.iter().filter(|node| node.role == Role::Controller) {
+        checks.push((node, "api/v1/windows/latest?limit=1", Some(config.secrets().read_only_token()?)));
+    }
     let mut reminded = Instant::now();
-    for node in nodes {
+    for (node, path, token) in checks {
         loop {
-            let (agent, member) = (agent.clone(), node.member());
-            if tokio::task::spawn_blocking(move || client::is_healthy(&agent, &member)).await? {
+            let mut request = agent.get(format!("{}/{path}", node.member().http));
+            if let Some(token) = &token {
+                request = request.header("Authorization", format!("Bearer {token}"));
+            }
+            if spawn_blocking(|| request.call().is_ok_and(|answer| answer.status().is_success())).await? {
                 break;
             }
             if reminded.elapsed() > REMIND_EVERY {
-                println!("Waiting for {}", node.name);
+                output::line(format!("Waiting for /{path} on {}", node.name))?;
                 reminded = Instant::now();
             }
             sleep(POLL).await;

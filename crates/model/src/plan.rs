@@ -37,7 +37,7 @@ impl fmt::Display for Role {
 pub struct Member {
     pub name: NodeName,
     pub role: Role,
-    /// `host:port` at which other nodes reach it.
+    /// `host:port` at which other nodes reach it. Empty for collectors and enforcers, which only dial.
     pub peer: String,
     /// The base URL of its HTTP server.
     pub http: String,

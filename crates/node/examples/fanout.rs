@@ -47,7 +47,7 @@ fn main() {
             members: members.to_vec(),
             credentials: authority.issue(&me.name, me.role, &[]).unwrap(),
             data_dir: folder.path().join(&*me.name),
-            peer_listen: me.peer.parse().unwrap(),
+            peer_listen: (me.role != Role::Collector).then(|| me.peer.parse().unwrap()),
         })
     };
 

@@ -49,7 +49,7 @@ impl Site {
             members: vec![member((name, role)), member(other)],
             credentials: self.authority.issue(name, role, &[]).unwrap(),
             data_dir: self.folder.path().join("data").join(name),
-            peer_listen: self.address(),
+            peer_listen: (role == Role::Controller).then(|| self.address()),
         }
     }
 
@@ -107,7 +107,7 @@ async fn a_valid_certificate_is_refused_unless_a_member_has_its_name_and_role() 
         let site = Site::new();
         let mut controller = site.start(CONTROLLER, EDGE).await;
         let ports = Ports::reserve(1);
-        let peer_listen = ([127, 0, 0, 1], ports.base).into();
+        let peer_listen = Some(([127, 0, 0, 1], ports.base).into());
         let settings = Settings { peer_listen, ..site.settings(stranger, CONTROLLER) };
         assert_never_connected(&mut controller, &mut process::start(settings).await.unwrap()).await;
     }

@@ -67,7 +67,7 @@ impl Cluster {
     /// Writes a cluster and starts nothing, so that its files can be edited first.
     pub fn init(binary: impl Into<PathBuf>, spec: Spec) -> Self {
         let ports =
-            Ports::reserve(3 * (3 + 3 * spec.shards + spec.collectors + spec.enforcers) + SPARE_PORTS);
+            Ports::reserve(2 * (3 + 3 * spec.shards + spec.collectors + spec.enforcers) + SPARE_PORTS);
         let (folder, base) = (tempfile::tempdir().unwrap(), ports.base);
         let customers = folder.path().join("given.csv");
         fs::write(&customers, spec.customers).unwrap();

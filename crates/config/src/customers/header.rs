@@ -17,28 +17,57 @@ pub(super) enum Column {
     Action,
     AlertOnly,
     Blackhole,
-    /// The operator's own remarks, which are not read.
+    /// The operator's own notes, which are not read.
     Remark,
     /// No heading. Spreadsheets leave such columns, and they must be empty.
     Blank,
 }
 
+const NAMED: [(&str, Column); 5] = [
+    ("customer", Column::Customer),
+    ("prefix", Column::Prefix),
+    ("action", Column::Action),
+    ("alert_only", Column::AlertOnly),
+    ("blackhole", Column::Blackhole),
+];
+
+/// Words that only the heading of a setting would have.
+const SETTING_WORDS: [&str; 12] = [
+    "pps",
+    "bps",
+    "bits",
+    "packets",
+    "limit",
+    "rate",
+    "threshold",
+    "host",
+    "subnet",
+    "alert",
+    "block",
+    "blackhole",
+];
+
 impl Column {
+    /// `None` for a heading that is unknown but looks like a setting's. Ignoring a misspelt limit would
+    /// silently give every row the default.
     fn named(heading: &str) -> Option<Self> {
         if heading.trim().starts_with('#') {
             return Some(Self::Remark);
         }
         let heading = heading.to_lowercase();
         let words: Vec<_> = heading.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).collect();
-        Some(match words.join("_").as_str() {
-            "" => Self::Blank,
-            "customer" => Self::Customer,
-            "prefix" => Self::Prefix,
-            "action" => Self::Action,
-            "alert_only" => Self::AlertOnly,
-            "blackhole" => Self::Blackhole,
-            "note" | "notes" | "comment" | "comments" | "description" => Self::Remark,
-            name => Self::Limit(LimitName::parse(name)?),
+        let name = words.join("_");
+        let known = NAMED.into_iter().find(|(known, _)| *known == name).map(|(_, column)| column);
+        known.or(LimitName::parse(&name).map(Self::Limit)).or_else(|| {
+            let misspelt = |known: &str| {
+                name.len() < 2 * known.len() && strsim::osa_distance(known, &name) <= known.len() / 4
+            };
+            let suspect = NAMED.iter().any(|(known, _)| misspelt(known))
+                || LimitName::all().any(|known| misspelt(&known))
+                || words.iter().any(|word| {
+                    SETTING_WORDS.contains(word) || word.ends_with("pps") || word.ends_with("bps")
+                });
+            (!suspect).then_some(if name.is_empty() { Self::Blank } else { Self::Remark })
         })
     }
 }
@@ -86,14 +115,13 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringReco
     })
 }
 
-/// An unknown column is refused: a misspelt limit would otherwise silently take its default.
 fn columns(headings: &StringRecord) -> Result<Vec<Column>, String> {
     let mut columns = Vec::new();
     for heading in headings {
         let column = Column::named(heading).ok_or_else(|| {
             format!(
-                "unknown column {heading:?}; expected customer, prefix, action, alert_only, blackhole, notes, \
-                 or {}. To have a column ignored, start its heading with #",
+                "unknown column {heading:?}; expected {}, or {}. To have a column ignored, start its heading with #",
+                NAMED.map(|(name, _)| name).join(", "),
                 LimitName::choices()
             )
         })?;

@@ -46,6 +46,16 @@ pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Custome
     Ok(rows.into())
 }
 
+/// The headings of the columns that are not read, apart from those marked with `#`.
+pub fn ignored_columns(source: &Source) -> Result<Vec<String>, Error> {
+    let (Header { columns, headings, .. }, _) = Header::find(source)?;
+    let remarks = columns.into_iter().zip(&headings).filter(|(column, _)| *column == Column::Remark);
+    Ok(remarks
+        .map(|(_, heading)| heading.trim().to_owned())
+        .filter(|heading| !heading.starts_with('#'))
+        .collect())
+}
+
 /// A blank row, a comment, or the header again. A row that names a prefix is never a comment, because a
 /// customer's name may start with `#`.
 fn is_filler(record: &StringRecord, header: &Header) -> bool {
@@ -56,6 +66,14 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
 }
 
 fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> Result<Row, String> {
+    // An unquoted `1,500` or `2,5G` shifts the cells after it, and each half would pass for a limit.
+    let is_half = |cell: &str| cell.len() <= 3 && cell.parse::<u16>().is_ok();
+    if record.len() > header.columns.len() && record.iter().skip(2).map(str::trim).any(is_half) {
+        let (cells, columns) = (record.len(), header.columns.len());
+        return Err(format!(
+            "{cells} cells are under {columns} headings; a number with a comma needs quotes"
+        ));
+    }
     let (mut customer, mut prefix) = (None, None);
     let (mut action, mut alert_only, mut blackhole) = (Action::Drop, false, false);
     for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {

@@ -34,7 +34,7 @@ fn a_file_saved_by_a_spreadsheet_reads_the_same() {
 
 #[test]
 fn optional_columns_set_class_limits_and_policy() {
-    let text = "customer,prefix,udp_bps,syn_pps,action,alert_only,blackhole,notes\n\
+    let text = "customer,prefix,udp_bps,syn_pps,action,alert_only,blackhole,Account manager\n\
                 #1 Hosting,198.18.0.7,1G,50k,rate-limit 100M,TRUE,yes,call first\n# a comment, with a comma\n";
     let customers = read(text).unwrap();
     let [row] = customers.rows() else { panic!("{customers:?}") };
@@ -58,7 +58,7 @@ fn every_bad_row_is_named_by_its_line_whatever_the_line_ends() {
         let lines: Vec<_> = error.lines().collect();
         assert_eq!(lines[0], "FILE: line 3: prefix: 10.0.0.1/8 has host bits set; did you mean 10.0.0.0/8?");
         assert_eq!(lines[1], "FILE: line 6: 10.1.0.0/16 is already on line 4");
-        assert!(lines[2].starts_with("FILE: line 7: \"000\" is in column 4"), "{error}");
+        assert!(lines[2].starts_with("FILE: line 7: 4 cells are under 3 headings"), "{error}");
     }
 }
 
@@ -66,6 +66,10 @@ fn every_bad_row_is_named_by_its_line_whatever_the_line_ends() {
 fn a_file_that_could_be_misread_is_refused() {
     for (bytes, cause) in [
         (&b"customer,prefix,host_ppps\na,10.0.0.0/8,5\n"[..], "line 1: unknown column \"host_ppps\""),
+        (b"customer,prefix,blakhole\n", "line 1: unknown column \"blakhole\""),
+        (b"customer,prefix,Max Mbps\n", "line 1: unknown column \"Max Mbps\""),
+        (b"customer,prefix,host_pps,host_bps\na,10.0.0.0/8,1,500,\n", "line 2: 5 cells are under 4 headings"),
+        (b"customer,prefix\na,10.0.0.0/8,5000\n", "line 2: \"5000\" is in column 3, which has no heading"),
         (b"customer,prefix,Prefix\n", "line 1: the column \"Prefix\" appears twice"),
         (b"a,10.0.0.0/8\n", "line 1: no header"),
         (b"customer,prefix\n", "no customers"),

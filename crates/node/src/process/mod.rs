@@ -43,7 +43,7 @@ pub struct Settings {
     pub credentials: Credentials,
     pub data_dir: PathBuf,
     /// Where to listen for other nodes. Only aggregators and controllers do.
-    pub peer_listen: SocketAddr,
+    pub peer_listen: Option<SocketAddr>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,9 +68,8 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     }
     let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir).await?));
     let (dialler, acceptor) = (tls::Dialler::new(&credentials)?, tls::acceptor(&credentials)?);
-    let listener = matches!(me.role, Role::Aggregator | Role::Controller).then(|| tls::listen(peer_listen));
-    let listener =
-        listener.transpose().map_err(|source| StartError::Listen { address: peer_listen, source })?;
+    let listen = |address| tls::listen(address).map_err(|source| StartError::Listen { address, source });
+    let listener = peer_listen.map(listen).transpose()?;
 
     let clock = Clock::new(oscillator::Machine::start(&me.name));
     let monitor = Monitor::new(&clock);

@@ -1,0 +1,183 @@
+//! The operator's commands and the HTTP API, against real processes.
+
+use std::fs;
+
+use floodwall_testkit::{Cluster, Spec, eventually};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_floodwall");
+
+fn json_of(cluster: &Cluster, words: &[&str]) -> Value {
+    serde_json::from_str(&cluster.succeed(&[words, &["--json"]].concat())).unwrap()
+}
+
+/// The exit code, and what went to standard error.
+fn failure(cluster: &Cluster, words: &[&str]) -> (i32, String) {
+    let output = cluster.command(words);
+    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+fn wait_for_filters(cluster: &Cluster, enforcer: &str, count: usize) -> Value {
+    eventually("the filters", || {
+        let filters = cluster.get(enforcer, "/api/v1/filters").1["filters"].take();
+        (filters.as_array()?.len() == count).then_some(filters)
+    })
+}
+
+fn wait_for_complete_window(cluster: &Cluster, from: i64) {
+    let mut epoch = from;
+    eventually("a complete window", || {
+        let (code, window) = cluster.get("controller-0", &format!("/api/v1/windows/{epoch}"));
+        epoch += i64::from(code == 200 && window["status"] == "partial");
+        (window["status"] == "complete").then_some(())
+    });
+}
+
+#[test]
+fn a_rule_is_added_explained_and_withdrawn_while_the_first_controller_is_frozen() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    cluster.pause("controller-0");
+    let add = ["rules", "add", "198.18.0.7", "--protocol=udp", "--signature=syn", "--comment=ticket 7 & <b>"];
+    eventually("the others to elect a leader", || cluster.command(&add).status.success().then_some(()));
+    let filters = wait_for_filters(&cluster, "enforcer-0", 1);
+    let rules = json_of(&cluster, &["rules"]);
+    let rule = &rules["rules"][0];
+    assert_eq!((&rule["id"], &rule["target"]), (&filters[0]["rule_id"], &json!("198.18.0.7/32")));
+    assert_eq!((&rule["protocols"], &rule["signatures"]), (&json!(["tcp", "udp"]), &json!(["syn"])));
+    assert!(cluster.succeed(&["rules"]).contains("udp,syn"));
+    assert_eq!(json_of(&cluster, &["explain", "198.18.0.7"])["blocked"], true);
+    assert_eq!(json_of(&cluster, &["explain", "198.18.0.8"])["blocked"], false);
+
+    let withdrawn = json_of(&cluster, &["rules", "withdraw", "198.18.0.7", "--suppress=10m"]);
+    assert_eq!(
+        withdrawn["suppressed_until"].as_i64().unwrap() - withdrawn["ended_at"].as_i64().unwrap(),
+        600_000
+    );
+    wait_for_filters(&cluster, "enforcer-0", 0);
+    assert!(cluster.succeed(&["explain", "198.18.0.7"]).contains("an operator suppressed blocking"));
+    assert_eq!(json_of(&cluster, &["rules", "history"])["rules"][0]["id"], rule["id"]);
+    assert!(cluster.succeed(&["rules", "show", rule["id"].as_str().unwrap()]).contains("withdrawn by"));
+    cluster.succeed(&["rules", "unsuppress", "198.18.0.7"]);
+    cluster.succeed(&["rules", "pause"]);
+    assert!(cluster.succeed(&["explain", "198.18.0.7"]).contains("blocking is paused"));
+}
+
+#[test]
+fn exit_codes_tell_a_refusal_a_lack_a_degraded_cluster_and_a_dead_one_apart() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    eventually("a healthy status", || cluster.command(&["status"]).status.success().then_some(()));
+    assert!(cluster.succeed(&["top", "--by=protocol"]).contains("PROTOCOL"));
+    assert_eq!(failure(&cluster, &["rules", "add", "192.0.2.1"]).0, 1);
+    assert_eq!(failure(&cluster, &["top", "--by=colour"]).0, 2);
+    assert_eq!(failure(&cluster, &["explain", "192.0.2.1"]).0, 5);
+    assert_eq!(failure(&cluster, &["export", "--from=0", "--to=120"]).0, 5);
+
+    cluster.kill("collector-0");
+    let status = eventually("a degraded status", || {
+        let output = cluster.command(&["status"]);
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.contains("problem: collector-0 is down").then_some(output.status)
+    });
+    assert_eq!(status.code(), Some(4));
+    cluster.with_role("controller").iter().for_each(|controller| cluster.kill(&controller.name));
+    let (code, error) = failure(&cluster, &["status"]);
+    assert!(code == 3 && error.contains("controller-2 at http://"), "{error}");
+}
+
+#[test]
+fn a_bad_request_gets_a_json_error_and_the_read_only_token_changes_nothing() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let many = |count| json!({ "targets": vec!["2001:db8:100:ffff:ffff:ffff:ffff:ffff/128"; count] });
+    for (method, path, body, expected) in [
+        ("GET", "windows/latest?by=colour", Value::Null, 400),
+        ("GET", "windows/latest?protcol=udp", Value::Null, 400),
+        ("GET", "windows/soon", Value::Null, 400),
+        ("GET", "windows/-9223372036854775808", Value::Null, 404),
+        ("GET", "windows/9223372036854775807", Value::Null, 404),
+        ("GET", "minutes/61", Value::Null, 400),
+        ("GET", "minutes/60", Value::Null, 404),
+        ("GET", "series/seconds?from=0", Value::Null, 400),
+        ("GET", "lookup/192.0.2.1", Value::Null, 404),
+        ("GET", "nothing", Value::Null, 404),
+        ("POST", "windows/latest/counts", many(10_001), 400),
+        ("POST", "windows/latest/counts", json!({ "targets": ["198.18.0.1/24"] }), 400),
+        ("POST", "rules", json!({ "target": "198.18.0.1", "protocol": "udp" }), 400),
+        ("POST", "rules", json!({ "target": "198.18.0.1", "protocols": [] }), 422),
+        ("POST", "rules", json!({ "target": "0.0.0.0/0" }), 422),
+        ("POST", "reload", json!({ "config": "version = 1", "customers": "" }), 422),
+        ("DELETE", "rules/none", Value::Null, 404),
+        ("PUT", "rules", Value::Null, 405),
+    ] {
+        let (code, answer) = eventually("an answer", || {
+            Some(cluster.request(method, "controller-1", &format!("/api/v1/{path}"), &body))
+                .filter(|(code, _)| *code != 503)
+        });
+        assert!(code == expected && answer["error"].is_string(), "{method} {path}: {code} {answer}");
+    }
+
+    cluster.token = cluster.succeed(&["token", "--read-only"]).trim().into();
+    let counts = eventually("counts", || {
+        let (code, answer) =
+            cluster.request("POST", "controller-1", "/api/v1/windows/latest/counts", &many(10_000));
+        (code != 503).then_some(answer)
+    });
+    assert_eq!(counts["rows"].as_array().unwrap().len(), 10_000);
+    assert_eq!(
+        cluster.request("POST", "controller-1", "/api/v1/rules", &json!({ "target": "198.18.0.1" })).0,
+        403
+    );
+
+    cluster.token = "wrong".into();
+    let (_, document) = cluster.get("controller-1", "/api/v1/openapi.json");
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/api/v1/windows/{epoch}/counts"));
+    for (path, operations) in paths {
+        for method in operations.as_object().unwrap().keys() {
+            let path = path.replace(['{', '}'], "");
+            assert_eq!(
+                cluster.request(&method.to_uppercase(), "controller-1", &path, &Value::Null).0,
+                401,
+                "{path}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_reload_is_in_effect_when_it_returns_and_a_bad_file_changes_nothing() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let file = cluster.dir().join("customers.csv");
+    fs::write(&file, "customer,prefix,host_pps\nzed,198.18.0.0/16,lots\n").unwrap();
+    let (code, error) = failure(&cluster, &["reload"]);
+    assert!(code == 1 && error.contains("customers.csv: line 2: host_pps"), "{error}");
+    assert_eq!(cluster.request("POST", "controller-2", "/api/v1/reload", &Value::Null).0, 422);
+    assert_eq!(cluster.get("controller-2", "/api/v1/lookup/198.18.0.1").1["customer"], "acme");
+
+    fs::write(&file, "customer,prefix,host_pps\nZed,198.18.0.0/16,20k\n").unwrap();
+    assert!(cluster.succeed(&["check"]).contains("host_pps = 20k is too small for 1:1000 sampling"));
+    assert_eq!(json_of(&cluster, &["reload"])["changed"], true);
+    let owner = &json_of(&cluster, &["explain", "198.18.0.1"])["owner"];
+    assert_eq!((&owner["customer"], &owner["limits"]["host_pps"]), (&json!("Zed"), &json!(20_000)));
+    assert_eq!(json_of(&cluster, &["reload"])["changed"], false);
+}
+
+#[test]
+fn nodes_and_a_shard_join_and_a_collector_retires_while_a_rule_stays() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    for addition in ["collector", "enforcer", "shard"] {
+        cluster.succeed(&["add", addition]);
+    }
+    let from = json_of(&cluster, &["reload"])["from"].as_i64().unwrap();
+    cluster.start_all();
+    assert_eq!(wait_for_filters(&cluster, "enforcer-1", 1)[0]["target"], "198.18.0.7/32");
+    wait_for_complete_window(&cluster, from);
+
+    cluster.succeed(&["retire", "collector-0", "enforcer-0"]);
+    let from = json_of(&cluster, &["reload"])["from"].as_i64().unwrap();
+    cluster.kill("collector-0");
+    cluster.kill("enforcer-0");
+    wait_for_complete_window(&cluster, from + 2);
+    eventually("a healthy status", || cluster.command(&["status"]).status.success().then_some(()));
+    assert_eq!(json_of(&cluster, &["rules"])["rules"][0]["state"], "installed");
+}
