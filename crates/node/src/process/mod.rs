@@ -129,7 +129,6 @@ fn nap_between_polls() -> impl Fn() + Send + Sync {
 ///
 /// A thread of its own writes the lines, and drops them if it falls behind, so a stuck pipe or a slow disk
 /// never holds up a block. Dropping the guard writes out what is left.
-#[must_use]
 pub fn init_logging() -> WorkerGuard {
     let asked = std::env::var("FLOODWALL_LOG").ok().map(|levels| levels.parse::<Targets>());
     let levels = match &asked {
