@@ -1,17 +1,19 @@
 //! The collector's core: datagrams in, deltas out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_exporters::{Exporters, Flow, Refusal, Settings};
+use floodwall_exporters::{Exporters, Flow, Refusal};
 use floodwall_flow::Decoder;
-use floodwall_model::{Class, Epoch, Instant, Plans, ShardId, Time};
+use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Sketcher};
 use floodwall_wire::delta::{Delta, Incarnation};
 use ipnet::IpNet;
 
 use crate::Received;
+use crate::absent::Absent;
 use crate::sightings::{Observation, Sightings};
 use crate::streams::{Progress, Streams};
 use crate::trusted::Trusted;
@@ -36,10 +38,19 @@ impl Moment {
     }
 }
 
+/// What a collector keeps across a restart.
+#[derive(Default)]
+pub(crate) struct Learned {
+    pub(crate) decoder: Decoder,
+    /// The exporters that windows were waiting for.
+    pub(crate) roster: BTreeSet<IpAddr>,
+}
+
 /// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
 /// that was all. At each tick go on to `handle_tick`. Then take the deltas from `poll_delta`.
 pub(crate) struct Collector {
     exporters: Exporters,
+    absent: Absent,
     counter: Counter,
     streams: Streams,
     plans: Plans,
@@ -84,17 +95,13 @@ impl Counter {
 
 impl Collector {
     /// `since` is a moment from which the socket has been listening.
-    pub(crate) fn new(
-        plans: Plans,
-        settings: Settings,
-        decoder: Decoder,
-        incarnation: Incarnation,
-        since: Moment,
-    ) -> Self {
-        let exporters = Exporters::new(settings, decoder, since.instant, since.time);
+    pub(crate) fn new(plans: Plans, learned: Learned, incarnation: Incarnation, since: Moment) -> Self {
+        let settings = plans.newest().policy.exporters.clone();
+        let exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         Self {
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
+            absent: Absent::new(learned.roster, since.time),
             counter: Counter {
                 sketcher: Sketcher::new(plans.clone()),
                 sightings: Sightings::default(),
@@ -114,7 +121,15 @@ impl Collector {
         &self.exporters
     }
 
+    /// The exporters that windows wait for.
+    pub(crate) fn roster(&self) -> BTreeSet<IpAddr> {
+        let present =
+            self.exporters.health().into_iter().filter(|health| health.state != ExporterState::Gone);
+        present.map(|health| health.address).chain(self.absent.awaited(self.now.time)).collect()
+    }
+
     pub(crate) fn set_plans(&mut self, plans: Plans) {
+        self.exporters.set_settings(plans.newest().policy.exporters.clone());
         self.counter.trusted = Trusted::new(&plans.newest().policy.trusted);
         self.counter.sketcher.set_plans(plans.clone());
         self.plans = plans;
@@ -137,6 +152,7 @@ impl Collector {
         }
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
+        self.absent.handle_datagram(source.ip(), self.now.time_at(arrived));
         self.exporters
             .handle_datagram(source, payload, arrived, &mut |flow: &Flow| self.counter.count(flow, arrived))
     }
@@ -167,7 +183,8 @@ impl Collector {
         self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.counter.count(flow, through));
 
         self.released_through = self.released_through.max(read_at.epoch() - HELD_SECONDS);
-        while let Some(verdict) = self.exporters.poll_verdict() {
+        while let Some(mut verdict) = self.exporters.poll_verdict() {
+            verdict.gaps.extend(self.absent.gaps(verdict.epoch, &self.plans.newest().policy.exporters));
             self.released_through = self.released_through.max(verdict.epoch);
             self.streams.close(verdict.epoch, verdict.gaps, &self.plans);
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use floodwall_exporters::Settings;
 use floodwall_model::Instant;
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
@@ -25,7 +24,7 @@ const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
 const RESEND_BACKLOG_BYTES: usize = 512 << 10;
 
 /// Runs a collector until the future is dropped. `socket` must already be listening.
-pub async fn run(env: Env, settings: Settings, socket: impl Socket) {
+pub async fn run(env: Env, socket: impl Socket) {
     let listening_since = env.clock.instant();
     let mut uplink = Uplink::start(env).await;
     let now = moment(&uplink.env.clock);
@@ -33,9 +32,9 @@ pub async fn run(env: Env, settings: Settings, socket: impl Socket) {
 
     let mut outbox = Outbox::default();
     outbox.set_plans(uplink.plans());
-    let (saver, decoder) = Saver::start(uplink.env.disk.clone(), &mut outbox, now).await;
+    let (saver, learned) = Saver::start(uplink.env.disk.clone(), &mut outbox, now).await;
     let incarnation = uplink.env.rng.random();
-    let collector = Collector::new(uplink.plans().clone(), settings, decoder, incarnation, since);
+    let collector = Collector::new(uplink.plans().clone(), learned, incarnation, since);
     let metrics = Metrics::register(uplink.env.monitor.clone());
     uplink.env.monitor.set_ready(true);
 
@@ -153,7 +152,7 @@ impl<S: Socket> Driver<S> {
             net.backlog(replica).is_some_and(|bytes| bytes < RESEND_BACKLOG_BYTES)
                 && net.send_bulk(replica, frame)
         });
-        self.saver.handle_tick(self.collector.exporters(), &mut self.outbox, now);
+        self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
             self.metrics.report(self.collector.exporters(), self.outbox.stats());

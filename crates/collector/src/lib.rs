@@ -7,6 +7,7 @@
 //!
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O.
 
+mod absent;
 mod collector;
 mod driver;
 pub mod memory;

@@ -1,15 +1,15 @@
 //! Decides what to read back at the start, and when to write. One write runs at a time, off the event loop.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
-use floodwall_exporters::Exporters;
-use floodwall_flow::Decoder;
 use floodwall_model::{Instant, Time};
 use floodwall_node::Disk;
 use floodwall_wire::Message;
 
-use crate::collector::Moment;
+use crate::collector::{Collector, Learned, Moment};
 use crate::outbox::{Outbox, SpoolChanges};
 use crate::store::{Saved, Store, StoreError};
 
@@ -28,13 +28,13 @@ pub(crate) struct Saver {
     store: Option<Store>,
     write: Option<Write>,
     next_write: Instant,
-    /// The revision of the decoder that is on disk, and when it was saved.
-    learned: Option<(u64, Time)>,
+    /// The decoder's revision and the roster that are on disk, and when they were saved.
+    learned: Option<(u64, BTreeSet<IpAddr>, Time)>,
 }
 
 impl Saver {
-    /// Puts the spool back in `outbox`, and returns the decoder as it was.
-    pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Decoder) {
+    /// Puts the spool back in `outbox`, and returns what had been learned.
+    pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Learned) {
         let (store, saved) = match async { Store::open(&disk).await?.load(&disk).await }.await {
             Ok((store, saved)) => (Some(store), saved),
             Err(error) => {
@@ -56,27 +56,30 @@ impl Saver {
         outbox.enforce_bounds(now.instant);
 
         let fresh = saved.learned.filter(|(saved_at, _)| now.time.ms_since(*saved_at) < LEARNED_LASTS_MS);
-        let decoder = fresh.map_or(Ok(Decoder::default()), |(_, bytes)| postcard::from_bytes(&bytes));
-        let decoder = decoder.inspect_err(|error| tracing::error!(%error, "the saved templates are damaged"));
+        let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| postcard::from_bytes(&bytes));
+        let parsed = parsed.inspect_err(|error| tracing::error!(%error, "the saved templates are damaged"));
+        let (decoder, roster) = parsed.unwrap_or_default();
         (
             Self { disk, store, write: None, next_write: now.instant, learned: None },
-            decoder.unwrap_or_default(),
+            Learned { decoder, roster },
         )
     }
 
     /// Starts a write, if there is something to write and it is time.
-    pub(crate) fn handle_tick(&mut self, exporters: &Exporters, outbox: &mut Outbox, now: Moment) {
+    pub(crate) fn handle_tick(&mut self, collector: &Collector, outbox: &mut Outbox, now: Moment) {
         if self.write.is_some() || now.instant < self.next_write {
             return;
         }
         self.next_write = now.instant + BETWEEN_WRITES;
-        let decoder = exporters.decoder();
-        let current = self.learned.is_some_and(|(revision, saved_at)| {
-            revision == decoder.revision() && (0..LEARNED_RENEWED_MS).contains(&now.time.ms_since(saved_at))
+        let (decoder, roster) = (collector.exporters().decoder(), collector.roster());
+        let current = self.learned.as_ref().is_some_and(|(revision, saved_roster, saved_at)| {
+            (*revision, saved_roster) == (decoder.revision(), &roster)
+                && (0..LEARNED_RENEWED_MS).contains(&now.time.ms_since(*saved_at))
         });
         let learned = (!current).then(|| {
-            self.learned = Some((decoder.revision(), now.time));
-            (now.time, postcard::to_stdvec(decoder).expect("a decoder has a postcard form"))
+            let bytes = postcard::to_stdvec(&(decoder, &roster)).expect("both have a postcard form");
+            self.learned = Some((decoder.revision(), roster, now.time));
+            (now.time, bytes)
         });
         let spool = outbox.poll_spool(now.instant);
         if learned.is_none() && spool == SpoolChanges::default() {

@@ -25,7 +25,7 @@ pub struct File {
     #[serde(default = "Policy::default", with = "PolicyTable")]
     pub policy: Policy,
     #[serde(default, deserialize_with = "exporters")]
-    pub exporters: floodwall_exporters::Settings,
+    pub exporters: floodwall_model::routers::Settings,
     #[serde(rename = "node")]
     pub(crate) nodes: Vec<Spanned<Node>>,
 }
@@ -46,10 +46,15 @@ struct PolicyTable {
     widest_v6: u8,
     #[serde(deserialize_with = "above_zero")]
     retention_days: u32,
+    /// It has a table of its own.
+    #[serde(skip)]
+    exporters: floodwall_model::routers::Settings,
 }
 
-fn exporters<'de, D: Deserializer<'de>>(deserializer: D) -> Result<floodwall_exporters::Settings, D::Error> {
-    let settings = floodwall_exporters::Settings::deserialize(deserializer)?;
+fn exporters<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<floodwall_model::routers::Settings, D::Error> {
+    let settings = floodwall_model::routers::Settings::deserialize(deserializer)?;
     settings.validate().map_err(de::Error::custom)?;
     Ok(settings)
 }

@@ -61,7 +61,7 @@ impl Sizes {
         nodes.extend((0..self.shards).flat_map(|shard| some(Role::Aggregator, Some(shard), REPLICAS)));
         nodes.extend(some(Role::Collector, None, self.collectors.into()));
         nodes.extend(some(Role::Enforcer, None, self.enforcers.into()));
-        Layout { nodes, exporters: floodwall_exporters::Settings::default().allowed }
+        Layout { nodes, exporters: floodwall_model::routers::Settings::default().allowed }
     }
 }
 

@@ -126,7 +126,10 @@ impl Config {
             customers: parse_customers(customers, &self.file.limits)?,
             shards: self.shards(),
             members: self.members(),
-            policy: self.file.policy.clone(),
+            policy: floodwall_model::Policy {
+                exporters: self.file.exporters.clone(),
+                ..self.file.policy.clone()
+            },
         })
     }
 

@@ -9,11 +9,11 @@ use crate::Flow;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::held::{Held, Unfinished};
 use crate::pace::LONGEST_LAG;
-use crate::settings::Router;
 use crate::sift::Rates;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{Context, GONE, Stream};
 use crate::windows::{KEPT, Outlet};
+use floodwall_model::routers::Router;
 
 /// Beyond this, the stream that has been quiet the longest makes room.
 const MAX_STREAMS: usize = 1_024;
@@ -184,7 +184,7 @@ impl Exporter {
         datagram: &mut Datagram,
         outlet: &mut Outlet<'_, F>,
     ) {
-        let decoded = decoder.decode(unfinished.stream.source, &unfinished.payload, datagram).is_ok();
+        let decoded = decoder.decode_again(unfinished.stream.source, &unfinished.payload, datagram).is_ok();
         self.rates.sift(&mut datagram.records, &self.router, unfinished.arrived);
         let news = unfinished.news(&mut datagram.records).filter(|_| decoded);
         let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.stream)) else {

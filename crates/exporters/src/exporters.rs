@@ -11,9 +11,9 @@ use crate::exporter::Exporter;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::health::health;
 use crate::pace::{LONGEST_LAG, Pace};
-use crate::settings::Settings;
 use crate::span::{Ms, SECOND, Span};
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT, Verdict, Windows};
+use floodwall_model::routers::Settings;
 
 const MAX_EXPORTERS: usize = 4_096;
 const MAX_STREAMS: usize = 8_192;

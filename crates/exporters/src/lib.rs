@@ -13,7 +13,6 @@ mod health;
 mod held;
 mod pace;
 mod sequence;
-mod settings;
 mod sift;
 mod span;
 mod stream;
@@ -21,5 +20,5 @@ mod timeline;
 mod windows;
 
 pub use exporters::{Exporters, Flow, Refusal};
-pub use settings::{Router, Settings, SettingsError};
+pub use floodwall_model::routers::{Router, Settings};
 pub use windows::Verdict;

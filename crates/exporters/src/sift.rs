@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 
 use floodwall_flow::{Direction, Record};
 
-use crate::settings::{MAX_SAMPLING_RATE, Router};
 use crate::span::{LONG_AGO, Ms, SECOND};
+use floodwall_model::routers::{MAX_SAMPLING_RATE, Router};
 
 const MAX_RATES: usize = 16;
 /// How long a rate or a doubt about one stays in an exporter's health.

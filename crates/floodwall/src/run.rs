@@ -47,7 +47,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let socket = floodwall_collector::UdpSocket::bind(address, &env.clock)
                 .with_context(|| format!("cannot receive flows on {address}"))?;
             serve_http(axum::Router::new()).await?;
-            floodwall_collector::run(env, config.file.exporters.clone(), socket).await;
+            floodwall_collector::run(env, socket).await;
             Ok(())
         }
 

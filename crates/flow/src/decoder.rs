@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::sessions::Sessions;
+use crate::sessions::{Pass, Sessions};
 use crate::{Datagram, Skip, sets, sflow, v5};
 
 /// Why a whole datagram was refused.
@@ -34,21 +34,44 @@ pub struct Decoder {
 impl Decoder {
     /// Decodes one UDP payload into `out`. After an error, `out` holds nothing of use.
     pub fn decode(&mut self, source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Result<(), Refused> {
-        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
-        match payload {
-            [0, 5, ..] => v5::decode(source, payload, out),
-            [0, 9 | 10, ..] => sets::decode(&mut self.sessions, &mut self.scratch, source, payload, out),
-            [0, 0, 0, 5, ..] => sflow::decode(source, payload, out),
-            _ => return Err(Refused::UnknownFormat),
-        }
-        .ok_or(Refused::Truncated)?;
+        self.read(source, payload, out, Pass::First)?;
         for (reason, count) in out.skips.iter() {
             self.skipped[reason as usize] += u64::from(count);
         }
         Ok(())
     }
 
-    /// The sum of [`Datagram::skips`] over every call so far.
+    /// Decodes a payload that was held back for a template or a rate. What it defines or announces is old
+    /// by now, so it fills in what is unknown and replaces nothing.
+    pub fn decode_again(
+        &mut self,
+        source: SocketAddr,
+        payload: &[u8],
+        out: &mut Datagram,
+    ) -> Result<(), Refused> {
+        self.read(source, payload, out, Pass::Again)
+    }
+
+    fn read(
+        &mut self,
+        source: SocketAddr,
+        payload: &[u8],
+        out: &mut Datagram,
+        pass: Pass,
+    ) -> Result<(), Refused> {
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        match payload {
+            [0, 5, ..] => v5::decode(source, payload, out),
+            [0, 9 | 10, ..] => {
+                sets::decode(&mut self.sessions, &mut self.scratch, source, payload, out, pass)
+            }
+            [0, 0, 0, 5, ..] => sflow::decode(source, payload, out),
+            _ => return Err(Refused::UnknownFormat),
+        }
+        .ok_or(Refused::Truncated)
+    }
+
+    /// The sum of [`Datagram::skips`] over every call of `decode` so far.
     pub fn skipped(&self, reason: Skip) -> u64 {
         self.skipped[reason as usize]
     }

@@ -2,7 +2,7 @@
 
 use crate::field::{Number, Offsets, id};
 use crate::rates::{RateFields, Scope};
-use crate::sessions::Announced;
+use crate::sessions::{Announced, Pass};
 
 #[derive(Clone, Debug)]
 pub(crate) struct OptionsLayout {
@@ -31,15 +31,17 @@ impl OptionsLayout {
     }
 
     /// Notes what a record announces. Returns whether any of it is news.
-    pub(crate) fn apply(&self, record: &[u8], announced: &mut Announced) -> bool {
+    pub(crate) fn apply(&self, record: &[u8], announced: &mut Announced, pass: Pass) -> bool {
         let before = (announced.timeouts, announced.boot_unix_ms);
         let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
-        announced.timeouts.active_s = seconds(self.active_timeout).or(announced.timeouts.active_s);
-        announced.timeouts.idle_s = seconds(self.idle_timeout).or(announced.timeouts.idle_s);
-        announced.boot_unix_ms = boot_unix_ms(self.boot_time, record).or(announced.boot_unix_ms);
+        update(&mut announced.timeouts.active_s, seconds(self.active_timeout), pass);
+        update(&mut announced.timeouts.idle_s, seconds(self.idle_timeout), pass);
+        update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record), pass);
 
+        let (sampler, scope) = (self.sampler.get(record), self.scope(record));
         let new_rate = self.rate.is_some_and(|rate| {
-            announced.rates.announce(self.sampler.get(record), self.scope(record), rate.read(record))
+            (pass == Pass::First || !announced.rates.has(sampler, scope))
+                && announced.rates.announce(sampler, scope, rate.read(record))
         });
         new_rate || before != (announced.timeouts, announced.boot_unix_ms)
     }
@@ -52,6 +54,10 @@ impl OptionsLayout {
             (interface, _) => Scope::Interface(interface),
         }
     }
+}
+
+fn update<T: Copy>(known: &mut Option<T>, stated: Option<T>, pass: Pass) {
+    *known = if pass == Pass::First { stated.or(*known) } else { known.or(stated) };
 }
 
 /// The boot time in a record, unless it is absent, zero or beyond any calendar.

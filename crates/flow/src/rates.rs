@@ -103,6 +103,10 @@ impl Rates {
         self.by_interface
     }
 
+    pub(crate) fn has(&self, sampler: Option<u64>, scope: Scope) -> bool {
+        self.announced.contains_key(&(sampler, scope))
+    }
+
     /// Notes an announcement; a rate of `None` takes back the old one. Returns whether it is news.
     pub(crate) fn announce(&mut self, sampler: Option<u64>, scope: Scope, rate: Option<NonZeroU32>) -> bool {
         let key = (sampler, scope);

@@ -41,6 +41,13 @@ impl From<StreamId> for Key {
     }
 }
 
+/// Whether a datagram is fresh, and so may replace what is known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    First,
+    Again,
+}
+
 /// What a session's options records have said.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Announced {

@@ -9,7 +9,7 @@ use crate::cursor::Cursor;
 use crate::layout::FlowLayout;
 use crate::options::boot_unix_ms;
 use crate::rates::Selection;
-use crate::sessions::{Announced, Key, Sessions};
+use crate::sessions::{Announced, Key, Pass, Sessions};
 use crate::template::{Definition, Layout, Template};
 use crate::{Datagram, Direction, Format, Header, Skip, StreamId};
 
@@ -22,6 +22,7 @@ pub(crate) fn decode(
     source: SocketAddr,
     payload: &[u8],
     out: &mut Datagram,
+    pass: Pass,
 ) -> Option<()> {
     let (header, mut sets) = header(source, payload)?;
     out.begin(header);
@@ -29,7 +30,7 @@ pub(crate) fn decode(
     let before = sessions.growth();
 
     let mut reader =
-        Reader { sessions, scratch, key, format: header.stream.format, out, looked_ahead: false };
+        Reader { sessions, scratch, key, format: header.stream.format, out, pass, looked_ahead: false };
     while let Some((id, body)) = next_set(&mut sets) {
         reader.set(id, body, sets);
     }
@@ -79,6 +80,7 @@ struct Reader<'a> {
     key: Key,
     format: Format,
     out: &'a mut Datagram,
+    pass: Pass,
     looked_ahead: bool,
 }
 
@@ -115,7 +117,8 @@ impl Reader<'_> {
                 Definition::parse(&mut body, self.format, options).ok_or(Skip::Malformed)?;
             self.out.template_records += 1;
             // Over UDP, withdrawals are to be ignored (RFC 7011, section 8.4).
-            if !definition.is_withdrawal()
+            if self.pass == Pass::First
+                && !definition.is_withdrawal()
                 && (id < FIRST_TEMPLATE_ID || self.sessions.define(self.key, id, definition).is_err())
             {
                 self.out.skips.add(Skip::RefusedTemplate, 1);
@@ -150,7 +153,7 @@ impl Reader<'_> {
                 let (template, layout) = (template.clone(), layout.clone());
                 template.for_each_record(body, self.scratch, |record, _| {
                     self.out.options_records += 1;
-                    self.sessions.announce(self.key, |announced| layout.apply(record, announced));
+                    self.sessions.announce(self.key, |announced| layout.apply(record, announced, self.pass));
                 })
             }
         }

@@ -7,6 +7,7 @@ mod exporter;
 mod limits;
 mod missing;
 mod plan;
+pub mod routers;
 mod rule;
 mod time;
 

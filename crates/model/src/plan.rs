@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Customers, Epoch, Row};
+use crate::{Customers, Epoch, Row, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -45,7 +45,7 @@ pub struct Member {
     pub shard: Option<ShardId>,
 }
 
-/// What may be blocked.
+/// What is counted, and what may be blocked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// Destinations that no rule may touch.
@@ -62,6 +62,8 @@ pub struct Policy {
     pub widest_v6: u8,
     /// How long saved minutes are kept.
     pub retention_days: u32,
+    /// Which routers may export, and corrections to what they send.
+    pub exporters: routers::Settings,
 }
 
 impl Default for Policy {
@@ -74,6 +76,7 @@ impl Default for Policy {
             widest_v4: 0,
             widest_v6: 0,
             retention_days: 30,
+            exporters: routers::Settings::default(),
         }
     }
 }

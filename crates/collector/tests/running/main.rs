@@ -4,6 +4,7 @@ mod rig;
 
 use std::sync::Arc;
 
+use floodwall_model::routers::Router;
 use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Time, Volume};
 use floodwall_node::RuleSet;
 use floodwall_node::memory::DiskImage;
@@ -203,4 +204,20 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
         "{packets}"
     );
     assert_eq!(sightings[1].detail.source_networks[0].0.to_string(), "192.0.2.0/24");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_router_is_still_missed_after_a_restart_until_a_plan_retires_it() {
+    let mut rig = Rig::warm().await;
+    rig.restart();
+    sleep_ms(6000).await;
+    assert_eq!(rig.notes(0).gaps(rig.epoch() - 4), ["silent since its collector restarted"]);
+
+    let mut plan = Plan { version: 2, from: rig.epoch() + 2, ..Plan::clone(rig.plans.newest()) };
+    plan.policy.exporters.routers.push(Router { retired: true, ..Router::new(ROUTER.0.into()) });
+    rig.plans.push(Arc::new(plan));
+    assert!(rig.controller.send(Publish::Plans(rig.plans.clone())).is_ok());
+    sleep_ms(100).await;
+    rig.play(6).await;
+    assert_eq!(rig.notes(0).complete(rig.epoch() - 4), Some(Count::ZERO));
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_collector::memory::MemorySocket;
-use floodwall_exporters::Settings;
 use floodwall_model::{Action, Count, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
 use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Env, Event, Monitor, RuleSet};
@@ -84,7 +83,7 @@ impl Process {
     fn start(world: &World) -> Self {
         let env = world.env(COLLECTOR);
         let (socket, monitor) = (MemorySocket::new(env.clock.clone(), QUEUE_BYTES), env.monitor.clone());
-        let mut run = Box::pin(floodwall_collector::run(env, Settings::default(), socket.clone()));
+        let mut run = Box::pin(floodwall_collector::run(env, socket.clone()));
         let (paused, mut is_paused) = watch::channel(false);
         let task = tokio::spawn(async move {
             loop {

@@ -109,3 +109,13 @@ fn only_a_domain_without_flows_speaks_for_the_routers_others() {
     link.domain = 2;
     assert_eq!(rate(&mut link, 256, &[]), None, "one line card's rate says nothing of another's");
 }
+
+#[test]
+fn a_held_datagram_read_again_gets_the_new_rate_and_undoes_nothing() {
+    let mut link = Link::new(V9);
+    let held = V9.datagram(1, &[V9.system_options(&[number(34, 4, 0)]), V9.described(256, &flow(&[]))]);
+    let mut datagram = link.send_raw(&held).unwrap();
+    link.send(&[V9.system_options(&[number(34, 4, 100)])]);
+    link.decoder.decode_again(link.source, &held, &mut datagram).unwrap();
+    assert_eq!(datagram.records[0].sampling_rate.map(u32::from), Some(100));
+}

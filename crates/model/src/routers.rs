@@ -8,10 +8,10 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// A sampling rate above this is taken for a fault, such as swapped bytes, and is never applied.
-pub(crate) const MAX_SAMPLING_RATE: u32 = 1 << 20;
+pub const MAX_SAMPLING_RATE: u32 = 1 << 20;
 const MAX_PATH_DELAY_MS: u32 = 5_000;
 /// The longest active timeout that is honoured, whether configured or announced.
-pub(crate) const MAX_ACTIVE_TIMEOUT_S: u32 = 3_600;
+pub const MAX_ACTIVE_TIMEOUT_S: u32 = 3_600;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -111,7 +111,7 @@ impl Settings {
     }
 
     /// The settings for an address, or `None` if its datagrams are not wanted.
-    pub(crate) fn admit(&self, address: IpAddr) -> Option<Router> {
+    pub fn admit(&self, address: IpAddr) -> Option<Router> {
         if !self.allows(address) {
             return None;
         }
