@@ -1,11 +1,13 @@
 //! Free ports and real clusters for tests. Anything that goes wrong here panics.
 
 mod cluster;
+mod network;
 mod ports;
 
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node, Spec};
+pub use network::{Daemon, Network, shell};
 pub use ports::Ports;
 
 /// Long enough for a starved machine. Tests wait for conditions and assert nothing about speed.

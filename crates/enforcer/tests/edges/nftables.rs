@@ -1,0 +1,160 @@
+//! The nftables edge, with real packets on the loopback of a network of its own.
+
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use floodwall_model::{Action, Class, Filter};
+use floodwall_node::memory::DiskImage;
+use floodwall_testkit::{Network, shell};
+
+use crate::rig::*;
+
+async fn start() -> Rig {
+    Network::enter();
+    shell(
+        "ip link set lo mtu 1500
+        ip address add 10.0.0.1/8 dev lo
+        for host in 2001:db8::7 2001:db8::8 2001:db8:1::7 fd00::1 fd00::2; do ip address add $host dev lo nodad; done",
+    );
+    Rig::start("kind = 'nftables'").await
+}
+
+/// How many of `count` datagrams arrive.
+fn arriving(from: &str, to: &str, size: usize, count: usize) -> usize {
+    let receiver = UdpSocket::bind((to, 0)).unwrap();
+    receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let sender = UdpSocket::bind(from).unwrap();
+    for _ in 0..count {
+        sender.send_to(&vec![0; size], receiver.local_addr().unwrap()).unwrap();
+    }
+    std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count()
+}
+
+fn arrives(from: &str, to: &str) -> bool {
+    arriving(from, to, 100, 1) == 1
+}
+
+fn connects(to: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&to, Duration::from_millis(500)).is_ok()
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn filters_drop_their_signatures_and_spare_the_rest() {
+    let mut rig = start().await;
+    rig.replan(|policy| policy.trusted = vec![net("10.9.0.2/32"), net("fd00::2/128")]);
+    let signatures = [Class::Ntp, Class::Fragment, Class::Icmp, Class::Other];
+    let hosts = [filter("10.0.0.7/32", &signatures), filter("2001:db8::7/128", &signatures)];
+    let others = [
+        filter("10.0.1.0/24", &[]),
+        filter("2001:db8:1::/48", &[Class::Udp]),
+        filter("10.0.2.1/32", &[Class::Syn]),
+    ];
+    rig.install(1, &[&hosts[..], &others].concat()).await;
+
+    for (stranger, trusted, victim, neighbour) in [
+        ("10.9.0.1", "10.9.0.2", "10.0.0.7", "10.0.0.8"),
+        ("[fd00::1]", "[fd00::2]", "2001:db8::7", "2001:db8::8"),
+    ] {
+        assert!(!arrives(&format!("{stranger}:123"), victim));
+        assert!(arrives(&format!("{stranger}:53"), victim));
+        assert_eq!(arriving(&format!("{stranger}:53"), victim, 3000, 1), 0, "fragments");
+        assert!(arrives(&format!("{trusted}:123"), victim));
+        assert_eq!(arriving(&format!("{stranger}:123"), neighbour, 3000, 1), 1);
+        assert!(connects(TcpListener::bind((victim, 0)).as_ref().unwrap().local_addr().unwrap()));
+    }
+    assert!(!arrives("10.9.0.1:0", "10.0.1.1") && !arrives("[fd00::1]:0", "2001:db8:1::7"));
+    assert!(arrives("10.9.0.1:0", "10.0.1.129"), "another customer's");
+    assert!(!connects(TcpListener::bind("10.0.2.1:0").as_ref().unwrap().local_addr().unwrap()));
+    assert!(arrives("10.9.0.1:0", "10.0.2.1"));
+
+    rig.install(2, &[]).await;
+    assert!(arrives("10.9.0.1:123", "10.0.0.7"));
+    assert!(!shell("nft list ruleset").contains("to_"));
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn nested_filters_both_apply_and_counters_survive_widening() {
+    let rig = start().await;
+    let wide = filter("10.0.0.0/24", &[Class::Dns]);
+    rig.install(1, &[wide.clone(), filter("10.0.0.7/32", &[Class::Ntp])]).await;
+    assert_eq!(arriving("10.9.0.1:123", "10.0.0.7", 100, 5) + arriving("10.9.0.1:53", "10.0.0.7", 100, 3), 0);
+    rig.install(2, &[wide, filter("10.0.0.7/32", &[Class::Udp])]).await;
+    assert_eq!(arriving("10.9.0.1:53", "10.0.0.7", 100, 2), 0);
+    let dropped =
+        || rig.handle.filters().iter().map(|held| (held.dropped.packets, held.dropped.bytes)).collect();
+    until(vec![(3, 3 * 128), (7, 7 * 128)], dropped).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn a_rate_limit_lets_its_share_through_and_can_be_changed() {
+    let rig = start().await;
+    for (version, bps, expected) in [(1, 80_000, 5..15), (2, 240_000, 25..40), (3, u64::MAX, 60..61)] {
+        rig.install(version, &[Filter { action: Action::RateLimit { bps }, ..filter("10.0.0.7/32", &[]) }])
+            .await;
+        let arrived = arriving("10.9.0.1:0", "10.0.0.7", 972, 60);
+        assert!(expected.contains(&arrived), "{arrived} kB at {bps} bit/s");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone() {
+    let rig = start().await;
+    shell("nft 'add table inet theirs; add chain inet theirs input'");
+    rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
+    let listing = || shell("nft --stateless list ruleset");
+    let right = listing();
+    assert!(right.contains("theirs"));
+    for damage in [
+        "delete table inet floodwall",
+        "flush table inet floodwall",
+        "insert rule inet floodwall prerouting accept",
+        "flush chain inet floodwall to_10.0.0.7/32",
+        "add chain inet floodwall to_10.0.0.9/32; add rule inet floodwall to_10.0.0.9/32 drop",
+    ] {
+        shell(&format!("nft '{damage}'"));
+        let sorted = |text: String| itertools::sorted(text.lines().map(String::from)).collect::<Vec<_>>();
+        until(sorted(right.clone()), || sorted(listing())).await;
+        assert!(!arrives("10.9.0.1:0", "10.0.0.7"), "after {damage}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn an_enforcer_with_an_old_or_empty_disk_removes_nothing_until_a_majority_has_spoken() {
+    let mut rig = start().await;
+    let (old, kept, current) =
+        (filter("10.0.0.5/32", &[]), filter("10.0.0.6/32", &[]), filter("10.0.0.7/32", &[]));
+    rig.install(1, &[old]).await;
+    wait_ms(3000).await;
+    let old_disk = rig.world.disk_image(ENFORCER);
+    rig.install(2, std::slice::from_ref(&kept)).await;
+    (0..2).for_each(|controller| rig.publish(controller, 3, &[kept.clone(), current.clone()]));
+    until((Some(3), None), || rig.reported()).await;
+
+    let blocked = || ["10.0.0.5", "10.0.0.6", "10.0.0.7"].map(|host| !arrives("10.9.0.1:0", host));
+    for (disk, unreachable) in [(old_disk, 3), (DiskImage::default(), 3), (DiskImage::default(), 2)] {
+        rig.restart(|world| {
+            world.restore_disk(ENFORCER, disk);
+            world.heal();
+            CONTROLLERS[..unreachable].iter().for_each(|name| world.isolate(name));
+        })
+        .await;
+        wait_ms(4000).await;
+        assert_eq!(blocked(), [false, true, true]);
+    }
+    rig.world.heal();
+    rig.install(4, &[current]).await;
+    until([false, false, true], blocked).await;
+
+    wait_ms(3000).await;
+    rig.restart(|world| {
+        world.isolate(ENFORCER);
+        shell("nft flush ruleset");
+    })
+    .await;
+    until([false, false, true], blocked).await;
+}

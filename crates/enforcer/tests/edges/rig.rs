@@ -1,0 +1,183 @@
+//! One enforcer and three controllers that say what the test tells them to, on an in-memory network.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use floodwall_enforcer::{Handle, Settings};
+use floodwall_model::*;
+use floodwall_node::memory::{World, member};
+use floodwall_node::{Downlink, Event, RuleSet};
+use floodwall_wire::Message;
+use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::rules::Provisional;
+use ipnet::IpNet;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+pub(crate) const ENFORCER: &str = "enforcer-0";
+pub(crate) const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+pub(crate) fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+/// A filter that matches everything if no classes are given.
+pub(crate) fn filter(target: &str, classes: &[Class]) -> Filter {
+    let classes = if classes.is_empty() { ClassSet::ALL } else { classes.iter().copied().collect() };
+    let rule_id = format!("rule-{target}").into();
+    Filter {
+        rule_id,
+        target: net(target),
+        classes: classes.as_matched(),
+        except: vec![],
+        action: Action::Drop,
+        blackhole: false,
+    }
+}
+
+pub(crate) async fn wait_ms(ms: u64) {
+    tokio::time::sleep(Duration::from_millis(ms)).await;
+}
+
+#[track_caller]
+pub(crate) fn until<T: PartialEq + std::fmt::Debug>(
+    expected: T,
+    mut probe: impl FnMut() -> T,
+) -> impl Future<Output = ()> {
+    let caller = std::panic::Location::caller();
+    async move {
+        for _ in 0..600 {
+            if probe() == expected {
+                return;
+            }
+            wait_ms(100).await;
+        }
+        assert_eq!(probe(), expected, "at {caller}");
+    }
+}
+
+type Script = Box<dyn FnOnce(&mut Downlink) + Send>;
+
+pub(crate) struct Rig {
+    pub(crate) world: World,
+    pub(crate) handle: Handle,
+    /// What the first controller has heard.
+    pub(crate) reports: Arc<Mutex<Vec<EdgeReport>>>,
+    settings: Settings,
+    plan: Plan,
+    controllers: Vec<mpsc::UnboundedSender<Script>>,
+    enforcer: JoinHandle<std::convert::Infallible>,
+}
+
+impl Rig {
+    pub(crate) async fn start(settings: &str) -> Self {
+        let mut members = CONTROLLERS.map(|name| member(name, Role::Controller, None)).to_vec();
+        members.push(member(ENFORCER, Role::Enforcer, None));
+        let world = World::new(1, members.clone());
+        let limit = Limit { pps: 1000, bps: u64::MAX };
+        let rows = [("acme", "10.0.0.0/16"), ("bolt", "10.0.1.128/25"), ("acme", "2001:db8::/32")].map(
+            |(customer, prefix)| Row {
+                customer: customer.into(),
+                prefix: net(prefix),
+                limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+                action: Action::Drop,
+                alert_only: false,
+                blackhole: customer == "acme",
+            },
+        );
+        let plan = Plan {
+            version: 0,
+            from: 0,
+            customers: rows.to_vec().into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let reports = Arc::<Mutex<Vec<_>>>::default();
+        let controllers = CONTROLLERS.map(|name| {
+            let heard = if name == CONTROLLERS[0] { reports.clone() } else { Arc::default() };
+            spawn_controller(Downlink::new(world.env(name)), heard)
+        });
+        let settings: Settings = toml::from_str(settings).unwrap();
+        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), settings.clone()).await.unwrap();
+        let (controllers, enforcer) = (controllers.into(), tokio::spawn(run));
+        let mut rig = Self { world, handle, reports, settings, plan, controllers, enforcer };
+        rig.replan(|_| {});
+        rig
+    }
+
+    /// Kills the enforcer, does something meanwhile, and starts it again.
+    pub(crate) async fn restart(&mut self, meanwhile: impl FnOnce(&World)) {
+        self.world.crash(ENFORCER);
+        self.enforcer.abort();
+        (&mut self.enforcer).await.unwrap_err();
+        meanwhile(&self.world);
+        let (handle, run) =
+            floodwall_enforcer::start(self.world.env(ENFORCER), self.settings.clone()).await.unwrap();
+        (self.handle, self.enforcer) = (handle, tokio::spawn(run));
+    }
+
+    pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Policy)) {
+        edit(&mut self.plan.policy);
+        self.plan.version += 1;
+        for controller in &self.controllers {
+            let plans = Plans::new(Arc::new(self.plan.clone()));
+            controller.send(Box::new(|downlink| downlink.publish_plans(plans))).unwrap();
+        }
+    }
+
+    pub(crate) fn commit(&self, version: u64, filters: &[Filter]) {
+        (0..3).for_each(|controller| self.publish(controller, version, filters));
+    }
+
+    pub(crate) fn publish(&self, controller: usize, version: u64, filters: &[Filter]) {
+        let filters = filters.iter().map(|filter| (filter.rule_id.clone(), filter.clone())).collect();
+        let set = RuleSet { version, filters };
+        self.controllers[controller].send(Box::new(|downlink| downlink.publish_rules(set))).unwrap();
+    }
+
+    pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
+        let provisional =
+            Provisional { version, arrived_at: self.world.now().plus_ms(-age_ms), filters: vec![filter] };
+        let send = |downlink: &mut Downlink| {
+            assert!(downlink.env.net.send(ENFORCER, &Message::Provisional(provisional)))
+        };
+        self.controllers[1].send(Box::new(send)).unwrap();
+    }
+
+    pub(crate) fn targets(&self) -> Vec<String> {
+        self.handle.filters().iter().map(|held| held.filter.target.to_string()).collect()
+    }
+
+    /// The version and the trouble that the enforcer last reported.
+    pub(crate) fn reported(&self) -> (Option<u64>, Option<String>) {
+        let report = self.reports.lock().unwrap().last().cloned().unwrap_or_default();
+        (report.installed.last().map(|(version, _)| *version), report.trouble)
+    }
+
+    pub(crate) async fn install(&self, version: u64, filters: &[Filter]) {
+        self.commit(version, filters);
+        until((Some(version), None), || self.reported()).await;
+    }
+}
+
+fn spawn_controller(
+    mut downlink: Downlink,
+    reports: Arc<Mutex<Vec<EdgeReport>>>,
+) -> mpsc::UnboundedSender<Script> {
+    let (sender, mut scripts) = mpsc::unbounded_channel::<Script>();
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                biased;
+                Some(script) = scripts.recv() => script(&mut downlink),
+                event = downlink.next() => {
+                    if let Event::Message(_, Message::Edge(report)) = event {
+                        reports.lock().unwrap().push(report);
+                    }
+                }
+            }
+        }
+    });
+    sender
+}

@@ -1,0 +1,135 @@
+//! What the enforcer decides to hold, whatever its edge.
+
+use floodwall_model::{Class, Volume};
+use floodwall_node::memory::DiskImage;
+
+use crate::rig::*;
+
+const A: &str = "10.0.0.7/32";
+const B: &str = "10.0.0.8/32";
+/// The first version after a withdrawal, a pause or a new plan.
+const RESTRICTED: u64 = 1 << 16;
+
+async fn holding(version: u64, targets: &[&str]) -> Rig {
+    let rig = Rig::start("kind = 'simulated'").await;
+    rig.install(version, &targets.iter().map(|target| filter(target, &[Class::Udp])).collect::<Vec<_>>())
+        .await;
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_widened_filter_keeps_its_time_of_installation_and_a_withdrawn_one_goes() {
+    let rig = holding(1, &[A, B]).await;
+    let before = rig.handle.filters()[0].installed_at;
+    rig.install(2, &[filter(A, &[])]).await;
+    let held: Vec<_> =
+        rig.handle.filters().into_iter().map(|held| ((*held.filter).clone(), held.installed_at)).collect();
+    assert_eq!(held, [(filter(A, &[]), before)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_controller_down_the_edge_keeps_its_rules_through_a_restart() {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(1500).await;
+    let before = rig.handle.filters();
+    rig.restart(|world| CONTROLLERS.iter().for_each(|name| world.crash(name))).await;
+    assert_eq!(rig.handle.filters(), before);
+    wait_ms(600_000).await;
+    assert_eq!(rig.handle.filters(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_controller_cannot_roll_back_a_restarted_enforcer() {
+    let mut rig = holding(1, &[A]).await;
+    (0..2).for_each(|controller| rig.publish(controller, 2, &[filter(B, &[])]));
+    wait_ms(2000).await;
+    rig.restart(|world| CONTROLLERS[..2].iter().for_each(|name| world.crash(name))).await;
+    wait_ms(10_000).await;
+    assert_eq!(rig.targets(), [B]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_or_empty_disk_is_reconciled_within_ten_seconds() {
+    for is_wiped in [false, true] {
+        let mut rig = holding(1, &[A]).await;
+        wait_ms(2000).await;
+        let image = if is_wiped { DiskImage::default() } else { rig.world.disk_image(ENFORCER) };
+        rig.install(2, &[filter(B, &[])]).await;
+        rig.restart(|world| world.restore_disk(ENFORCER, image)).await;
+        wait_ms(10_000).await;
+        assert_eq!(rig.targets(), [B]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_does_not_stop_a_block() {
+    let rig = holding(1, &[]).await;
+    rig.world.set_disk_full(ENFORCER, true);
+    for (version, target) in [(2, A), (3, B)] {
+        rig.install(version, &[filter(target, &[])]).await;
+        wait_ms(3000).await;
+        assert_eq!(rig.targets(), [target]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
+    let mut rig = holding(1, &[]).await;
+    rig.replan(|policy| (policy.never_block, policy.widest_v4) = (vec![net(A)], 24));
+    rig.commit(2, &["0.0.0.0/0", "10.0.0.0/16", A, "10.0.1.0/24"].map(|target| filter(target, &[])));
+    wait_ms(3000).await;
+    assert_eq!(rig.targets(), ["10.0.1.0/24"]);
+    assert_eq!(rig.handle.filters()[0].filter.except, [net("10.0.1.128/25")]);
+    assert_eq!(rig.reported().1.unwrap(), "refused 0.0.0.0/0: it is not inside one row of the customer file");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_stays_if_committed_and_is_gone_for_good_within_ten_seconds_if_not() {
+    let rig = holding(1, &[]).await;
+    [A, B].into_iter().for_each(|target| rig.push(1, 0, filter(target, &[])));
+    wait_ms(100).await;
+    let ahead = rig.handle.filters();
+    assert_eq!(ahead.len(), 2);
+    rig.install(2, &[filter(A, &[])]).await;
+    for second in 1..30 {
+        rig.push(2, 0, filter(B, &[]));
+        wait_ms(900).await;
+        assert!(second < 10 || rig.handle.filters() == ahead[..1], "after {second} repeats");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_is_refused_if_stale_forbidden_or_overtaken() {
+    let rig = holding(RESTRICTED + 5, &[A]).await;
+    let before = rig.handle.filters();
+    rig.push(RESTRICTED - 1, 0, filter(B, &[]));
+    rig.push(RESTRICTED + 5, 11_000, filter(B, &[]));
+    rig.push(RESTRICTED + 5, 0, filter("192.0.2.1/32", &[]));
+    rig.push(RESTRICTED + 5, 0, filter(A, &[]));
+    wait_ms(500).await;
+    assert_eq!(rig.handle.filters(), before);
+
+    rig.push(RESTRICTED, 0, filter(B, &[]));
+    wait_ms(500).await;
+    assert_eq!(rig.targets(), [A, B], "other rules having started since forbids nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_second_is_reported_once_with_its_drops() {
+    let rig = holding(1, &[A]).await;
+    wait_ms(5000).await;
+    rig.reports.lock().unwrap().clear();
+    let dropped = Volume { packets: 5000, bytes: 500_000 };
+    assert_eq!(rig.handle.add_drops([(net(A), dropped), (net(B), dropped)]), 1);
+    wait_ms(10_000).await;
+
+    let seconds: Vec<_> =
+        rig.reports.lock().unwrap().iter().filter_map(|report| report.drops.clone()).collect();
+    assert!(
+        seconds.len() == 10 && seconds.windows(2).all(|pair| pair[1].epoch == pair[0].epoch + 1),
+        "{seconds:?}"
+    );
+    let drops: Vec<_> =
+        seconds.iter().flat_map(|second| &second.filters).map(|it| (it.target, it.rate, it.added)).collect();
+    assert_eq!(drops, [(net(A), dropped, dropped)]);
+}
