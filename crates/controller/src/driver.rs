@@ -187,6 +187,13 @@ impl Driver {
                 self.edge_version =
                     self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
                 handle.decide(|decider, context| decider.handle_edge(&peer.name, &report, context));
+                let net = &self.downlink.env.net;
+                for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
+                    net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
+                }
+            }
+            Event::Message(_, Message::PassedEdge(enforcer, report)) => {
+                handle.decide(|decider, context| decider.handle_edge(&enforcer, &report, context));
             }
             Event::Up(_) | Event::Message(..) => {}
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use floodwall_model::{Instant, Role, Time};
 use floodwall_node::{Env, Input, Offloaded, RuleSet, Uplink};
 use floodwall_wire::Message;
+use floodwall_wire::edge::EdgeReport;
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -171,7 +172,10 @@ impl Driver {
         let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version.is_some();
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());
         env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
-        env.net.broadcast_role(Role::Controller, &Message::Edge(installed.report(now, trouble)));
+        let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
+        let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
+        let report = EdgeReport { trouble, pass_to, ..installed.report(now) };
+        env.net.broadcast_role(Role::Controller, &Message::Edge(report));
     }
 
     fn save(&mut self, instant: Instant) {

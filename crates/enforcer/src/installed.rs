@@ -71,7 +71,7 @@ impl Installed {
 
     /// The installations not yet reported, and the drops of a second that has ended. A second that passed
     /// while this node was paused gets no report, so the controllers do not take it for quiet.
-    pub(crate) fn report(&mut self, now: Time, trouble: Option<String>) -> EdgeReport {
+    pub(crate) fn report(&mut self, now: Time) -> EdgeReport {
         let mut installed = std::mem::take(&mut self.unreported);
         if installed.is_empty() {
             installed.extend(self.version);
@@ -83,6 +83,6 @@ impl Installed {
             });
             Drops { epoch, filters: filters.collect() }
         });
-        EdgeReport { installed, drops, trouble }
+        EdgeReport { installed, drops, ..EdgeReport::default() }
     }
 }

@@ -2,9 +2,12 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use nix::sched::{CloneFlags, setns, unshare};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 
 /// A network of its own, with only loopback in it. It has no name, so it ends with its last user.
 pub struct Network(File);
@@ -44,7 +47,7 @@ pub fn shell(script: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// An outside program that runs until this is dropped.
+/// An outside program that runs, with any children of its own, until this is dropped.
 pub struct Daemon(Child);
 
 impl Daemon {
@@ -52,12 +55,14 @@ impl Daemon {
     pub fn start(command: &str) -> Self {
         let mut shell = Command::new("sh");
         shell.args(["-c", &format!("exec {command}")]).stdout(Stdio::null()).stderr(Stdio::null());
+        shell.process_group(0);
         Self(shell.spawn().unwrap())
     }
 }
 
 impl Drop for Daemon {
     fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+        killpg(Pid::from_raw(self.0.id() as i32), Signal::SIGKILL).unwrap();
+        self.0.wait().unwrap();
     }
 }

@@ -1,6 +1,6 @@
 //! From an enforcer to every controller.
 
-use floodwall_model::{Epoch, Time, Volume};
+use floodwall_model::{Epoch, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,9 @@ pub struct EdgeReport {
     pub drops: Option<Drops>,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
+    /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
+    /// never heard of an edge's drops would take a working block for the end of its flood.
+    pub pass_to: Vec<NodeName>,
 }
 
 /// What an edge dropped in one second. A filter left out dropped nothing.

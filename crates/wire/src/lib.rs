@@ -34,6 +34,8 @@ pub enum Message {
     Provisional(rules::Provisional),
 
     Edge(edge::EdgeReport),
+    /// The named enforcer's report, from a controller that it can reach.
+    PassedEdge(floodwall_model::NodeName, edge::EdgeReport),
 
     Consensus(bytes::Bytes),
     Note(consensus::Note),
@@ -62,6 +64,7 @@ impl Message {
             Self::Provisional(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
+            Self::PassedEdge(..) => (from, to) == (Controller, Controller),
 
             Self::Consensus(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use floodwall_model::{Action, Class, Filter};
 use floodwall_node::memory::DiskImage;
 use floodwall_testkit::{Network, shell};
+use socket2::{Domain, Socket, Type};
 
 use crate::rig::*;
 
@@ -23,7 +24,11 @@ async fn start() -> Rig {
 fn arriving(from: &str, to: &str, size: usize, count: usize) -> usize {
     let receiver = UdpSocket::bind((to, 0)).unwrap();
     receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
-    let sender = UdpSocket::bind(from).unwrap();
+    // A program that another test is just starting can still hold the last socket on this port.
+    let from: SocketAddr = from.parse().unwrap();
+    let sender = Socket::new(Domain::for_address(from), Type::DGRAM, None).unwrap();
+    sender.set_reuse_address(true).and_then(|()| sender.bind(&from.into())).unwrap();
+    let sender = UdpSocket::from(sender);
     for _ in 0..count {
         sender.send_to(&vec![0; size], receiver.local_addr().unwrap()).unwrap();
     }

@@ -266,8 +266,11 @@ impl Rig {
                 added: dropped,
             });
             let drops = Some(Drops { epoch, filters: filters.filter(|_| dropped != Volume::ZERO).collect() });
-            let report =
-                EdgeReport { installed: vec![(self.ledger.version(), self.now)], drops, trouble: None };
+            let report = EdgeReport {
+                installed: vec![(self.ledger.version(), self.now)],
+                drops,
+                ..EdgeReport::default()
+            };
             self.decider.handle_edge(&format!("edge-{index}").into(), &report, context!(self));
         }
     }
