@@ -129,3 +129,20 @@ async fn controllers_that_lost_every_disk_take_the_edges_over_again() {
     sleep(Duration::from_secs(15)).await;
     assert_eq!(Vec::from_iter(cluster.filters().into_keys()), [host(7)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn drops_at_an_edge_that_cannot_reach_the_leader_hold_the_rule_while_they_last() {
+    let cluster = Cluster::running(1).await;
+    let [leader, ..] = cluster.roles();
+    cluster.world.cut(leader, EDGE);
+    cluster.world.cut(EDGE, leader);
+    sleep(Duration::from_secs(20)).await;
+    cluster.flood(host(7));
+    cluster.time_to_filter(host(7)).await;
+    for (packets, seconds, filters) in [(5000, 100, 1), (0, 60, 1), (0, 4, 0)] {
+        for _ in 0..seconds {
+            cluster.unexported_second(host(7), packets).await;
+        }
+        assert_eq!(cluster.filters().len(), filters, "after {seconds} s of {packets} drops a second");
+    }
+}

@@ -9,7 +9,7 @@ use floodwall_model::{
 use floodwall_node::memory::{World, member};
 use floodwall_node::{Net, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::evidence::Evidence;
+use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -133,6 +133,16 @@ impl Cluster {
         };
         let message = Message::Evidence(Evidence::Crossings(vec![crossing]));
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
+    }
+
+    /// A second in which the edge drops this many packets for the target, and no replica sees any.
+    pub(crate) async fn unexported_second(&self, target: IpNet, packets: u64) {
+        self.edge.as_ref().unwrap().add_drops([(target, Volume { packets, bytes: 0 })]);
+        let (seen, missing, detail) = Default::default();
+        let readings = vec![Reading { target, seen, allowance: Some(Volume::ZERO), missing, detail }];
+        let message = Message::Evidence(Evidence::Readings { epoch: self.world.now().epoch() - 2, readings });
+        self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
+        sleep(Duration::from_secs(1)).await;
     }
 
     pub(crate) fn filters(&self) -> BTreeMap<IpNet, RuleId> {

@@ -1,0 +1,130 @@
+//! What a controller's decider costs at the carrier's size, and what a short budget costs customers.
+//!
+//! `cargo run --release -p floodwall-rules --example costs`
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use floodwall_model::*;
+use floodwall_rules::{Command, Context, Decider, Ledger};
+use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
+use floodwall_wire::evidence::{Evidence, Reading};
+use ipnet::IpNet;
+use xxhash_rust::xxh3::xxh3_64;
+
+const LIMIT: Limit = Limit { pps: 100_000, bps: u64::MAX };
+const START: Time = Time(1_800_000_000_000);
+
+fn main() {
+    for (rules, packets) in [(1000, 1000), (1000, 0), (3000, 1000)] {
+        decide(rules, packets);
+    }
+    for (floods, addresses) in [(4000, 1 << 21), (10_000, 1 << 21), (4000, 1 << 16), (10_000, 1 << 16)] {
+        cover(floods, addresses);
+    }
+}
+
+/// 400 edges, and 2 million addresses in rows of /22.
+fn plan() -> Plan {
+    let row = |(index, prefix)| Row {
+        customer: format!("customer-{index}"),
+        prefix,
+        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, by_class: Vec::new() },
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    };
+    let space = IpNet::new_assert([10, 0, 0, 0].into(), 11);
+    let rows: Vec<_> = space.subnets(22).into_iter().flatten().enumerate().map(row).collect();
+    let edge = |index| Member {
+        name: format!("enforcer-{index}").into(),
+        role: Role::Enforcer,
+        peer: String::new(),
+        http: String::new(),
+        shard: None,
+    };
+    let members = (0..400).map(edge).collect();
+    Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members, policy: Policy::default() }
+}
+
+/// Distinct hosts at random among the first `addresses`.
+fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
+    let mut taken = BTreeSet::new();
+    let offsets = (0u64..).map(|draw| xxh3_64(&draw.to_le_bytes()) as u32 % addresses);
+    let crossing = |offset: u32| Crossing {
+        target: IpAddr::from(((10 << 24) + offset).to_be_bytes()).into(),
+        level: Level::Host,
+        limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
+        span_end: START,
+        traffic: vec![(Class::Udp, Volume { packets: 2 * LIMIT.pps, bytes: 0 })],
+        matched: ClassSet::NONE,
+        classes: Class::Udp.into(),
+        arrived_at: START,
+        detected_at: START,
+    };
+    offsets.filter(|offset| taken.insert(*offset)).take(count).map(crossing).collect()
+}
+
+/// A minute in which every edge drops `packets` a second for every rule, after five seconds of flood.
+fn decide(rules: usize, packets: u64) {
+    let (plan, mut ledger, mut decider) = (plan(), Ledger::default(), Decider::default());
+    ledger.apply(&Command::Answer(floods(rules, 1 << 21)), START, &plan).expect("evidence is never refused");
+    let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
+    let mut timed = |work: &mut dyn FnMut()| {
+        let began = std::time::Instant::now();
+        work();
+        (busy, longest) = (busy + began.elapsed(), longest.max(began.elapsed()));
+    };
+    for tenth in 0..600 {
+        let (now, instant) = (START.plus_ms(tenth * 100), Instant(tenth * 100_000));
+        let context = Context { ledger: &ledger, plan: &plan, now, instant };
+        timed(&mut || decider.handle_tick(context));
+        if tenth % 10 != 0 {
+            continue;
+        }
+        let rate = Volume { packets: if tenth < 50 { 1000 } else { packets }, bytes: 0 };
+        let filters = ledger.filters().map(|filter| Dropped { target: filter.target, rate, added: rate });
+        let drops = Drops { epoch: now.epoch() - 1, filters: filters.filter(|_| rate.packets > 0).collect() };
+        let report = EdgeReport { drops: Some(drops), ..EdgeReport::default() };
+        for edge in &plan.members {
+            timed(&mut || decider.handle_edge(&edge.name, &report, context));
+        }
+        for replica in ["a", "b", "c"].map(NodeName::from) {
+            let readings = ledger.filters().map(|filter| {
+                let (seen, missing, detail) = Default::default();
+                Reading { target: filter.target, seen, allowance: Some(Volume::ZERO), missing, detail }
+            });
+            let evidence = Evidence::Readings { epoch: now.epoch() - 3, readings: readings.collect() };
+            timed(&mut || decider.handle_evidence(&replica, evidence.clone(), context));
+        }
+    }
+    println!(
+        "{rules} rules, {packets} drops a second at each edge: {:.1?} a second, longest call {longest:.1?}",
+        busy / 60
+    );
+}
+
+fn cover(count: usize, addresses: u32) {
+    let (plan, mut ledger, floods) = (plan(), Ledger::default(), floods(count, addresses));
+    let began = std::time::Instant::now();
+    ledger.apply(&Command::Answer(floods.clone()), START, &plan).expect("evidence is never refused");
+    let took = began.elapsed();
+    let blocked: usize = ledger.filters().map(|filter| 1 << (32 - filter.target.prefix_len())).sum();
+    let unblocked = ledger.alerts().len();
+
+    // For comparison: whole subnets, those with the most floods first, with every flood known beforehand.
+    let mut subnets: Vec<_> = floods.iter().map(|flood| subnet_of(flood.target.addr())).collect();
+    subnets.sort();
+    let mut sizes: Vec<_> = subnets.chunk_by(IpNet::eq).map(<[_]>::len).filter(|size| *size > 1).collect();
+    sizes.sort();
+    let (mut rules, mut innocent) = (count, 0);
+    while let Some(size) = sizes.pop().filter(|_| rules > plan.policy.budget as usize) {
+        (rules, innocent) = (rules + 1 - size, innocent + 256 - size);
+    }
+    println!(
+        "{count} floods among {addresses} addresses: {unblocked} unblocked, {} innocent addresses, {took:.1?}; by whole subnets {innocent}, and {} rules too many",
+        blocked + unblocked - count,
+        rules.saturating_sub(plan.policy.budget as usize),
+    );
+}
