@@ -4,33 +4,28 @@
 //! such pairs, the new flood included, the one whose cover has the fewest addresses is taken. A cover goes
 //! up one level at most: hosts share a rule only within their subnet, and subnets within their row.
 
-use floodwall_model::{Plan, subnet_of};
+use floodwall_model::{Plan, Time, subnet_of};
 use ipnet::IpNet;
 
-use crate::{Ledger, Origin, policy};
+use crate::{Ledger, Origin, Rule, policy};
 
-/// The prefix that frees a place for a rule on `target`, or answers that flood itself.
-pub(crate) fn cover(
-    ledger: &Ledger,
-    plan: &Plan,
-    target: IpNet,
-    allowed: impl Fn(IpNet) -> bool,
-) -> Option<IpNet> {
-    let mut targets: Vec<_> =
-        ledger.rules().filter(|rule| is_automatic(&rule.origin)).map(|rule| rule.target()).collect();
-    targets.insert(targets.partition_point(|other| *other < target), target);
+/// The prefix that frees a place for a rule on `target`, or answers that flood itself. Only the `reach`
+/// rules on each side of the target are looked at.
+pub(crate) fn cover(ledger: &Ledger, plan: &Plan, target: IpNet, reach: usize, now: Time) -> Option<IpNet> {
+    let automatic = |rule: &Rule| is_automatic(&rule.origin).then_some(rule.target());
+    let before: Vec<_> = ledger.rules_in(..target).rev().filter_map(automatic).take(reach).collect();
+    let after = ledger.rules_in(target..).filter_map(automatic).take(reach);
+    let targets: Vec<_> = before.into_iter().rev().chain([target]).chain(after).collect();
 
-    let mut pairs: Vec<_> = targets
-        .windows(2)
-        .filter_map(|pair| Some((enclosing(pair[0], pair[1])?, pair[0], pair[1])))
-        .collect();
-    pairs.sort_by_key(|(cover, ..)| (cover.max_prefix_len() - cover.prefix_len(), !cover.contains(&target)));
-    pairs.into_iter().find_map(|(cover, left, right)| {
+    let mut pairs: Vec<_> =
+        targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1])?, pair))).collect();
+    pairs.sort_by_key(|(cover, _)| (cover.max_prefix_len() - cover.prefix_len(), !cover.contains(&target)));
+    pairs.into_iter().find_map(|(cover, pair)| {
         let row = plan.customers.covering(cover);
-        let fits = [left, right].iter().all(|member| plan.customers.covering(*member) == row)
+        let fits = pair.iter().all(|member| plan.customers.covering(*member) == row)
             && ledger.rule(cover).is_none_or(|rule| is_automatic(&rule.origin))
             && policy::permit(plan, cover).is_ok()
-            && allowed(cover);
+            && !ledger.has_suppression_in(cover, now);
         fits.then_some(cover)
     })
 }
@@ -41,10 +36,17 @@ pub(crate) fn is_automatic(origin: &Origin) -> bool {
 
 /// The narrowest prefix that holds two targets, `left` sorting first, if they may share a rule.
 fn enclosing(left: IpNet, right: IpNet) -> Option<IpNet> {
-    let within_subnet = |net: IpNet| net.prefix_len() > subnet_of(net.addr()).prefix_len();
-    let needs_one_subnet = !left.contains(&right) && (within_subnet(left) || within_subnet(right));
-    if needs_one_subnet && subnet_of(left.addr()) != subnet_of(right.addr()) {
-        return None;
-    }
-    std::iter::successors(Some(left), IpNet::supernet).find(|net| net.contains(&right))
+    let shared_bits = match (left, right) {
+        (IpNet::V4(left), IpNet::V4(right)) => {
+            (left.addr().to_bits() ^ right.addr().to_bits()).leading_zeros()
+        }
+        (IpNet::V6(left), IpNet::V6(right)) => {
+            (left.addr().to_bits() ^ right.addr().to_bits()).leading_zeros()
+        }
+        _ => return None,
+    };
+    let length = left.prefix_len().min(shared_bits as u8);
+    let subnet = subnet_of(left.addr()).prefix_len();
+    let leaves_subnet = length < subnet && left.prefix_len().max(right.prefix_len()) > subnet;
+    (length == left.prefix_len() || !leaves_subnet).then(|| IpNet::new_assert(left.addr(), length).trunc())
 }

@@ -15,7 +15,7 @@ use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::edges::{Edge, Edges};
-use crate::quiet::{REVISABLE_SECONDS, Tally};
+use crate::quiet::{REVISABLE_SECONDS, Tally, Unheard};
 use crate::verdict::Verdict;
 use crate::{Command, Ledger, Rule, is_fresh};
 
@@ -27,6 +27,8 @@ const RECOUNT: Duration = Duration::from_millis(400);
 const REJUDGE: Duration = Duration::from_millis(500);
 /// The most crossings that wait for an answer. Aggregators repeat the others.
 const WAITING: usize = 50_000;
+/// The most crossings in one command.
+const ANSWERS: usize = 1000;
 /// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
 const STEP_MS: i64 = 500;
 const STEP_WITHIN: Duration = Duration::from_secs(60);
@@ -34,6 +36,8 @@ const STEP_WITHIN: Duration = Duration::from_secs(60);
 const SHARE_KNOWN_AFTER: Epoch = 2;
 /// For how long a silent edge whose share is unknown is taken to carry the whole flood.
 const BENEFIT_OF_DOUBT: Epoch = 600;
+/// How many silent edges are named as the reason why a rule is held.
+const EDGES_NAMED: usize = 4;
 /// How many of a flood's ingress routers its rule records.
 const ROUTERS_RECORDED: usize = 16;
 
@@ -107,10 +111,11 @@ impl Decider {
         let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
         let drops = report.drops.as_ref().filter(|drops| !edge.has_reported(drops.epoch));
         edge.handle_report(report, context.instant);
+        let index = edge.index;
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
         for dropped in &drops.filters {
             if let Some(rule) = context.ledger.rule(dropped.target) {
-                self.watch(rule).tally.handle_drops(enforcer, drops.epoch, dropped);
+                self.watch(rule).tally.handle_drops(index, drops.epoch, dropped);
             }
         }
     }
@@ -255,22 +260,26 @@ impl Decider {
         let now = context.now.epoch();
         let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
-            let (edges, since, shares) = (&self.edges, self.since, watch.tally.shares.clone());
-            let unheard = |epoch| {
-                silences.get(&epoch).into_iter().flatten().map(|name| {
-                    let peak = shares.get(*name).map_or(Volume::ZERO, |share| share.peak);
-                    let doubt = is_share_unknown(&edges.by_name[*name], rule, since, now);
-                    (*name, if doubt { peak.zip(rule.measured(), u64::max) } else { peak })
-                })
-            };
-            watch.tally.recount(rule, context.plan, now, unheard);
+            // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
+            let mut last = (&[][..], Unheard::default());
+            watch.tally.recount(rule, context.plan, now, |tally, epoch| {
+                let Some(silent) = silences.get(&epoch) else { return Unheard::default() };
+                if !silent
+                    .iter()
+                    .map(|(_, edge)| edge.index)
+                    .eq(last.0.iter().map(|(_, edge): &(_, &Edge)| edge.index))
+                {
+                    last = (silent, unheard(silent, tally, rule, self.since, now));
+                }
+                last.1.clone()
+            });
         }
     }
 
     fn answers(&mut self, context: Context<'_>) -> Option<Command> {
         let mut crossings = Vec::new();
         self.waiting.retain(|_, waiting| {
-            if context.instant < waiting.propose_at {
+            if context.instant < waiting.propose_at || crossings.len() == ANSWERS {
                 return true;
             }
             waiting.propose_at = context.instant + RETRY;
@@ -325,6 +334,26 @@ impl Decider {
 
 fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
     context.ledger.judge(crossing, context.plan, context.now)
+}
+
+/// Those of the `silent` edges that may have been dropping a rule's flood.
+fn unheard(
+    silent: &[(&NodeName, &Edge)],
+    tally: &Tally,
+    rule: &Rule,
+    listening_since: Epoch,
+    now: Epoch,
+) -> Unheard {
+    let (mut names, mut most) = Unheard::default();
+    for (name, edge) in silent {
+        let mut peak = tally.share(edge.index).peak;
+        if is_share_unknown(edge, rule, listening_since, now) {
+            peak = peak.zip(rule.measured(), u64::max);
+        }
+        names.extend((peak != Volume::ZERO && names.len() < EDGES_NAMED).then(|| NodeName::clone(name)));
+        most += peak;
+    }
+    (names, most)
 }
 
 /// Whether a silent edge may hold a rule's filter without this controller having heard what it drops.

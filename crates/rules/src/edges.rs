@@ -15,6 +15,8 @@ const INSTALLATIONS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Edge {
+    /// Its place in each rule's list of shares. Never used for another edge.
+    pub(crate) index: usize,
     installed: VecDeque<(u64, Time)>,
     heard: Option<Instant>,
     /// The recent seconds for which it reported its drops.
@@ -70,6 +72,7 @@ impl Edge {
 #[derive(Debug, Default)]
 pub(crate) struct Edges {
     plan_version: Option<u64>,
+    indexes_used: usize,
     pub(crate) by_name: BTreeMap<NodeName, Edge>,
 }
 
@@ -77,9 +80,13 @@ impl Edges {
     pub(crate) fn follow(&mut self, plan: &Plan) {
         if self.plan_version.replace(plan.version) != Some(plan.version) {
             let mut known = std::mem::take(&mut self.by_name);
-            let names = plan.with_role(Role::Enforcer).map(|member| member.name.clone());
-            self.by_name =
-                names.map(|name| (name.clone(), known.remove(&name).unwrap_or_default())).collect();
+            for member in plan.with_role(Role::Enforcer) {
+                let edge = known.remove(&member.name).unwrap_or_else(|| {
+                    self.indexes_used += 1;
+                    Edge { index: self.indexes_used - 1, ..Edge::default() }
+                });
+                self.by_name.insert(member.name.clone(), edge);
+            }
         }
     }
 
@@ -101,12 +108,15 @@ impl Edges {
     }
 
     /// For each of `epochs`, the edges that have not said what they dropped in it.
-    pub(crate) fn silences(&self, epochs: std::ops::Range<Epoch>) -> BTreeMap<Epoch, Vec<&NodeName>> {
+    pub(crate) fn silences(
+        &self,
+        epochs: std::ops::Range<Epoch>,
+    ) -> BTreeMap<Epoch, Vec<(&NodeName, &Edge)>> {
         let mut silences = BTreeMap::<_, Vec<_>>::new();
         for (name, edge) in &self.by_name {
             let mut reported = edge.reported.range(epochs.clone()).peekable();
             for epoch in epochs.clone().filter(|epoch| reported.next_if_eq(&epoch).is_none()) {
-                silences.entry(epoch).or_default().push(name);
+                silences.entry(epoch).or_default().push((name, edge));
             }
         }
         silences

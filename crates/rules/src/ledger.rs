@@ -8,6 +8,7 @@ mod automatic;
 mod operator;
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use floodwall_model::{Filter, Plan, RuleId, Time};
@@ -150,6 +151,18 @@ impl Ledger {
             .iter()
             .map(|(target, past)| (*target, past.suppressed_until))
             .filter(move |(_, until)| *until > now)
+    }
+
+    pub(crate) fn has_suppression_in(&self, range: IpNet, now: Time) -> bool {
+        let mut inside = self.past.range(range..).take_while(|(target, _)| range.contains(*target));
+        inside.any(|(_, past)| past.suppressed_until > now)
+    }
+
+    pub(crate) fn rules_in(
+        &self,
+        targets: impl RangeBounds<IpNet>,
+    ) -> impl DoubleEndedIterator<Item = &Rule> {
+        self.rules.range(targets).map(|(_, rule)| &**rule)
     }
 
     pub(crate) fn installed_version(&self) -> u64 {

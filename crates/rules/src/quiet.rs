@@ -13,7 +13,7 @@
 //! itself, so the best informed decides. Traffic that was really seen or dropped over the limit is final, and
 //! restarts the count. A second that is only blind may still become quiet when what it lacked arrives.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::fmt;
 
 use floodwall_model::{Action, ClassLimit, ClassSet, Epoch, Limit, Missing, NodeName, Plan, Volume};
@@ -75,15 +75,12 @@ pub(crate) struct Share {
 #[derive(Debug, Default)]
 struct Second {
     drops: Volume,
-    /// What each replica's latest reading leaves for drops, were nothing missing and at worst.
-    rooms: Vec<Room>,
-}
-
-#[derive(Debug)]
-struct Room {
-    replica: NodeName,
-    at_best: Volume,
-    at_worst: Option<Volume>,
+    /// The room that each replica's latest reading leaves for drops, allowing for what it lacks.
+    rooms: Vec<(NodeName, Option<Volume>)>,
+    /// The largest of those.
+    room: Option<Volume>,
+    /// The least room that any reading left with no allowance. Drops that fill it are surely a flood.
+    bare_room: Option<Volume>,
 }
 
 /// One rule's recent seconds.
@@ -93,9 +90,11 @@ pub(crate) struct Tally {
     floor: Epoch,
     /// The seconds from `floor` up to here were quiet, and have been forgotten.
     banked_until: Epoch,
-    seconds: BTreeMap<Epoch, Second>,
+    /// From `banked_until` on.
+    seconds: VecDeque<Second>,
     missing: Vec<Missing>,
-    pub(crate) shares: BTreeMap<NodeName, Share>,
+    /// By the edge's index.
+    pub(crate) shares: Vec<Share>,
     /// The newest second with a reading, and the traffic seen in it.
     pub(crate) seen: (Epoch, Volume),
     /// The drops of the two newest seconds that had any. The newer is still being added up.
@@ -109,8 +108,7 @@ impl Tally {
     pub(crate) fn restart_after(&mut self, epoch: Epoch) {
         if epoch >= self.floor {
             self.floor = epoch + 1;
-            self.banked_until = self.banked_until.max(self.floor);
-            self.seconds = self.seconds.split_off(&self.floor);
+            self.forget_before(self.floor);
             (self.quiet_seconds, self.held) = (0, Some(Held::Flood));
         }
     }
@@ -133,24 +131,27 @@ impl Tally {
         if epoch >= self.seen.0 {
             self.seen = (epoch, seen);
         }
-        if epoch < self.banked_until {
-            return;
-        }
         let limits = limits(rule, plan);
-        let Some(at_best) = room(rule, &limits, reading, Volume::ZERO) else {
+        let Some(bare_room) = room(rule, &limits, reading, Volume::ZERO) else {
             return self.restart_after(epoch);
         };
-        let at_worst = reading.allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
-        if at_worst.is_none() || !reading.missing.is_empty() {
+        let room = reading.allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
+        let Some(second) = self.second(epoch) else { return };
+        second.rooms.retain(|(other, _)| other != replica);
+        second.rooms.push((replica.clone(), room));
+        second.room =
+            second.rooms.iter().filter_map(|(_, room)| *room).max_by_key(|room| (room.packets, room.bytes));
+        second.bare_room = Some(second.bare_room.map_or(bare_room, |least| least.zip(bare_room, u64::min)));
+        if room.is_none() || !reading.missing.is_empty() {
             self.missing.clone_from(&reading.missing);
         }
-        let rooms = &mut self.seconds.entry(epoch).or_default().rooms;
-        rooms.retain(|room| room.replica != *replica);
-        rooms.push(Room { replica: replica.clone(), at_best, at_worst });
     }
 
-    pub(crate) fn handle_drops(&mut self, edge: &NodeName, epoch: Epoch, dropped: &Dropped) {
-        let share = self.shares.entry(edge.clone()).or_default();
+    pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped) {
+        if self.shares.len() <= edge {
+            self.shares.resize(edge + 1, Share::default());
+        }
+        let share = &mut self.shares[edge];
         *share = Share { peak: share.peak.zip(dropped.rate, u64::max), total: share.total + dropped.added };
         if epoch > self.drops[1].0 {
             self.drops = [self.drops[1], (epoch, Volume::ZERO)];
@@ -159,9 +160,13 @@ impl Tally {
             .iter_mut()
             .filter(|(second, _)| *second == epoch)
             .for_each(|(_, sum)| *sum += dropped.rate);
-        if epoch >= self.banked_until {
-            self.seconds.entry(epoch).or_default().drops += dropped.rate;
+        if let Some(second) = self.second(epoch) {
+            second.drops += dropped.rate;
         }
+    }
+
+    pub(crate) fn share(&self, edge: usize) -> Share {
+        self.shares.get(edge).copied().unwrap_or_default()
     }
 
     /// What the edges dropped in the newest second that all have had time to report.
@@ -169,21 +174,18 @@ impl Tally {
         self.drops.iter().find(|(epoch, _)| *epoch == now - 2).map_or(Volume::ZERO, |(_, sum)| *sum)
     }
 
-    /// Counts again. `unheard` gives, for a second, the most that each silent edge may have dropped.
-    pub(crate) fn recount<'a, I>(
+    /// Counts again. `unheard` names the silent edges that may have been dropping the flood in a second, and
+    /// the most that they dropped.
+    pub(crate) fn recount(
         &mut self,
         rule: &Rule,
         plan: &Plan,
         now: Epoch,
-        unheard: impl Fn(Epoch) -> I,
-    ) where
-        I: Iterator<Item = (&'a NodeName, Volume)>,
-    {
+        mut unheard: impl FnMut(&Self, Epoch) -> Unheard,
+    ) {
         let limit = limits(rule, plan).first().map(|overall| overall.limit);
-        if let Some(loud) =
-            self.seconds.iter().rfind(|(_, second)| second.is_loud(limit)).map(|(epoch, _)| *epoch)
-        {
-            self.restart_after(loud);
+        if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(limit)) {
+            self.restart_after(self.banked_until + loud as Epoch);
         }
         let oldest = now - REVISABLE_SECONDS;
         if self.banked_until < oldest - REVISABLE_SECONDS {
@@ -193,42 +195,59 @@ impl Tally {
         let hold = rule.hold_seconds.unwrap_or(u32::MAX);
         let mut run = (self.banked_until - self.floor) as u32;
         for epoch in self.banked_until..now {
-            match self.verdict(epoch, unheard(epoch)) {
+            let second = self.seconds.get((epoch - self.banked_until) as usize);
+            let verdict = match second.filter(|second| second.bare_room.is_some()) {
+                None => Err(Held::NoReading),
+                Some(second) if !second.has_room(Volume::ZERO) => Err(Held::Missing(Vec::new())),
+                Some(second) => match unheard(self, epoch) {
+                    (_, peak) if second.has_room(peak) => Ok(()),
+                    (names, _) => Err(Held::SilentEdges(names)),
+                },
+            };
+            match verdict {
                 Ok(()) => (run, self.held) = (run + 1, None),
                 Err(_) if run >= hold || epoch > now - DUE_SECONDS => break,
                 Err(why) => (run, self.held) = (0, Some(why)),
             }
             if epoch < oldest {
-                self.seconds.remove(&epoch);
-                (self.floor, self.banked_until) = (epoch + 1 - Epoch::from(run), epoch + 1);
+                self.floor = epoch + 1 - Epoch::from(run);
+                self.forget_before(epoch + 1);
             }
+        }
+        if let Some(Held::Missing(missing)) = &mut self.held {
+            missing.clone_from(&self.missing);
         }
         self.quiet_seconds = run;
     }
 
-    fn verdict<'a>(
-        &self,
-        epoch: Epoch,
-        unheard: impl Iterator<Item = (&'a NodeName, Volume)>,
-    ) -> Result<(), Held> {
-        let second =
-            self.seconds.get(&epoch).filter(|second| !second.rooms.is_empty()).ok_or(Held::NoReading)?;
-        let fits =
-            |drops| second.rooms.iter().filter_map(|room| room.at_worst).any(|room| is_under(drops, room));
-        if !fits(second.drops) {
-            return Err(Held::Missing(self.missing.clone()));
+    /// `None` for a second that no longer matters, or is too far ahead to be real.
+    fn second(&mut self, epoch: Epoch) -> Option<&mut Second> {
+        let index = epoch
+            .checked_sub(self.banked_until)
+            .filter(|index| (0..3 * REVISABLE_SECONDS).contains(index))?;
+        if self.seconds.len() <= index as usize {
+            self.seconds.resize_with(index as usize + 1, Second::default);
         }
-        let unheard: Vec<_> = unheard.filter(|(_, peak)| *peak != Volume::ZERO).collect();
-        if !fits(second.drops + unheard.iter().map(|(_, peak)| *peak).sum()) {
-            return Err(Held::SilentEdges(unheard.into_iter().map(|(name, _)| name.clone()).collect()));
-        }
-        Ok(())
+        self.seconds.get_mut(index as usize)
+    }
+
+    fn forget_before(&mut self, epoch: Epoch) {
+        let count = (epoch - self.banked_until).clamp(0, self.seconds.len() as Epoch);
+        self.seconds.drain(..count as usize);
+        self.banked_until = self.banked_until.max(epoch);
     }
 }
 
+/// Silent edges, and the most that they may have dropped in a second.
+pub(crate) type Unheard = (Vec<NodeName>, Volume);
+
 impl Second {
+    fn has_room(&self, unheard: Volume) -> bool {
+        self.room.is_some_and(|room| is_under(self.drops + unheard, room))
+    }
+
     fn is_loud(&self, limit: Option<Limit>) -> bool {
-        self.rooms.iter().any(|room| !is_under(self.drops, room.at_best))
+        self.bare_room.is_some_and(|room| !is_under(self.drops, room))
             || limit.is_some_and(|limit| limit.load(self.drops) >= 1.0)
     }
 }

@@ -22,8 +22,8 @@ pub(crate) enum Verdict<'a> {
     Start(Permit<'a>),
     /// Widen the rule on this target: the crossing's own, or the cover that holds it.
     Widen(IpNet),
-    /// Put the automatic rules inside this prefix under one, then judge again.
-    MakeRoom(IpNet),
+    /// The budget is spent. Looking for room takes a pass over every rule, which is left to the ledger.
+    Crowded,
     Alert(Unblocked),
 }
 
@@ -59,11 +59,13 @@ impl Ledger {
         if self.rules().len() < plan.policy.budget as usize {
             return Verdict::Start(permit);
         }
-        match budget::cover(self, plan, target, |cover| {
-            !self.suppressions(now).any(|(net, _)| cover.contains(&net))
-        }) {
-            Some(cover) => Verdict::MakeRoom(cover),
-            None => self.alert_verdict(target, Unblocked::Budget),
+        // The ledger has looked everywhere for this one. Only a new neighbour could have changed that.
+        let was_tried =
+            self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(Unblocked::Budget));
+        if was_tried && budget::cover(self, plan, target, 1, now).is_none() {
+            Verdict::Nothing
+        } else {
+            Verdict::Crowded
         }
     }
 

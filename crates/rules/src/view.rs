@@ -110,7 +110,7 @@ impl Decider {
 
     /// A rule's state and drops at each edge.
     pub fn edges(&self, rule: &Rule, context: Context<'_>) -> Vec<EdgeView> {
-        let shares = self.watch_of(rule).map(|watch| &watch.tally.shares);
+        let watch = self.watch_of(rule);
         let edges = self.edges.by_name.iter().map(|(name, edge)| {
             let version = edge.version().unwrap_or(0);
             let state = match &rule.ending {
@@ -119,7 +119,7 @@ impl Decider {
                 _ if version >= rule.version => EdgeState::Installed,
                 _ => EdgeState::Pending,
             };
-            let share = shares.and_then(|shares| shares.get(name)).copied().unwrap_or_default();
+            let share = watch.map(|watch| watch.tally.share(edge.index)).unwrap_or_default();
             let installed_at = edge.installed_at(rule.first_version);
             EdgeView {
                 name: name.clone(),
@@ -155,7 +155,7 @@ impl Decider {
             limit: quiet::limits(rule, context.plan).first().map(|overall| overall.limit),
             seen: tally.map_or(rule.measured(), |tally| tally.seen.1),
             dropping: tally.map_or(Volume::ZERO, |tally| tally.drop_rate(context.now.epoch())),
-            dropped: tally.iter().flat_map(|tally| tally.shares.values()).map(|share| share.total).sum(),
+            dropped: tally.iter().flat_map(|tally| &tally.shares).map(|share| share.total).sum(),
             quiet_seconds: self.quiet_seconds(rule, context.instant),
             held: match rule.hold_seconds {
                 None => Some(Held::Operator),

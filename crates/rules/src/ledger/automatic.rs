@@ -25,11 +25,14 @@ impl Ledger {
                 self.start(self.automatic(filter, Origin::Automatic, crossing, plan, at));
             }
             Verdict::Widen(target) => self.widen(target, crossing, at),
-            Verdict::MakeRoom(cover) => {
-                self.cover(cover, crossing, at, plan);
-                // The cover either holds the target or left one rule fewer, so this ends.
-                self.answer(crossing, at, plan);
-            }
+            Verdict::Crowded => match budget::cover(self, plan, crossing.target, usize::MAX, at) {
+                Some(cover) => {
+                    self.cover(cover, crossing, at, plan);
+                    // The cover either holds the target or left one rule fewer, so this ends.
+                    self.answer(crossing, at, plan);
+                }
+                None => self.raise(crossing, Unblocked::Budget, at, plan),
+            },
             Verdict::Alert(why) => self.raise(crossing, why, at, plan),
         }
     }
@@ -57,11 +60,11 @@ impl Ledger {
 
     /// Replaces the automatic rules that a row has inside `cover` with one, in a single step.
     fn cover(&mut self, cover: IpNet, crossing: &Crossing, at: Time, plan: &Plan) {
-        let permit = policy::permit(plan, cover).expect("the verdict checked the cover");
+        let permit = policy::permit(plan, cover).expect("a cover is chosen only if it is permitted");
         let row = plan.customers.covering(cover);
         let is_member = |target: IpNet| cover.contains(&target) && plan.customers.covering(target) == row;
-        let members: Vec<_> = self
-            .rules()
+        let inside = self.rules_in(cover..).take_while(|rule| cover.contains(&rule.target()));
+        let members: Vec<_> = inside
             .filter(|rule| budget::is_automatic(&rule.origin) && is_member(rule.target()))
             .cloned()
             .collect();
