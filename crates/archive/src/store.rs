@@ -2,7 +2,8 @@
 //!
 //! A minute is stored whole, as the agreed bytes. Reading a day of those to draw one customer would mean
 //! decoding hundreds of megabytes, so each replica also derives an index: a small head for each minute, and
-//! its rows dealt into buckets by customer. A series reads one head and one bucket for each minute.
+//! its rows dealt into buckets by customer. A series reads one head and one bucket for each minute. Peaks
+//! are kept for each hour too, so that only the ends of a range need whole minutes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,8 +30,9 @@ const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
 const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
 const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
 const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
-const PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("peaks");
+const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly_peaks");
 
+const HOUR: Epoch = 3600;
 /// With 5,000 customers on one shard, a bucket is about a page.
 const BUCKETS: u64 = 64;
 
@@ -44,6 +46,10 @@ type Bucket = Vec<(String, IpNet, [Count; 6])>;
 
 fn bucket_of(customer: &str) -> u8 {
     (xxh3_64(customer.as_bytes()) % BUCKETS) as u8
+}
+
+fn hour_of(epoch: Epoch) -> Epoch {
+    epoch.saturating_sub(epoch.rem_euclid(HOUR))
 }
 
 fn add(sum: [Count; 6], counts: [Count; 6]) -> [Count; 6] {
@@ -65,7 +71,7 @@ impl Store {
         let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
         if store.0.begin_read()?.open_table(HEADS).is_err() {
             store.write(|transaction| {
-                for table in [MINUTES, VOTES, HEADS, PEAKS] {
+                for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
                     transaction.open_table(table)?;
                 }
                 transaction.open_table(SUPERSEDED)?;
@@ -122,7 +128,7 @@ impl Store {
             transaction.open_table(MINUTES)?.insert(start, value)?;
             transaction.open_table(VOTES)?.remove(start)?;
             transaction.open_table(HEADS)?.insert(start, &*seal(&Head { carrier, merit: minute.merit }))?;
-            transaction.open_table(PEAKS)?.insert(start, &*seal(&minute.peaks))?;
+            raise_hour(transaction, hour_of(start), &minute.peaks)?;
             let mut rows = transaction.open_table(ROWS)?;
             for (number, bucket) in (0..).zip(&buckets).filter(|(_, bucket)| !bucket.is_empty()) {
                 rows.insert((start, number), &*seal(bucket))?;
@@ -144,7 +150,7 @@ impl Store {
     /// Deletes everything about the minutes that start before `end`.
     pub(crate) fn delete_before(&self, end: Epoch) -> Result<(), Error> {
         self.write(|transaction| {
-            for table in [MINUTES, VOTES, HEADS, PEAKS] {
+            for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
                 transaction.open_table(table)?.retain_in(..end, |_, _| false)?;
             }
             transaction.open_table(SUPERSEDED)?.retain_in(..end, |_, ()| false)?;
@@ -164,7 +170,9 @@ impl Store {
     pub(crate) fn verify(&self, start: Epoch) -> Result<(), Error> {
         self.read(start)?;
         self.merit(start)?;
-        self.peaks(span(start))?;
+        if let Some(hour) = self.0.begin_read()?.open_table(HOURLY_PEAKS)?.get(hour_of(start))? {
+            unseal::<Vec<Peak>>(hour.value())?;
+        }
         for entry in self.0.begin_read()?.open_table(ROWS)?.range((start, 0)..(start + 1, 0))? {
             unseal::<Bucket>(entry?.1.value())?;
         }
@@ -201,14 +209,55 @@ impl Store {
     }
 
     pub(crate) fn peaks(&self, starts: Range<Epoch>) -> Result<Vec<Peak>, Error> {
+        let transaction = self.0.begin_read()?;
+        let (hours, minutes) = (transaction.open_table(HOURLY_PEAKS)?, transaction.open_table(MINUTES)?);
         let mut peaks = BTreeMap::new();
-        for entry in self.0.begin_read()?.open_table(PEAKS)?.range(starts)? {
-            for peak in unseal::<Vec<Peak>>(entry?.1.value())? {
-                raise_peak(&mut peaks, peak);
+        let mut from = starts.start;
+        while from < starts.end {
+            let to = starts.end.min(hour_of(from).saturating_add(HOUR));
+            match hours.get(from)? {
+                Some(hour) if to - from == HOUR => {
+                    unseal::<Vec<Peak>>(hour.value())?
+                        .into_iter()
+                        .for_each(|peak| raise_peak(&mut peaks, peak));
+                }
+                _ => raise_by_minutes(&mut peaks, &minutes, from..to)?,
             }
+            from = to;
         }
         Ok(peaks.into_values().collect())
     }
+}
+
+fn raise_by_minutes(
+    peaks: &mut BTreeMap<IpNet, Peak>,
+    minutes: &impl ReadableTable<Epoch, &'static [u8]>,
+    starts: Range<Epoch>,
+) -> Result<(), Error> {
+    for entry in minutes.range(starts)? {
+        let (start, value) = entry?;
+        Minute::decode(start.value(), value.value())?
+            .peaks
+            .into_iter()
+            .for_each(|peak| raise_peak(peaks, peak));
+    }
+    Ok(())
+}
+
+/// Raises an hour's peaks by those of one of its minutes. A damaged hour is made again from its minutes.
+fn raise_hour(transaction: &WriteTransaction, hour: Epoch, minute: &[Peak]) -> Result<(), Error> {
+    let mut hours = transaction.open_table(HOURLY_PEAKS)?;
+    let held = hours.remove(hour)?.and_then(|held| unseal::<Vec<Peak>>(held.value()).ok());
+    let mut peaks = BTreeMap::new();
+    match held {
+        Some(held) => held.into_iter().chain(minute.to_vec()).for_each(|peak| raise_peak(&mut peaks, peak)),
+        None => match raise_by_minutes(&mut peaks, &transaction.open_table(MINUTES)?, hour..hour + HOUR) {
+            Err(Error::Damaged) => return Ok(()),
+            result => result?,
+        },
+    }
+    hours.insert(hour, &*seal(&peaks.into_values().collect::<Vec<_>>()))?;
+    Ok(())
 }
 
 /// The database has an error type for each kind of call, and `?` converts only one step.

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Time, Volume};
 use floodwall_sketch::Summary;
 use floodwall_wire::minutes::Exchange;
-use floodwall_wire::query::{Part, Status, Subject};
+use floodwall_wire::query::{Part, Peak, Status, Subject};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
@@ -16,6 +16,10 @@ use crate::store::Store;
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
 fn value(start: Epoch) -> bytes::Bytes {
+    minute(start).into_candidate().value
+}
+
+fn minute(start: Epoch) -> Minute {
     let second = Part {
         status: Status::Complete,
         missing: Vec::new(),
@@ -26,7 +30,7 @@ fn value(start: Epoch) -> bytes::Bytes {
         summary: Summary::default().encode(),
     };
     let draft = Draft { start, open: false, seconds: vec![second], absent: None };
-    Minute::render(&draft).unwrap().into_candidate().value
+    Minute::render(&draft).unwrap()
 }
 
 fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {
@@ -109,4 +113,20 @@ fn expired_minutes_are_deleted_from_disk_and_not_fetched_back() {
     assert_eq!(on_disk(&keepers[0]), [180, 240]);
     assert_eq!(on_disk(&keepers[1]), [0, 60, 120, 180, 240]);
     assert!(!keepers[0].view(time).saved_elsewhere.overlaps(&span(0)));
+}
+
+#[test]
+fn peaks_cover_exactly_the_minutes_asked_for_whether_or_not_they_fill_an_hour() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(9000));
+    let mut keeper = keeper(folder.path(), "a", time);
+    for (start, packets) in [(3540, 9), (3600, 2), (5400, 5), (7140, 3), (7200, 7)] {
+        let (mut minute, most) = (minute(start), Volume { packets, bytes: 0 });
+        let row = "10.0.0.0/8".parse().unwrap();
+        minute.peaks.push(Peak { customer: "acme".into(), row, host: most, subnet: most, prefix: most });
+        give(&mut keeper, start, minute.into_candidate().value);
+    }
+    let store = keeper.view(time).store.unwrap();
+    for (starts, most) in [(3600..7200, 5), (3600..5400, 2), (5460..7200, 3), (3600..7260, 7), (1..9000, 9)] {
+        assert_eq!(store.peaks(starts).unwrap()[0].host.packets, most);
+    }
 }
