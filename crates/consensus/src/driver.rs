@@ -32,6 +32,9 @@ const SERVED_AT_ONCE: usize = 1024;
 const SERVE_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer log is compacted.
+const LOG_BYTES: usize = 16 << 20;
+const COMPACT_EVERY: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 /// Why a member stopped.
@@ -117,7 +120,8 @@ impl<M: Machine> Consensus<M> {
                 );
             }
         };
-        tracing::info!(source = ?admission.source, floor = ?admission.floor, "rejoining the controllers");
+        let (term, entry) = (admission.floor.ballot.term, admission.floor.log.index);
+        tracing::info!(on_the_word_of = ?admission.source, term, entry, "rejoining the controllers");
         let seat = self.take_seat(admission).await?;
         let catch_up = async {
             self.reach_floor(inquiry).await;
@@ -129,6 +133,7 @@ impl<M: Machine> Consensus<M> {
             biased;
             stopped = self.follow(&seat) => Err(stopped),
             never = catch_up => never,
+            Err(stopped) = self.compact(&seat) => Err(stopped),
         }
     }
 
@@ -247,6 +252,24 @@ impl<M: Machine> Consensus<M> {
             });
             if let Err(error) = metrics.changed().await {
                 return fatal(error);
+            }
+        }
+    }
+
+    /// Raft compacts by the number of entries, which says little when some are whole plans.
+    async fn compact(&self, seat: &Seat<M>) -> Result<Infallible, Stopped> {
+        loop {
+            sleep(COMPACT_EVERY).await;
+            if self.log_bytes() > LOG_BYTES {
+                let (snapshot, purged) = {
+                    let contents = self.0.store.contents();
+                    (contents.snapshot_id(), contents.purged)
+                };
+                match snapshot.filter(|_| snapshot > purged) {
+                    Some(snapshot) => seat.raft.trigger().purge_log(snapshot.index).await,
+                    None => seat.raft.trigger().snapshot().await,
+                }
+                .map_err(fatal)?;
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::driver::{self, Stopped};
 use crate::link::{Link, Packet, Request, Response};
 use crate::machine::Applier;
 use crate::rejoin::{Account, Source};
-use crate::store::Store;
+use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, Types, encode};
 use crate::{Calls, Charter, Machine};
 
@@ -165,6 +165,11 @@ impl<M: Machine> Consensus<M> {
     /// The cluster's charter, once this member has been admitted.
     pub fn charter(&self) -> Option<Charter> {
         self.seat().map(|seat| seat.charter.clone())
+    }
+
+    /// The size of the commands that no snapshot has replaced yet.
+    pub fn log_bytes(&self) -> usize {
+        self.0.store.contents().log.values().map(command_bytes).sum()
     }
 
     /// The leader, if it has lately been heard from or, being this member, has lately heard a majority.

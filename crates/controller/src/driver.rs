@@ -149,6 +149,7 @@ impl Driver {
         let (env, leader) = (&self.downlink.env, self.handle.leader());
         self.leader_seen = leader.as_ref().map(|_| env.clock.instant()).or(self.leader_seen);
         self.node_plan = self.handle.0.roster.newest_plan();
+        self.metrics.log_bytes.set(self.handle.0.consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
         env.monitor.set_detail(&Detail { leader, caught_up: self.published.is_some() });
         // Edited files have taken effect by the time that a restarted cluster says it is ready.

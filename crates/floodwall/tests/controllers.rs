@@ -158,3 +158,22 @@ fn controller_rejoins_from_a_new_address_with_an_empty_disk() {
     let second = block(&cluster, moved, "198.18.0.2");
     assert_lists(&cluster, "controller-1", &[&id, &second]);
 }
+
+#[test]
+fn controller_with_a_damaged_log_keeps_the_file_and_catches_up() {
+    let mut cluster = start();
+    let id = block(&cluster, "controller-0", "198.18.0.1");
+    let log = cluster.node("controller-1").data_dir.join("raft.redb");
+    let damages: [fn(&mut Vec<u8>); 3] =
+        [|file| file.truncate(5000), |file| file[..100].fill(7), |file| file[4096..].fill(0)];
+    for damage in damages {
+        cluster.kill("controller-1");
+        let mut file = fs::read(&log).unwrap();
+        damage(&mut file);
+        fs::write(&log, &file).unwrap();
+        cluster.restart("controller-1");
+        assert_lists(&cluster, "controller-1", &[&id]);
+        assert!(log.with_extension("damaged").exists());
+        fs::remove_file(log.with_extension("damaged")).unwrap();
+    }
+}

@@ -20,6 +20,8 @@ pub(crate) type Job = Box<dyn FnOnce() + Send>;
 pub(crate) trait Storage: Send + Sync {
     /// Opens a database, or creates it. Blocks.
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
+    /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
+    fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
     fn run(&self, job: Job);
 }
@@ -31,6 +33,20 @@ pub enum DiskError {
     Format { name: String, found: u32, expected: u32 },
     #[error("cannot use the {name} database")]
     Database { name: String, source: redb::Error },
+}
+
+impl DiskError {
+    /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
+    pub fn is_damage(&self) -> bool {
+        use std::io::ErrorKind::{InvalidData, UnexpectedEof};
+        match self {
+            Self::Database { source: redb::Error::Corrupted(_), .. } => true,
+            Self::Database { source: redb::Error::Io(error), .. } => {
+                matches!(error.kind(), InvalidData | UnexpectedEof)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// A handle on a node's disk.
@@ -49,6 +65,15 @@ impl Disk {
             Ok((database, found)) if found == format => Ok(Arc::new(database)),
             Ok((_, found)) => Err(DiskError::Format { name, found, expected: format }),
             Err(source) => Err(DiskError::Database { name, source }),
+        })
+        .await
+    }
+
+    /// Keeps a closed database as `NAME.damaged`, in place of any earlier one. The next `open` starts empty.
+    pub async fn set_aside(&self, name: &str) -> Result<(), DiskError> {
+        let (storage, name) = (self.0.clone(), name.to_owned());
+        self.offload(move || {
+            storage.set_aside(&name).map_err(|error| DiskError::Database { name, source: error.into() })
         })
         .await
     }

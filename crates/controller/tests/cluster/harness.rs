@@ -7,7 +7,7 @@ use floodwall_model::{
     RuleId, Volume,
 };
 use floodwall_node::memory::{World, member};
-use floodwall_node::{Net, Uplink};
+use floodwall_node::{Monitor, Net, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
@@ -49,6 +49,7 @@ pub(crate) struct Cluster {
     pub(crate) controllers: BTreeMap<&'static str, Handle>,
     /// What each controller's machine has, from its next start on.
     pub(crate) files: BTreeMap<&'static str, Files>,
+    pub(crate) monitors: BTreeMap<&'static str, Monitor>,
     edge: Option<floodwall_enforcer::Handle>,
     replicas: BTreeMap<&'static str, Net>,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
@@ -59,8 +60,8 @@ impl Cluster {
         let world = World::new(seed, members());
         let files = Files { plan: plan("acme"), written_at: world.now().plus_ms(-60_000) };
         let files = CONTROLLERS.map(|name| (name, files.clone())).into();
-        let (controllers, edge, replicas, tasks) = Default::default();
-        let mut cluster = Self { world, controllers, files, edge, replicas, tasks };
+        let (controllers, monitors, edge, replicas, tasks) = Default::default();
+        let mut cluster = Self { world, controllers, files, monitors, edge, replicas, tasks };
         for name in CONTROLLERS.into_iter().chain(REPLICAS).chain([EDGE]) {
             cluster.start(name).await;
         }
@@ -71,6 +72,7 @@ impl Cluster {
     pub(crate) async fn start(&mut self, name: &'static str) {
         self.kill(name);
         let env = self.world.env(name);
+        self.monitors.insert(name, env.monitor.clone());
         let tasks = self.tasks.entry(name).or_default();
         match env.me.role {
             Role::Controller => {

@@ -92,3 +92,21 @@ async fn controllers_that_lost_every_disk_replace_the_plan_that_nodes_hold() {
     cluster.restart_controllers().await;
     assert_plan(&cluster, 3, "acme");
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_reloads_do_not_pile_up_in_the_log() {
+    let mut cluster = Cluster::running(1).await;
+    let [leader, _, absent] = cluster.roles();
+    cluster.kill(absent);
+    let name = |letter: char| letter.to_string().repeat(1 << 20);
+    for letter in 'a'..='t' {
+        cluster.controllers[leader].reload(plan(&name(letter))).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+    }
+    let metrics = cluster.monitors[leader].metrics();
+    let bytes = metrics.lines().find_map(|line| line.strip_prefix("floodwall_controller_log_bytes "));
+    assert!(bytes.unwrap().parse::<usize>().unwrap() < 5 << 20, "{bytes:?}");
+    cluster.start(absent).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_plan(&cluster, 21, &name('t'));
+}

@@ -49,6 +49,11 @@ impl Storage for Mount {
         })
     }
 
+    fn set_aside(&self, name: &str) -> io::Result<()> {
+        self.drive.lock().unwrap().synced.0.remove(name);
+        Ok(())
+    }
+
     fn run(&self, job: Job) {
         let mount = self.clone();
         let latency = mount.drive.lock().unwrap().latency;

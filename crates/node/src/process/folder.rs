@@ -66,6 +66,10 @@ impl Storage for Folder {
         Ok(database)
     }
 
+    fn set_aside(&self, name: &str) -> std::io::Result<()> {
+        std::fs::rename(self.path.join(format!("{name}.redb")), self.path.join(format!("{name}.damaged")))
+    }
+
     fn run(&self, job: Job) {
         tokio::task::spawn_blocking(job);
     }
