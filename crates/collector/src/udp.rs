@@ -33,8 +33,10 @@ pub struct UdpSocket {
 
 impl UdpSocket {
     pub fn bind(address: SocketAddr, clock: &Clock) -> io::Result<Self> {
-        let arrivals = clock.arrivals();
-        let receiver = Receiver::bind(address, WANTED_QUEUE_BYTES)?;
+        Self::new(clock.arrivals(), Receiver::bind(address, WANTED_QUEUE_BYTES)?)
+    }
+
+    fn new(arrivals: Arrivals, receiver: Receiver) -> io::Result<Self> {
         let capacity_bytes = receiver.queue()?.capacity_bytes;
         if capacity_bytes < WANTED_QUEUE_BYTES {
             let wanted = WANTED_QUEUE_BYTES / 2;
@@ -85,6 +87,33 @@ impl Socket for UdpSocket {
             std::future::pending().await
         } else if !self.idle || self.readable().await.is_err() {
             tokio::time::sleep(self.nap).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Role;
+    use floodwall_node::memory::{World, member};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_small_idle_queue_is_not_polled_and_wakes_the_collector_with_its_first_datagram() {
+        let clock = World::new(0, vec![member("collector", Role::Collector, None)]).env("collector").clock;
+        let receiver = Receiver::bind(([127, 0, 0, 1], 0).into(), 200_000).unwrap();
+        let address = receiver.local_addr().unwrap();
+        let mut socket = UdpSocket::new(clock.arrivals(), receiver).unwrap();
+        for _ in 0..2 {
+            socket.queue();
+            assert!(timeout(TICK, socket.filling()).await.is_err());
+
+            std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"flow", address).unwrap();
+            timeout(Duration::from_secs(30), socket.filling()).await.unwrap();
+            let mut payloads = Vec::new();
+            socket.read(|datagram| payloads.push(datagram.payload.to_vec()));
+            assert_eq!(payloads, [b"flow"]);
         }
     }
 }

@@ -271,4 +271,16 @@ mod tests {
             read(&mut receiver, |count, _| count == 3).iter().map(|(_, len, _)| *len).collect();
         assert_eq!(lens, [400, 400, 200]);
     }
+
+    #[test]
+    #[ignore = "needs IPv6"]
+    fn the_ipv6_wildcard_takes_both_families() {
+        let mut receiver = Receiver::bind("[::]:0".parse().unwrap(), 1 << 20).unwrap();
+        let port = receiver.local_addr().unwrap().port();
+        for host in ["::1", "127.0.0.1"] {
+            let sender = UdpSocket::bind((host, 0)).unwrap();
+            sender.send_to(&[0], (host, port)).unwrap();
+            assert_eq!(read(&mut receiver, |count, _| count == 1)[0].0, sender.local_addr().unwrap());
+        }
+    }
 }
