@@ -1,0 +1,58 @@
+# The flow decoder
+
+Figures are from a 32-vCPU AMD EPYC virtual machine with a load average of 50 to 70, so every core was shared.
+
+## The problem
+
+At 12 M records a second, each 10 ns a record is an eighth of a core. And each way of misreading a router
+ends as a wrong count or a false block, so the decoder must say what it could not read.
+
+## Templates compiled to offsets
+
+A template becomes the offsets of about fifteen fields. Every number is read with one eight-byte load, a
+shift and a mask, whatever its width. An absent field has a mask of zero, so it needs no branch either.
+Variable fields would move the offsets; such a record is copied without them and read by the same code, so
+there is one reader and not two. No general library was timed here.
+
+`cargo bench -p floodwall-flow`, nanoseconds a record, median of seven:
+
+| datagram | first version | now |
+| --- | --- | --- |
+| v5, 30 records | 3.6 | 3.3 |
+| v9, 22 records of 16 fields | 22.8 | 20.0 |
+| IPFIX, the same | 20.2 | 20.5 |
+| IPFIX, two samplers alternating | 44.3 | 21.3 |
+| IPFIX, one variable field | 26.5 | 27.3 |
+| sFlow, 7 samples | 25.5 | 24.5 |
+
+- The first version kept only the last rate that it had looked up. Records that alternate between samplers
+  then paid a tree search each. Four slots fixed that; the other differences are noise.
+- **The aim was 10 ns, and it is missed.** A wrong guess: that building a `Record` and moving it into the
+  output caused store-forwarding stalls. Filling it in place gave 19.8 against 20.5 ns, too little for
+  the clumsier code, so that was dropped.
+- Work stopped there because of the profile. In a whole collector at 200,000 records a second, decoding was
+  about 5% of the time, the kernel 15% and the sketch over half.
+
+Packet headers are parsed here too, and not by etherparse. Samples are cut at any byte, and need MPLS, PPPoE
+and any depth of VLAN tags. The same parser finds UDP in captures.
+
+## Where the formats leave a choice
+
+| question | choice | why |
+| --- | --- | --- |
+| Are templates keyed by source port? | Yes; v9 falls back on other ports, IPFIX does not. | Two processes behind one address clash without it. RFC 3954 has no port, and RFC 7011 has. A borrowed template could misread counters, and an unknown one only makes a window partial. |
+| Does a rate cross domains? | Only from a domain with no flow templates. | Some routers announce samplers in a domain of their own. But one line card's 1:1000 applied to another's 1:100 is a false flood. |
+| A truncated v5 or IPFIX datagram | Refused whole. | Its header is known to be false, and any junk may start with 0x0005. If it was real, the sequence gap shows it. |
+| A bad set or sample | Counted; the rest is kept. | The parts before it had consistent lengths. |
+| A refused template | It removes the old one of that ID. | The router has moved on, and the old one would misread its data. |
+| Totals only (85, 86) | Zero counters, and a partial window. | Differencing them needs state for each flow. |
+| What is saved? | Definitions, not compiled offsets. | The file outlives changes to the compiler, and a damaged one goes through the same checks as a datagram. |
+
+## Bugs found
+
+- A datagram held for an unknown rate is decoded again when options arrive. That replayed the options in
+  the held datagram too, so its old rate of 0 would erase the rate that had just come. Found by reading the
+  caller. A second reading now fills in what is unknown and replaces nothing.
+
+All 39 captures from real routers passed on the first run. The decoder was written from the formats' rules
+and the known faults of exporters, with each fault tested on a datagram built for it.
