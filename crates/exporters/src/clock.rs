@@ -10,6 +10,8 @@
 //! - A *fall* is believed at once, since nothing arrives before it is sent.
 //! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
 //!   Delay cannot do that.
+//!   Whole seconds hide a step back of under a second, but flow times do not. If those have always run
+//!   forwards and now run back, the next tick decides.
 //! - Any other rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the
 //!   doubt. A step shows as a rise that holds level, with no pause in arrivals to explain it.
 //!
@@ -32,15 +34,17 @@ const LONGEST_SETTLING: Ms = 2_000;
 /// The offset is the least residual of this many rounds, each a second or longer.
 const ROUNDS: usize = 3;
 const LONGEST_ROUND: Ms = 15_000;
-/// A delay that has not drained by now is taken for a step after all.
+/// A delay that has not begun to drain by now is taken for a step after all.
 const LONGEST_DOUBT: Ms = 20_000;
 /// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5_000;
+/// An exporter is orderly once its flow times have run forwards for this long.
+const ORDERLY: Ms = 4_000;
 /// Records stamped before a step can be exported this long after it.
 const STEP_MEMORY: Ms = 180_000;
-/// Time already given to records is taken back at a tenth of real time, so traffic at 0.9 times a limit
+/// Time already given to records is taken back at a twelfth of real time, so traffic at 0.9 times a limit
 /// stays under it.
-const SLEW_RATIO: Ms = 10;
+const SLEW_RATIO: Ms = 12;
 
 /// What one datagram says of a clock.
 pub(crate) struct Reading {
@@ -73,6 +77,15 @@ struct Settling {
     fell_at: Ms,
     fell_to: Ms,
     ticked: bool,
+    last_tick: Option<Ms>,
+    /// Flow times ran backwards, and the next tick will show whether the clock did.
+    suspect: bool,
+}
+
+impl Settling {
+    fn new(now: Ms, offset: Ms) -> Self {
+        Self { since: now, fell_at: now, fell_to: offset, ticked: false, last_tick: None, suspect: false }
+    }
 }
 
 struct Doubt {
@@ -105,8 +118,11 @@ pub(crate) struct Clock {
     settling: Option<Settling>,
     doubt: Option<Doubt>,
     previous: Option<Era>,
-    /// Until then, the offset in use is above the estimate: see [`SLEW_RATIO`].
-    slewing_until: Ms,
+    /// While it lasts, the offset in use is above the estimate: see [`SLEW_RATIO`].
+    slewing: Span,
+    /// The latest flow end so far, and when flow ends last ran backwards.
+    latest_flow_end: i64,
+    disordered_at: Ms,
 }
 
 impl Clock {
@@ -124,10 +140,12 @@ impl Clock {
             odd_steps: 0,
             round: Round::new(arrived),
             rounds: VecDeque::new(),
-            settling: Some(Settling { since: arrived, fell_at: arrived, fell_to: offset, ticked: false }),
+            settling: Some(Settling::new(arrived, offset)),
             doubt: None,
             previous: None,
-            slewing_until: arrived,
+            slewing: Span::at(arrived),
+            latest_flow_end: i64::MIN,
+            disordered_at: arrived,
         }
     }
 
@@ -157,7 +175,7 @@ impl Clock {
 
     /// By how much the offset may be wrong, the path's own delay aside.
     pub(crate) fn precision(&self) -> Ms {
-        if self.runs { self.slack } else { SECOND }
+        if self.runs { self.slack } else { 0 }
     }
 
     pub(crate) fn is_settling(&self) -> bool {
@@ -200,7 +218,8 @@ impl Clock {
             {
                 era.offset
             }
-            _ => self.offset + (self.slewing_until - arrived).clamp(0, SECOND * SLEW_RATIO) / SLEW_RATIO,
+            _ if self.slewing.contains(arrived) => self.offset + (self.slewing.to - arrived) / SLEW_RATIO,
+            _ => self.offset,
         }
     }
 
@@ -211,7 +230,7 @@ impl Clock {
         if order == Order::Late || (header < self.newest && !stepped_back) {
             return None;
         }
-        let last_arrived = self.newest_arrived;
+        let (last_arrived, ticks) = (self.newest_arrived, header > self.newest);
         self.advance(header, arrived);
         let (residual, slack) = self.residual(reading);
 
@@ -222,7 +241,10 @@ impl Clock {
             self.settle_again(arrived);
         } else if residual < self.offset {
             step = self.fall(residual, slack, reading, last_arrived);
+        } else if ticks && self.settling.as_ref().is_some_and(|settling| settling.suspect) {
+            step = self.try_suspect(residual, slack, arrived);
         }
+        step = self.watch_flow_ends(reading, stepped_back).or(step);
         if residual - slack - self.offset <= STEP {
             self.doubt = None;
         }
@@ -240,7 +262,7 @@ impl Clock {
         let Some(settling) = &self.settling else { return };
         let waited = now - settling.since;
         let pinned = self.runs && (settling.ticked || !self.whole_seconds);
-        let calm = now - settling.fell_at >= CALM;
+        let calm = now - settling.fell_at >= CALM && !settling.suspect;
         if waited >= LONGEST_SETTLING || (calm && (pinned || waited >= LONGEST_TICK)) {
             self.settling = None;
         }
@@ -260,7 +282,10 @@ impl Clock {
             }
             self.ticked_after = self.newest_arrived;
             if let Some(settling) = &mut self.settling {
-                settling.ticked = true;
+                // A tick in a backlog, which comes at once or too soon after the last, pins nothing.
+                let too_soon = settling.last_tick.is_some_and(|last| arrived - last < SECOND - CALM);
+                settling.ticked = arrived - settling.since >= CALM && !too_soon;
+                settling.last_tick = Some(arrived);
             }
         }
         (self.newest, self.newest_arrived) = (header, arrived);
@@ -285,29 +310,75 @@ impl Clock {
     fn fall(&mut self, residual: Ms, slack: Ms, reading: &Reading, last_arrived: Ms) -> Option<Span> {
         let arrived = reading.arrived;
         let fall = self.offset - residual;
+        let lag =
+            reading.latest_flow_end.map_or(0, |end| arrived.saturating_sub(end).saturating_sub(residual));
         if let Some(settling) = &mut self.settling {
             if settling.fell_to - residual > CREEP {
                 (settling.fell_at, settling.fell_to) = (arrived, residual);
             }
-            if self.previous.is_some_and(|era| era.offset - residual > SECOND - STEP) {
-                self.slewing_until = arrived;
+            // The tick shows the whole step, of which the first datagram showed only a part.
+            if let Some(era) =
+                self.previous.filter(|era| self.slewing.from == era.ended && self.slewing.to > era.ended)
+            {
+                let whole_seconds = era.offset - residual > SECOND - STEP;
+                self.slewing.to =
+                    if whole_seconds { era.ended } else { self.slewing.to + lag.clamp(0, fall) * SLEW_RATIO };
+                (self.offset, self.slack) = (residual, slack);
+                return Some(self.misplaced(era.ended));
             }
         } else if fall > STEP && self.runs {
             // A whole-second clock shows a step of under a second only at its next tick. Until then,
             // records were placed too late, though never after their arrival.
             if self.whole_seconds && fall < SECOND {
-                let lag = reading.latest_flow_end.map_or(0, |end| arrived.saturating_sub(end) - residual);
-                self.slewing_until = arrived + lag.clamp(0, fall) * SLEW_RATIO;
+                let owed = (self.slewing.to - arrived).max(0) + lag.clamp(0, fall) * SLEW_RATIO;
+                self.slewing = Span { from: arrived, to: arrived + owed.min(SECOND * SLEW_RATIO) };
             }
             if fall > STEP + self.slack {
-                let until = (self.slewing_until - STEP / 2 * SLEW_RATIO).max(arrived);
                 self.begin_era(residual, slack, arrived);
                 self.settle_again(arrived);
-                return Some(Span::between(last_arrived - self.grain(), until));
+                return Some(self.misplaced(last_arrived - self.grain()).cover(Span::at(arrived)));
             }
         }
         (self.offset, self.slack) = (residual, slack);
         None
+    }
+
+    /// Looks for the moment at which an orderly exporter's flow times show a small step back.
+    fn watch_flow_ends(&mut self, reading: &Reading, stepped_back: bool) -> Option<Span> {
+        let (end, arrived) = (reading.latest_flow_end?, reading.arrived);
+        let back = self.latest_flow_end.saturating_sub(end);
+        self.latest_flow_end = if back > STEP { end } else { self.latest_flow_end.max(end) };
+        if back <= STEP {
+            return None;
+        }
+        let was_orderly = arrived - std::mem::replace(&mut self.disordered_at, arrived) > ORDERLY;
+        if !was_orderly || stepped_back || back > SECOND {
+            return None;
+        }
+        if self.previous.is_some_and(|era| era.offset < self.offset && arrived - era.ended < ORDERLY) {
+            // The header showed it first. Flows stamped before it have been placed too late since, unless that
+            // would have put them in the future.
+            let lag = arrived.saturating_sub(end).saturating_sub(self.offset);
+            self.slewing =
+                Span { from: arrived, to: arrived + if back <= lag { back * SLEW_RATIO } else { 0 } };
+            return Some(self.misplaced(arrived));
+        }
+        self.settling.get_or_insert(Settling { suspect: true, ..Settling::new(arrived, self.offset) });
+        None
+    }
+
+    /// The tick after flow times ran backwards: if it is late, the clock was set back.
+    fn try_suspect(&mut self, residual: Ms, slack: Ms, arrived: Ms) -> Option<Span> {
+        let since = self.settling.take()?.since;
+        (residual - slack - self.offset > STEP).then(|| {
+            self.begin_era(residual, slack, arrived);
+            Span::between(since - SECOND, arrived)
+        })
+    }
+
+    /// From `since` until slewing has brought records close to their true times.
+    fn misplaced(&self, since: Ms) -> Span {
+        Span { from: since, to: (self.slewing.to - CREEP * SLEW_RATIO).max(since) }
     }
 
     fn begin_era(&mut self, offset: Ms, slack: Ms, now: Ms) {
@@ -319,7 +390,7 @@ impl Clock {
     }
 
     fn settle_again(&mut self, now: Ms) {
-        self.settling = Some(Settling { since: now, fell_at: now, fell_to: self.offset, ticked: false });
+        self.settling = Some(Settling::new(now, self.offset));
     }
 
     /// Lets the offset rise: a little for drift, or a lot if a doubt proves to be a step.
@@ -350,7 +421,8 @@ impl Clock {
         let doubt = self.doubt.get_or_insert(Doubt { since: round.began - SECOND, after_pause });
         let level = self.rounds.len() == ROUNDS
             && self.rounds.iter().all(|round| round.low - round.slack - best.low <= STEP * 3 / 4);
-        if (level && !doubt.after_pause) || now - doubt.since > LONGEST_DOUBT {
+        let draining = self.rounds[0].low - round.low > STEP / 2;
+        if (level && !doubt.after_pause) || (now - doubt.since > LONGEST_DOUBT && !draining) {
             let since = doubt.since - (best.low - self.offset).min(SECOND);
             self.begin_era(best.low, best.slack, now);
             return Some(Span::between(since, now));

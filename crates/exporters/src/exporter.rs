@@ -195,8 +195,11 @@ impl Exporter {
         if unknown_sets < unfinished.unknown_sets {
             // It may have held options that an earlier one is waiting for.
             self.learned |= datagram.options_records > 0;
-            stream.sequence.fill(&stream.numbers(datagram));
+
             note_unusable(datagram, unfinished.sent, unfinished.part, stream, &mut self.counters);
+        }
+        if unfinished.unknown_sets > 0 {
+            stream.sequence.fill(&stream.numbers(datagram), unfinished.sent);
         }
         unfinished.unknown_sets = unknown_sets;
         stream.timeline.observe_stamps(datagram);

@@ -26,11 +26,23 @@ const FURTHEST_BEHIND: Ms = 2 * SECOND;
 #[derive(Clone, Copy, Debug)]
 pub struct Flow<'a> {
     pub stream: &'a StreamId,
+    pub sending: &'a Sending,
     pub record: &'a Record,
     /// In true time, and no further before `end` than the exporter's active timeout.
     pub start: Time,
     pub end: Time,
     pub rate: u32,
+}
+
+/// What another collector would also know of a record's datagram, if the router sent it there too.
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    /// A hash of the stream's identity less its port, which may differ from one destination to the next.
+    pub source: u32,
+    pub sequence: u32,
+    /// When it was sent, as closely as the router's clock allows.
+    pub earliest: Time,
+    pub latest: Time,
 }
 
 /// Why a datagram was dropped whole.

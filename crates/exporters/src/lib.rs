@@ -19,6 +19,6 @@ mod stream;
 mod timeline;
 mod windows;
 
-pub use exporters::{Exporters, Flow, Refusal};
 pub use floodwall_model::routers::{Router, Settings};
+pub use exporters::{Exporters, Flow, Refusal, Sending};
 pub use windows::Verdict;

@@ -84,9 +84,9 @@ impl Hole {
         number.wrapping_sub(self.first) < self.missing
     }
 
-    fn piece(self, first: u32, missing: u32) -> Self {
+    fn piece(self, first: u32, missing: u32, sent: Span) -> Self {
         let part = self.part * missing as f32 / self.missing as f32;
-        Self { first, missing, unreported: self.unreported.min(missing), part, ..self }
+        Self { first, missing, unreported: self.unreported.min(missing), sent, part, ..self }
     }
 }
 
@@ -94,6 +94,8 @@ pub(crate) struct Sequence {
     rule: Rule,
     includes_own: bool,
     own_votes: u8,
+    /// It has shown that templates take up no numbers. Some exporters count them.
+    skips_templates: bool,
     first: (u32, Ms),
     last: Option<Numbers>,
     next: u32,
@@ -113,6 +115,7 @@ impl Sequence {
             rule: Rule::OnTrial { steps: 0, holes: 0 },
             includes_own: false,
             own_votes: 0,
+            skips_templates: false,
             first: (first, arrived),
             last: None,
             next: first,
@@ -189,7 +192,7 @@ impl Sequence {
         per_second: f32,
     ) {
         if order == Order::Late {
-            self.fill(numbers);
+            self.fill(numbers, sent);
             if let Rule::OnTrial { holes, .. } = &mut self.rule {
                 *holes = holes.saturating_sub(1);
             }
@@ -216,11 +219,10 @@ impl Sequence {
             self.own_votes = 0;
         }
         let (first, missing) = (self.next, self.range(numbers).0.wrapping_sub(self.next));
-        // Some exporters count their templates, or the messages that carry them.
-        let templates = last.templates + numbers.templates;
-        let excused = numbers.own_records.is_some() && (missing == last.templates || missing == templates);
+        self.skips_templates |= missing == 0 && last.templates > 0;
+        let excused = missing == last.templates && numbers.own_records.is_some() && !self.skips_templates;
         let hole = |kind, missing: u32, part| Hole { kind, first, missing, unreported: missing, sent, part };
-        if missing == 0 || (excused && !matches!(self.rule, Rule::Kept)) {
+        if missing == 0 || excused {
             self.keep_rule(last.step != Some(0));
         } else if self.is_broken() {
             self.run = 0;
@@ -276,12 +278,30 @@ impl Sequence {
     }
 
     fn push(&mut self, hole: Hole) {
+        if let Some(last) = self.holes.back_mut()
+            && (last.kind, hole.kind) == (Kind::Uncounted, Kind::Uncounted)
+            && last.first.wrapping_add(last.missing) == hole.first
+            && last.missing < LONGEST_LOSS
+        {
+            let missing = last.missing + hole.missing;
+            *last = Hole {
+                missing,
+                unreported: missing,
+                sent: last.sent.cover(hole.sent),
+                part: last.part + hole.part,
+                ..*last
+            };
+            return;
+        }
         if self.holes.len() >= MAX_HOLES
             && let Some(oldest) = self.holes.pop_front()
         {
             let next = &mut self.holes[0];
             next.unreported = next.unreported.saturating_add(oldest.unreported);
-            (next.kind, next.missing) = (Kind::Lost, 0);
+            next.missing = 0;
+            if next.kind == Kind::Uncounted {
+                (next.kind, next.unreported) = (oldest.kind, oldest.unreported);
+            }
             (next.sent, next.part) = (next.sent.cover(oldest.sent), next.part.max(oldest.part));
         }
         self.holes.push_back(hole);
@@ -289,7 +309,7 @@ impl Sequence {
 
     /// Takes a datagram's numbers out of the hole that holds them. Also for a datagram whose records could
     /// not be counted when it came: whatever is then left of the hole after it was lost.
-    pub(crate) fn fill(&mut self, numbers: &Numbers) {
+    pub(crate) fn fill(&mut self, numbers: &Numbers, sent: Span) {
         let (number, step) = self.range(numbers);
         let Some(index) = self.holes.iter().rposition(|hole| hole.holds(number)) else { return };
         let Some(hole) = self.holes.remove(index) else { return };
@@ -298,8 +318,11 @@ impl Sequence {
         let filled = step.unwrap_or(0);
         let after = (hole.missing - before).saturating_sub(filled);
         let kind = if step.is_some() { Kind::Lost } else { Kind::Uncounted };
-        let pieces =
-            [Hole { kind, ..hole.piece(number.wrapping_add(filled), after) }, hole.piece(hole.first, before)];
+        let Span { from, to } = hole.sent;
+        let earlier = hole.piece(hole.first, before, Span { from, to: sent.to.clamp(from, to) });
+        let later =
+            hole.piece(number.wrapping_add(filled), after, Span { from: sent.from.clamp(from, to), to });
+        let pieces = [Hole { kind, ..later }, earlier];
         for piece in pieces.into_iter().filter(|piece| piece.missing > 0) {
             if self.holes.len() < 2 * MAX_HOLES {
                 self.holes.insert(index, piece);

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodwall_flow::{Datagram, Format, SampleSource, Skip, Timeouts};
-use floodwall_model::ExporterCounters;
+use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
+use floodwall_model::{ExporterCounters, Time};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::gaps::{Lack, Marks, Reason};
 use crate::pace::{LONGEST_LAG, Pace};
@@ -12,6 +13,7 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::timeline::Timeline;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
 use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
+use crate::{Flow, Sending};
 
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
 /// Windows stop waiting for an exporter that has been silent this long.
@@ -45,13 +47,23 @@ pub(crate) struct Stream {
     pub(crate) carries_flows: bool,
     /// Windows after this expect nothing more of it.
     pub(crate) expected_until: Ms,
+    /// See [`Sending::source`].
+    source: u32,
     timeouts: Timeouts,
     /// Everything sent before this has arrived or left a hole.
     sent_through: Ms,
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
+    stepped_at: Ms,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
+}
+
+fn source_of(id: &StreamId) -> u32 {
+    let address = id.source.ip();
+    xxh3_64(
+        format!("{address} {} {} {}", id.format.name(), id.domain, id.agent.unwrap_or(address)).as_bytes(),
+    ) as u32
 }
 
 impl Stream {
@@ -63,9 +75,11 @@ impl Stream {
             marks: Marks::default(),
             carries_flows: false,
             expected_until: arrived + GONE,
+            source: source_of(&datagram.header.stream),
             timeouts: Timeouts::default(),
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
+            stepped_at: LONG_AGO,
             awaiting_clock: VecDeque::new(),
             agent_drops: BTreeMap::new(),
         }
@@ -93,7 +107,7 @@ impl Stream {
     /// Takes in a datagram's header and counters, and returns when it was sent.
     pub(crate) fn observe<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Span
     where
-        F: FnMut(&crate::Flow<'_>),
+        F: FnMut(&Flow<'_>),
     {
         let numbers = self.numbers(datagram);
         let order = self.sequence.order(&numbers, arrived);
@@ -104,7 +118,9 @@ impl Stream {
             && order != Order::Restart
         {
             self.marks.add(Reason::ClockStep, affected, 1.0);
-            cx.counters.clock_steps += 1;
+            // One step can show in several datagrams.
+            cx.counters.clock_steps += u64::from(arrived - self.stepped_at > WARM_UP);
+            self.stepped_at = arrived;
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
@@ -147,7 +163,7 @@ impl Stream {
     /// Passes on a datagram's records, or holds them until the clock has settled.
     pub(crate) fn pass_on<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
-        F: FnMut(&crate::Flow<'_>),
+        F: FnMut(&Flow<'_>),
     {
         if datagram.records.is_empty() {
             return;
@@ -161,14 +177,14 @@ impl Stream {
         }
     }
 
-    pub(crate) fn handle_time<F: FnMut(&crate::Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
+    pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         self.timeline.handle_time(now);
         if !self.timeline.is_settling() {
             self.release(cx);
         }
     }
 
-    pub(crate) fn release<F: FnMut(&crate::Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+    pub(crate) fn release<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         if self.awaiting_clock.is_empty() {
             return;
         }
@@ -178,14 +194,16 @@ impl Stream {
         }
     }
 
-    fn place<F: FnMut(&crate::Flow<'_>)>(
-        &mut self,
-        datagram: &Datagram,
-        arrived: Ms,
-        cx: &mut Context<'_, '_, F>,
-    ) {
+    fn place<F: FnMut(&Flow<'_>)>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) {
         let longest_span = self.active_timeout(cx.router).unwrap_or(DEFAULT_SPAN);
         let placer = self.timeline.placer(datagram, arrived, longest_span, self.lag(cx.router));
+        let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
+        let sending = Sending {
+            source: self.source,
+            sequence: datagram.header.sequence,
+            earliest: Time(placer.sent.from + shift - precision),
+            latest: Time(placer.sent.to + shift),
+        };
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
         for record in &datagram.records {
             let Some(rate) = record.sampling_rate else { continue };
@@ -193,7 +211,7 @@ impl Stream {
             earliest = earliest.min(span.from);
             placed += 1;
             untimed += u64::from(!timed);
-            late += u64::from(cx.outlet.emit(&datagram.header.stream, record, span, rate.get()));
+            late += u64::from(cx.outlet.emit(&datagram.header.stream, &sending, record, span, rate.get()));
         }
         cx.counters.records += placed;
         cx.counters.untimed_records += untimed;

@@ -86,7 +86,11 @@ impl Timeline {
 
     pub(crate) fn precision(&self) -> Ms {
         let stamps = if (self.stamps_uptime || self.stamps_wall) && !self.fine_stamps { SECOND } else { 0 };
-        self.clocks().map(Clock::precision).fold(stamps, Ms::max)
+        stamps.max(self.clock_precision())
+    }
+
+    pub(crate) fn clock_precision(&self) -> Ms {
+        self.clocks().map(Clock::precision).max().unwrap_or(0)
     }
 
     /// Monotonic time less the router's time of day.

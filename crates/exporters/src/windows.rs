@@ -7,9 +7,9 @@ use floodwall_flow::{Record, StreamId};
 use floodwall_model::{Epoch, Time};
 use floodwall_wire::delta::Gap;
 
-use crate::Flow;
 use crate::gaps::{Lack, Reason};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::{Flow, Sending};
 
 /// No window closes sooner after its end: an exporter not yet heard from may be a second behind.
 pub(crate) const SHORTEST_WAIT: Ms = 2 * SECOND;
@@ -161,13 +161,20 @@ pub(crate) struct Outlet<'a, F> {
 impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
     /// Returns whether the record is late for a window that closed as complete.
     #[inline]
-    pub(crate) fn emit(&mut self, stream: &StreamId, record: &Record, span: Span, rate: u32) -> bool {
+    pub(crate) fn emit(
+        &mut self,
+        stream: &StreamId,
+        sending: &Sending,
+        record: &Record,
+        span: Span,
+        rate: u32,
+    ) -> bool {
         let windows = &mut *self.windows;
         let (start, end) = (Time(span.from + windows.shift), Time(span.to + windows.shift));
         if windows.replayed.contains(end.0) {
             return false;
         }
-        (self.count)(&Flow { stream, record, start, end, rate });
+        (self.count)(&Flow { stream, sending, record, start, end, rate });
         start.0 < windows.next * SECOND && windows.reopen(start, end)
     }
 }

@@ -1,0 +1,207 @@
+use floodwall_flow::Format;
+use floodwall_model::ExporterState;
+
+use crate::rig::{FLOW_FORMATS, FORMATS, Rig, noise};
+
+const DAY: i64 = 86_400_000;
+
+#[test]
+fn a_clock_error_of_any_size_is_corrected_and_shown() {
+    for format in FORMATS {
+        for error in [0, 300, -300, 999, -7_000 * DAY, 9_000 * DAY + 555] {
+            for lag in if format == Format::Sflow { [0, 0] } else { [0, 700] } {
+                let mut rig =
+                    Rig::with(format, |router| (router.wall, router.lag) = (router.wall + error, lag));
+                rig.run_to(15_000).assert_sound();
+                rig.assert_undisturbed(5..12);
+                let shown = rig.health().clock_error_ms;
+                assert!(
+                    shown.map_or(format == Format::Sflow, |shown| (shown - error).abs() <= 25),
+                    "{shown:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_routers_windows_are_partial_but_its_records_are_placed_rightly_and_soon() {
+    for format in FLOW_FORMATS {
+        for phase in (0..1000).step_by(100) {
+            let mut rig = Rig::with(format, |router| (router.wall, router.lag) = (router.wall + phase, 700));
+            assert_eq!(rig.run_to(3_000).health().state, ExporterState::WarmingUp);
+            rig.run_to(9_000).assert_sound();
+            rig.assert_partial(0..5, "warming up");
+            for counted in &rig.counted {
+                let time = rig.truth[counted.number];
+                assert!((counted.end - time).abs() <= 25 && counted.at - time <= 700 + 1_300);
+            }
+        }
+    }
+}
+
+#[test]
+fn jitter_does_not_move_records_because_the_quickest_datagrams_set_the_clock() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |router| router.period = 5);
+        rig.network(|sent| vec![1 + noise(sent, 200)]).run_to(40_000).assert_sound();
+        rig.assert_undisturbed(5..36);
+        assert_eq!(rig.health().counters.lost, 0);
+    }
+}
+
+#[test]
+fn drift_is_followed_both_ways() {
+    for format in FORMATS {
+        for ppm in [-5_000, -200, 200, 5_000] {
+            let mut rig = Rig::with(format, |router| router.drift_ppm = ppm);
+            rig.run_to(120_000).assert_sound();
+            rig.assert_undisturbed(5..116);
+        }
+    }
+}
+
+#[test]
+fn a_step_of_the_routers_clock_is_followed_and_never_looks_like_a_burst() {
+    for format in FORMATS {
+        for step in [-DAY, -3_000, -1_000, -300, 300, 1_000, 1_500, 3_000, DAY] {
+            for at in [10_100, 10_500, 10_900] {
+                for lag in if format == Format::Sflow { [0, 0] } else { [0, 700] } {
+                    println!("step {step} at {at}, lag {lag}");
+                    let mut rig = Rig::with(format, |router| router.lag = lag);
+                    let router = rig.run_to(at).router();
+                    router.wall += step;
+                    // Uptime does not step with the time of day, except where it is the only clock.
+                    router.uptime += if format == Format::Sflow { step } else { 0 };
+                    rig.run_to(25_000).assert_sound();
+                    rig.assert_undisturbed(5..7);
+                    rig.assert_undisturbed(16..21);
+                    assert!(rig.counted.len() >= rig.truth.len() - 150);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_step_of_a_clock_that_stamps_no_record_disturbs_nothing() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    rig.run_to(8_000).router().wall -= 3_600_000;
+    rig.run_to(15_000).assert_undisturbed(5..12);
+}
+
+#[test]
+fn a_stall_with_old_headers_is_neither_a_burst_nor_a_clock_step() {
+    for format in FORMATS {
+        // The backlog goes out at once, at twice the usual rate, or at 1.25 times.
+        for speed in [3_000.0, 2.0, 1.25] {
+            for stall in [500, 3_000, 8_000] {
+                println!("{stall} ms at {speed} times");
+                let mut rig = Rig::with(format, |_| ());
+                rig.network(move |sent| {
+                    let leaves = 10_300 + stall + ((sent - 10_300) as f64 / speed) as i64;
+                    vec![1 + if sent < 10_300 { 0 } else { (leaves - sent).max(0) }]
+                });
+                rig.run_to(60_000).assert_sound();
+                rig.assert_complete(5..55);
+                assert_eq!(rig.health().counters.clock_steps, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stall_with_fresh_headers_is_export_lag() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.run_to(10_300).router().sending = false;
+        rig.run_to(13_300).router().sending = true;
+        rig.run_to(25_000).assert_sound();
+        rig.assert_complete(5..20);
+        let health = rig.health();
+        assert_eq!((health.counters.clock_steps, health.counters.late_records), (0, 0));
+    }
+}
+
+#[test]
+fn a_backlog_as_the_first_thing_heard_is_not_a_burst() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.network(|sent| vec![(3_500 + sent / 100 - sent).max(1)]).run_to(15_000).assert_no_burst();
+        rig.assert_complete(9..12);
+    }
+}
+
+#[test]
+fn the_wrap_of_uptime_and_of_the_sequence_goes_unnoticed() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |router| {
+            (router.uptime, router.head.sequence) = ((1 << 32) - 8_000, u32::MAX - 400);
+            router.lag = if format == Format::Sflow { 0 } else { 700 };
+        });
+        rig.run_to(16_000).assert_sound();
+        rig.assert_undisturbed(5..13);
+        assert_eq!(rig.health().counters.restarts, 0);
+    }
+}
+
+#[test]
+fn whole_second_uptime_in_sflow_gives_way_to_the_time_of_arrival_except_in_a_backlog() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.grain = 1000);
+    rig.run_to(12_000).assert_sound();
+    rig.assert_undisturbed(5..9);
+    rig.network(|sent| vec![if sent < 12_500 { 1 } else { (15_500 - sent).max(1) }]);
+    rig.run_to(25_000).assert_no_burst();
+}
+
+#[test]
+fn an_uptime_that_never_moves_gives_way_to_the_time_of_arrival() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.drift_ppm = -1_000_000);
+    rig.run_to(40_000).assert_sound();
+    rig.assert_undisturbed(5..36);
+}
+
+#[test]
+fn a_router_that_exports_on_a_one_second_tick_is_placed_by_its_flows() {
+    for phase in (0..1000).step_by(250) {
+        let mut rig =
+            Rig::with(Format::Ipfix, |router| (router.period, router.wall) = (1000, router.wall + phase));
+        rig.run_to(60_000).assert_sound();
+        rig.assert_undisturbed(6..55);
+    }
+}
+
+#[test]
+fn flow_times_in_whole_seconds_stay_in_their_second_and_health_says_so() {
+    let mut rig = Rig::with(Format::Ipfix, |router| router.stamp_grain = 1000);
+    rig.run_to(15_000).assert_no_burst();
+    for counted in &rig.counted {
+        let window = rig.truth[counted.number] / 1000;
+        assert_eq!((counted.start / 1000, counted.end / 1000), (window, window));
+    }
+    assert!(rig.health().warnings[0].contains("coarse"));
+}
+
+#[test]
+fn a_configured_path_delay_is_taken_off() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    rig.configure(|router| router.path_delay_ms = 150);
+    rig.network(|_| vec![150]).run_to(12_000).assert_sound();
+    rig.assert_undisturbed(5..9);
+}
+
+#[test]
+fn a_step_of_true_time_is_followed_at_once_and_no_second_is_filled_twice() {
+    for step in [-3_600_000, -2_500, 2_500, 3_600_000] {
+        let mut rig = Rig::with(Format::Ipfix, |_| ());
+        rig.run_to(10_000).time_step = step;
+        rig.run_to(25_000).assert_no_burst();
+        let last = rig.counted.last().unwrap();
+        assert!((last.end - rig.truth[last.number]).abs() <= 25);
+        rig.assert_partial(
+            9 + (step / 1000).max(0)..9 + (step / 1000).max(0) + i64::from(step > -5_000),
+            "true time",
+        );
+        rig.assert_undisturbed(16 + step / 1000..20 + step / 1000);
+    }
+}

@@ -1,0 +1,88 @@
+use floodwall_flow::Format;
+
+use crate::rig::{FLOW_FORMATS, Rig, Router};
+
+#[test]
+fn a_collector_with_no_exporter_closes_the_windows_that_it_listened_through() {
+    let mut rig = Rig::new([]);
+    rig.run_to(6_000);
+    assert_eq!(rig.verdicts.keys().copied().collect::<Vec<_>>(), [0, 1, 2]);
+    assert!(rig.verdicts.values().all(|verdicts| verdicts[0].1.is_empty()));
+}
+
+#[test]
+fn one_second_flows_exported_on_a_tick_settle_within_four_seconds() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |router| (router.period, router.flow_ms) = (1000, 1000));
+        rig.run_to(30_000).assert_sound();
+        rig.assert_undisturbed(6..25);
+        assert!(rig.health().fast_enough);
+    }
+}
+
+#[test]
+fn long_flows_keep_their_span_and_windows_wait_for_them() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |router| router.flow_ms = 60_000);
+        rig.run_to(80_000).assert_sound();
+        assert!(rig.counted.iter().all(|counted| counted.end - counted.start == 60_000));
+        rig.assert_complete(5..17);
+        assert!(!rig.verdicts.contains_key(&19));
+        let health = rig.health();
+        assert!(!health.fast_enough && (60_000..60_050).contains(&health.export_lag_ms));
+    }
+}
+
+#[test]
+fn a_span_is_capped_at_the_configured_or_announced_timeout_or_else_at_two_minutes() {
+    for (configured, announced, cap) in
+        [(0, 0, 120_000), (0, 30, 30_000), (10, 30, 10_000), (0, 300, 300_000)]
+    {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.head.options = Some((1000, announced)));
+        rig.configure(|router| router.active_timeout_s = std::num::NonZeroU32::new(configured));
+        // What it has done so far must not become the cap.
+        rig.run_to(8_000).router().flow_ms = 3_600_000;
+        let last = rig.run_to(9_000).counted.last().unwrap();
+        assert_eq!(last.end - last.start, cap);
+    }
+}
+
+#[test]
+fn a_window_waits_for_an_announced_timeout_that_has_not_yet_been_used() {
+    let mut rig = Rig::with(Format::NetflowV9, |router| router.head.options = Some((1000, 10)));
+    rig.run_to(20_000).router().lag = 9_000;
+    rig.run_to(50_000).assert_sound();
+    rig.assert_complete(5..35);
+    assert_eq!(rig.health().counters.late_records, 0);
+}
+
+#[test]
+fn a_record_later_than_ever_is_counted_repeats_the_verdict_and_lengthens_the_wait() {
+    let mut rig = Rig::with(Format::NetflowV5, |_| ());
+    rig.run_to(10_500).router().lag = 6_000;
+    rig.run_to(30_000);
+    assert!(rig.verdicts[&10].len() > 1);
+    rig.assert_complete(5..22);
+    assert!((15..22).all(|window| rig.verdicts[&window].len() == 1));
+    let health = rig.health();
+    assert!(health.counters.late_records > 0 && health.wait_ms >= 7_000);
+    assert!(rig.counted.iter().all(|counted| (counted.end - rig.truth[counted.number]).abs() <= 5));
+}
+
+#[test]
+fn a_router_that_sends_rarely_keeps_windows_open_and_is_not_called_silent() {
+    let mut rig = Rig::with(Format::NetflowV9, |router| (router.period, router.sampling) = (5_000, false));
+    rig.run_to(60_000).assert_complete(15..50);
+    assert!((15..50).all(|window| rig.verdicts[&window].len() == 1));
+}
+
+#[test]
+fn seen_through_trails_the_slowest_router_that_is_sending() {
+    let mut slow = Router::new(Format::Ipfix);
+    (slow.source, slow.lag) = ("127.0.0.3:4000".parse().unwrap(), 700);
+    let mut rig = Rig::new([slow, Router::new(Format::Sflow)]);
+    let behind = |rig: &Rig| rig.now - rig.exporters.seen_through().0 % 1_000_000;
+    assert!((700..780).contains(&behind(rig.run_to(8_001))));
+    rig.router().sending = false;
+    assert!((0..40).contains(&behind(rig.run_to(11_001))));
+}

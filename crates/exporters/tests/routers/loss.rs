@@ -1,0 +1,244 @@
+use floodwall_flow::Format;
+use floodwall_model::ExporterState;
+
+use crate::rig::{FLOW_FORMATS, FORMATS, Rig, Router, instant, noise};
+
+fn lose(times: std::ops::Range<i64>) -> impl FnMut(i64) -> Vec<i64> {
+    move |sent| if times.contains(&sent) { vec![] } else { vec![1] }
+}
+
+#[test]
+fn a_datagram_that_arrives_twice_counts_once_however_late() {
+    for format in FORMATS {
+        for delay in [1, 30, 4_000, 100_000] {
+            let mut rig = Rig::with(format, |_| ());
+            rig.network(move |sent| if sent < 12_000 { vec![1, delay] } else { vec![1] });
+            rig.run_to(15_000 + delay).assert_sound();
+            rig.assert_undisturbed(5..12 + delay / 1000);
+            assert_eq!(rig.health().counters.duplicate_datagrams, 579);
+        }
+    }
+}
+
+#[test]
+fn a_copy_too_old_to_be_remembered_is_known_by_its_number() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    rig.network(|sent| if sent == 10_013 { vec![1, 300_000] } else { vec![1] })
+        .run_to(315_000)
+        .assert_sound();
+    assert_eq!(rig.health().counters.duplicate_datagrams, 1);
+}
+
+#[test]
+fn reordering_is_not_loss() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.network(|sent| vec![if noise(sent, 4) == 0 { 1 + noise(sent + 1, 900) } else { 1 }]);
+        rig.run_to(30_000).assert_sound();
+        rig.assert_undisturbed(5..27);
+        let health = rig.health();
+        assert_eq!((health.counters.lost, health.counters.restarts, health.loss_known), (0, 0, true));
+    }
+}
+
+#[test]
+fn a_loss_is_laid_to_the_windows_that_its_records_belong_to() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |router| router.lag = 700);
+        rig.network(lose(10_300..10_320)).run_to(16_000).assert_sound();
+        rig.assert_partial(9..10, "sequence gap");
+        rig.assert_undisturbed(5..9);
+        rig.assert_undisturbed(11..13);
+        let gap = &rig.verdicts[&9][0].1[0];
+        assert_eq!(gap.exporter, Some(rig.routers[0].source.ip()));
+        assert!((0.015..0.03).contains(&gap.part), "{gap:?}");
+        assert_eq!(rig.health().counters.lost, if format == Format::NetflowV9 { 1 } else { 4 });
+    }
+}
+
+#[test]
+fn heavy_loss_is_still_loss_once_the_rule_has_held() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.run_to(6_000).network(|sent| if noise(sent, 10) < 7 { vec![] } else { vec![1] });
+        rig.run_to(100_000).assert_sound();
+        rig.assert_partial(6..95, "sequence gap");
+    }
+}
+
+#[test]
+fn a_partial_window_becomes_complete_when_the_datagram_turns_up() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.network(|sent| vec![if sent == 10_513 { 6_000 } else { 1 }]);
+        rig.run_to(15_000).assert_partial(10..11, "sequence gap");
+        rig.run_to(20_000).assert_sound();
+        rig.assert_complete(5..17);
+    }
+}
+
+#[test]
+fn silence_makes_windows_partial_in_time_and_a_return_without_loss_completes_them() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        let router = rig.run_to(10_500).router();
+        (router.sampling, router.sending) = (false, false);
+        rig.run_to(30_000).assert_partial(10..26, "silent");
+        assert!((10..26).all(|window| rig.verdicts[&window][0].0 - (window + 1) * 1000 < 3_800));
+        assert_eq!(rig.health().state, ExporterState::Silent);
+        rig.router().forget_cache();
+        let router = rig.router();
+        (router.sampling, router.sending) = (true, true);
+        rig.run_to(40_000).assert_complete(5..36);
+    }
+}
+
+#[test]
+fn a_loss_just_before_a_silence_is_never_hidden() {
+    for format in FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        let router = rig.network(lose(10_900..11_000)).run_to(11_000).router();
+        (router.sampling, router.sending) = (false, false);
+        let router = rig.run_to(20_000).router();
+        (router.sampling, router.sending) = (true, true);
+        rig.run_to(30_000).assert_sound();
+        rig.assert_partial(10..11, "sequence gap");
+    }
+}
+
+#[test]
+fn an_outage_of_the_path_is_partial_throughout_and_the_next_one_is_noticed_as_soon() {
+    let mut rig = Rig::with(Format::Ipfix, |_| ());
+    rig.network(lose(10_000..40_000)).run_to(50_000).assert_partial(10..40, "sequence gap");
+    rig.assert_undisturbed(42..47);
+    rig.network(lose(50_500..90_000)).run_to(54_800).assert_partial(50..51, "silent");
+    rig.assert_sound();
+}
+
+#[test]
+fn windows_stop_waiting_after_ten_minutes_or_once_the_exporter_is_retired() {
+    let mut rig = Rig::with(Format::NetflowV5, |_| ());
+    rig.run_to(10_500).router().sending = false;
+    rig.router().sampling = false;
+    rig.run_to(1_000_000).assert_partial(10..610, "silent");
+    rig.assert_undisturbed(615..995);
+    assert_eq!(rig.health().state, ExporterState::Gone);
+
+    let mut rig = Rig::with(Format::NetflowV5, |_| ());
+    rig.run_to(10_500).router().sending = false;
+    rig.run_to(20_000).configure(|router| router.retired = true);
+    rig.run_to(30_000).assert_partial(10..16, "silent");
+    rig.assert_undisturbed(18..27);
+    assert!(rig.exporters.health().is_empty());
+}
+
+#[test]
+fn a_restart_is_not_counted_as_loss_and_cannot_hide_one() {
+    for format in FORMATS {
+        for port in [4000, 4001] {
+            let mut rig = Rig::with(format, |_| ());
+            let router = rig.network(lose(10_400..10_500)).run_to(10_500).router();
+            router.forget_cache();
+            (router.head.sequence, router.uptime) = (0, -10_000);
+            router.source.set_port(port);
+            rig.run_to(25_000).assert_sound();
+            rig.assert_undisturbed(5..10);
+            rig.assert_undisturbed(16..22);
+            let counters = rig.health().counters;
+            assert_eq!((counters.lost, counters.restarts), (0, u64::from(port == 4000)));
+            assert!(rig.counted.len() >= rig.truth.len() - 30);
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_nat_moves_to_another_port_carries_on() {
+    let mut rig = Rig::with(Format::NetflowV5, |_| ());
+    rig.run_to(8_000).router().source.set_port(5000);
+    rig.run_to(16_000).assert_undisturbed(5..13);
+}
+
+#[test]
+fn processes_behind_one_address_keep_their_own_sequences_and_clocks() {
+    for format in FORMATS {
+        let mut other = Router::new(format);
+        other.source.set_port(4001);
+        (other.head.sequence, other.uptime, other.wall) = (9, 77, other.wall + 4_321);
+        let mut rig = Rig::new([Router::new(format), other]);
+        rig.run_to(15_000).assert_sound();
+        rig.assert_undisturbed(5..12);
+    }
+}
+
+#[test]
+fn a_stream_that_breaks_the_sequence_rule_is_not_partial_for_ever() {
+    type Renumber = fn() -> Box<dyn FnMut(u32, u32) -> u32>;
+    let always_zero: Renumber = || Box::new(|_, _| 0);
+    let steps_of_1_to_3: Renumber = || {
+        let mut extra = 0;
+        Box::new(move |sequence, _| {
+            extra += noise(sequence.into(), 3) as u32;
+            sequence + extra
+        })
+    };
+    let counts_messages: Renumber = || {
+        let mut messages = 0;
+        Box::new(move |_, _| {
+            messages += 1;
+            messages
+        })
+    };
+    for (format, renumber) in
+        [(Format::Ipfix, always_zero), (Format::NetflowV9, steps_of_1_to_3), (Format::Ipfix, counts_messages)]
+    {
+        let mut rig = Rig::with(format, |router| router.renumber = renumber());
+        rig.network(|_| vec![1, 300]).run_to(30_000).assert_sound();
+        rig.assert_undisturbed(5..27);
+        let health = rig.health();
+        assert_eq!((health.loss_known, health.counters.lost), (false, 0));
+    }
+}
+
+#[test]
+fn loss_is_still_found_where_the_number_includes_its_own_records_or_templates() {
+    let mut own = Rig::with(Format::Ipfix, |router| router.period = 18);
+    own.router().renumber = Box::new(|sequence, records| sequence + records);
+    let mut templates = Rig::with(Format::Ipfix, |_| ());
+    let mut sent = 0;
+    templates.router().renumber = Box::new(move |sequence, _| {
+        sent += 1;
+        sequence + sent - 1
+    });
+    for mut rig in [own, templates] {
+        rig.network(lose(10_500..10_520)).run_to(18_000).assert_sound();
+        rig.assert_partial(10..11, "sequence gap");
+        rig.assert_undisturbed(5..10);
+        rig.assert_undisturbed(11..15);
+    }
+}
+
+#[test]
+fn template_only_messages_share_their_number_and_are_not_duplicates() {
+    let mut rig = Rig::with(Format::Ipfix, |router| router.period = 2);
+    rig.run_to(12_000).assert_sound();
+    rig.assert_undisturbed(5..9);
+}
+
+#[test]
+fn samples_that_an_sflow_agent_dropped_make_their_window_partial() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.head.agent_drops = 500);
+    rig.run_to(8_500).router().head.agent_drops += 10;
+    rig.run_to(14_000).assert_partial(8..9, "dropped samples");
+    rig.assert_undisturbed(5..8);
+    rig.assert_undisturbed(9..11);
+    assert_eq!(rig.health().counters.agent_drops, 10);
+}
+
+#[test]
+fn a_socket_drop_is_the_collectors_own_gap_and_reaches_back_by_the_lag() {
+    let mut rig = Rig::with(Format::NetflowV9, |router| router.lag = 700);
+    rig.run_to(8_300).exporters.handle_socket_drops(3, instant(8_300));
+    rig.run_to(14_000).assert_partial(7..9, "socket drop");
+    assert_eq!(rig.verdicts[&7][0].1[0].exporter, None);
+    rig.assert_undisturbed(9..11);
+}

@@ -1,0 +1,8 @@
+//! Each fault that real exporters have, played against the tracker in simulated time.
+
+mod clocks;
+mod lag;
+mod loss;
+mod records;
+mod rig;
+mod wire;

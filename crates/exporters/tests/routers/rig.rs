@@ -1,0 +1,319 @@
+//! Simulated routers in front of one [`Exporters`], and the truth to hold it to.
+//!
+//! Times here are milliseconds from the start of the run, which is the start of window 0.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use floodwall_exporters::{Exporters, Flow, Router as RouterSettings, Settings};
+use floodwall_flow::{Decoder, Format};
+use floodwall_model::{ExporterHealth, Instant, Time};
+use floodwall_wire::delta::Gap;
+
+use crate::wire::{Head, Item, encode};
+
+pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
+pub(crate) const FLOW_FORMATS: [Format; 3] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix];
+const START: i64 = 1_800_000_000_000;
+/// Each router samples a packet this often.
+const SAMPLE_MS: i64 = 5;
+
+pub(crate) struct Router {
+    pub(crate) format: Format,
+    pub(crate) source: SocketAddr,
+    pub(crate) head: Head,
+    /// Its clocks' readings at the start of the run. Changing one steps that clock.
+    pub(crate) wall: i64,
+    pub(crate) uptime: i64,
+    pub(crate) drift_ppm: i64,
+    /// Each header clock is rounded down to this, and each flow time to `stamp_grain`.
+    pub(crate) grain: i64,
+    pub(crate) stamp_grain: i64,
+    pub(crate) period: i64,
+    pub(crate) lag: i64,
+    pub(crate) flow_ms: i64,
+    pub(crate) sampling: bool,
+    pub(crate) sending: bool,
+    pub(crate) input: u16,
+    pub(crate) egress: bool,
+    /// Gives the sequence number to send, from the right one and the number of records.
+    pub(crate) renumber: Box<dyn FnMut(u32, u32) -> u32>,
+    cache: Vec<(i64, Item)>,
+}
+
+impl Router {
+    pub(crate) fn new(format: Format) -> Self {
+        Self {
+            format,
+            source: "127.0.0.2:4000".parse().unwrap(),
+            head: Head { sequence: 1000, rate: 1000, template: true, ..Head::default() },
+            wall: START,
+            uptime: 5_000_123,
+            drift_ppm: 0,
+            grain: 1,
+            stamp_grain: 1,
+            period: 20,
+            lag: 0,
+            flow_ms: 0,
+            sampling: true,
+            sending: true,
+            input: 1,
+            egress: false,
+            renumber: Box::new(|sequence, _| sequence),
+            cache: Vec::new(),
+        }
+    }
+
+    pub(crate) fn forget_cache(&mut self) {
+        self.cache.clear();
+    }
+
+    fn clocks(&self, now: i64) -> (i64, i64) {
+        let elapsed = now + now * self.drift_ppm / 1_000_000;
+        (self.wall + elapsed, self.uptime + elapsed)
+    }
+
+    fn sample(&mut self, now: i64, number: u32) {
+        let (wall, uptime) = self.clocks(now);
+        let end = if self.format == Format::Ipfix { wall } else { uptime };
+        let [start, end] = [end - self.flow_ms, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
+        self.cache.push((now, Item { number, start, end, input: self.input, egress: self.egress }));
+    }
+
+    fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
+        let due = self.cache.iter().take_while(|(at, _)| at + self.lag <= now).count();
+        let items: Vec<_> = self.cache.drain(..due).map(|(_, item)| item).collect();
+        let (wall, uptime) = self.clocks(now);
+        self.head.unix_ms = wall - wall.rem_euclid(self.grain);
+        self.head.uptime_ms = (uptime - uptime.rem_euclid(self.grain)) as u32;
+        let batches = if items.is_empty() { vec![&items[..]] } else { items.chunks(25).collect() };
+        let mut datagrams = Vec::new();
+        for batch in batches {
+            let records = batch.len() as u32;
+            let head = Head { sequence: (self.renumber)(self.head.sequence, records), ..self.head };
+            datagrams.push(encode(self.format, &head, batch));
+            let step = match self.format {
+                Format::NetflowV5 => records,
+                Format::Ipfix => records + u32::from(self.head.options.is_some()),
+                Format::NetflowV9 | Format::Sflow => 1,
+            };
+            self.head.sequence = self.head.sequence.wrapping_add(step);
+        }
+        datagrams
+    }
+}
+
+pub(crate) struct Counted {
+    pub(crate) number: usize,
+    pub(crate) start: i64,
+    pub(crate) end: i64,
+    pub(crate) rate: u32,
+    pub(crate) at: i64,
+}
+
+pub(crate) struct Rig {
+    pub(crate) exporters: Exporters,
+    pub(crate) routers: Vec<Router>,
+    pub(crate) now: i64,
+    /// By how much true time has stepped.
+    pub(crate) time_step: i64,
+    /// Gives the delays after which a datagram sent at a given time arrives: none if it is lost.
+    network: Box<dyn FnMut(i64) -> Vec<i64>>,
+    in_flight: BTreeMap<i64, Vec<(SocketAddr, Vec<u8>)>>,
+    /// When each sampled packet passed, by its number.
+    pub(crate) truth: Vec<i64>,
+    pub(crate) counted: Vec<Counted>,
+    /// Each window's verdicts, with when they were given.
+    pub(crate) verdicts: BTreeMap<i64, Vec<(i64, Vec<Gap>)>>,
+}
+
+pub(crate) fn instant(now: i64) -> Instant {
+    Instant((now + 77_777) * 1000)
+}
+
+impl Rig {
+    /// The routers start sending in the middle of window 0.
+    pub(crate) fn new(routers: impl IntoIterator<Item = Router>) -> Self {
+        Self {
+            exporters: Exporters::new(Settings::default(), Decoder::default(), instant(-1), Time(START - 1)),
+            routers: routers.into_iter().collect(),
+            now: 430,
+            time_step: 0,
+            network: Box::new(|_| vec![1]),
+            in_flight: BTreeMap::new(),
+            truth: Vec::new(),
+            counted: Vec::new(),
+            verdicts: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn with(format: Format, change: impl FnOnce(&mut Router)) -> Self {
+        let mut rig = Self::new([Router::new(format)]);
+        change(rig.router());
+        rig
+    }
+
+    pub(crate) fn router(&mut self) -> &mut Router {
+        &mut self.routers[0]
+    }
+
+    pub(crate) fn network(&mut self, network: impl FnMut(i64) -> Vec<i64> + 'static) -> &mut Self {
+        self.network = Box::new(network);
+        self
+    }
+
+    pub(crate) fn configure(&mut self, change: impl FnOnce(&mut RouterSettings)) {
+        let mut router = RouterSettings::new(self.routers[0].source.ip());
+        change(&mut router);
+        self.exporters.set_settings(Settings { routers: vec![router], ..Settings::default() });
+    }
+
+    pub(crate) fn inject(&mut self, source: SocketAddr, payload: Vec<u8>) {
+        self.in_flight.entry(self.now).or_default().push((source, payload));
+    }
+
+    pub(crate) fn run_to(&mut self, end: i64) -> &mut Self {
+        while self.now < end {
+            self.send();
+            self.collect();
+            self.now += 1;
+        }
+        self
+    }
+
+    fn send(&mut self) {
+        let now = self.now;
+        for router in &mut self.routers {
+            if router.sampling && now % SAMPLE_MS == 2 {
+                router.sample(now, self.truth.len() as u32);
+                self.truth.push(now + self.time_step);
+            }
+            if router.sending && now % router.period == 13 % router.period {
+                for payload in router.export(now) {
+                    for delay in (self.network)(now) {
+                        self.in_flight.entry(now + delay).or_default().push((router.source, payload.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn collect(&mut self) {
+        let now = self.now;
+        let mut count = |flow: &Flow<'_>| {
+            let IpAddr::V4(number) = flow.record.src else { panic!("the rig sends only IPv4") };
+            let (start, end) = (flow.start.0 - START, flow.end.0 - START);
+            self.counted.push(Counted {
+                number: number.to_bits() as usize,
+                start,
+                end,
+                rate: flow.rate,
+                at: now,
+            });
+        };
+        for (source, payload) in self.in_flight.remove(&now).unwrap_or_default() {
+            // Refusals have a test of their own.
+            let _ = self.exporters.handle_datagram(source, &payload, instant(now), &mut count);
+        }
+        if now % 20 == 0 {
+            self.exporters.handle_tick(instant(now), Time(START + now + self.time_step), &mut count);
+            while let Some(verdict) = self.exporters.poll_verdict() {
+                self.verdicts.entry(verdict.epoch - START / 1000).or_default().push((now, verdict.gaps));
+            }
+        }
+    }
+
+    pub(crate) fn health(&self) -> ExporterHealth {
+        self.exporters.health().swap_remove(0)
+    }
+
+    /// The reasons in a window's latest verdict.
+    pub(crate) fn reasons(&self, window: i64) -> Vec<&str> {
+        let verdicts = self.verdicts.get(&window).unwrap_or_else(|| panic!("window {window} is still open"));
+        verdicts.last().unwrap().1.iter().map(|gap| &*gap.reason).collect()
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_complete(&self, windows: Range<i64>) {
+        for window in windows {
+            assert_eq!(self.reasons(window), [""; 0], "{:?}, window {window}", self.routers[0].format);
+        }
+    }
+
+    /// Complete at the first verdict, which came within four seconds, and never revised.
+    #[track_caller]
+    pub(crate) fn assert_undisturbed(&self, windows: Range<i64>) {
+        self.assert_complete(windows.clone());
+        for window in windows {
+            let verdicts = &self.verdicts[&window];
+            let prompt = verdicts[0].0 + self.time_step - (window + 1) * 1000 < 3_800;
+            assert!(
+                verdicts.len() == 1 && prompt,
+                "{:?}, window {window}: {verdicts:?}",
+                self.routers[0].format
+            );
+        }
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_partial(&self, windows: Range<i64>, reason: &str) {
+        for window in windows {
+            let reasons = self.reasons(window);
+            let found = reasons.iter().any(|given| given.contains(reason));
+            assert!(found, "{:?}, window {window}: {reasons:?}", self.routers[0].format);
+        }
+    }
+
+    /// What must hold whatever the fault: nothing counts twice, nothing looks like a burst, and a window
+    /// called complete had all its records by then, each within 50 ms of its true time.
+    #[track_caller]
+    pub(crate) fn assert_sound(&self) {
+        self.assert_no_burst();
+        self.assert_never_silently_wrong(50);
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_never_silently_wrong(&self, tolerance: i64) {
+        let format = self.routers[0].format;
+        let mut found: Vec<Option<&Counted>> = vec![None; self.truth.len()];
+        for counted in &self.counted {
+            assert!(found[counted.number].replace(counted).is_none(), "{format:?}: counted twice");
+        }
+        for (&time, counted) in self.truth.iter().zip(found) {
+            let mut verdicts = self.verdicts.get(&time.div_euclid(1000)).into_iter().flatten();
+            let Some((closed_at, _)) = verdicts.find(|(_, gaps)| gaps.is_empty()) else { continue };
+            let Some(counted) = counted.filter(|counted| counted.at <= *closed_at) else {
+                panic!("{format:?}: the packet at {time} is missing from a complete window");
+            };
+            assert!(
+                (counted.end - time).abs() <= tolerance,
+                "{format:?}: {time} was placed at {}",
+                counted.end
+            );
+        }
+    }
+
+    /// No one-second span holds so much that steady traffic at 0.9 times a limit would cross it.
+    #[track_caller]
+    pub(crate) fn assert_no_burst(&self) {
+        let mut slices: BTreeMap<i64, f64> = BTreeMap::new();
+        for counted in &self.counted {
+            let length = (counted.end - counted.start + 1) as f64;
+            for slice in counted.start.div_euclid(50)..=counted.end.div_euclid(50) {
+                let inside = counted.end.min(slice * 50 + 49) - counted.start.max(slice * 50) + 1;
+                *slices.entry(slice).or_default() += inside as f64 / length;
+            }
+        }
+        let steady = (1000 / SAMPLE_MS) as f64 * self.routers.len() as f64;
+        for first in slices.keys() {
+            let ratio = slices.range(*first..first + 20).map(|(_, packets)| packets).sum::<f64>() / steady;
+            assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {}", self.routers[0].format, first * 50);
+        }
+    }
+}
+
+/// Repeatable noise in `0..below`.
+pub(crate) fn noise(seed: i64, below: i64) -> i64 {
+    (xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()) % below as u64) as i64
+}
