@@ -4,6 +4,7 @@
 
 mod crossings;
 mod driver;
+mod dual;
 mod metrics;
 mod queries;
 mod readings;

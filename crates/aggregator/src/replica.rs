@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use floodwall_archive::Draft;
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_sketch::Block;
 use floodwall_wire::delta::{Ack, Delta};
+use floodwall_wire::dual::Exports;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 use ipnet::IpNet;
 
 use crate::crossings::Unanswered;
+use crate::dual::{Arbiter, Delivery, Ruling};
 use crate::readings::{Readings, Sources};
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, SILENCE, Streams};
@@ -70,6 +73,7 @@ pub struct Replica {
     pub(crate) siblings: Siblings,
     readings: Readings,
     unanswered: Unanswered,
+    arbiter: Arbiter,
     replay: VecDeque<(Instant, CollectorId, Delta)>,
     /// The newest second in which a collector is known to have been reading.
     pub(crate) heard_epoch: Option<Epoch>,
@@ -99,6 +103,7 @@ impl Replica {
             siblings: Siblings::new(now.instant),
             readings: Readings::new(now.instant),
             unanswered: Unanswered::default(),
+            arbiter: Arbiter::default(),
             replay: VecDeque::new(),
             heard_epoch: None,
             drafted: BTreeMap::new(),
@@ -167,24 +172,24 @@ impl Replica {
         }
         self.metrics.deltas.inc();
         self.heard_epoch = self.heard_epoch.max(Some(delta.read_at.min(now.time).epoch()));
-        for block in &delta.blocks {
-            match self.windows.merge(collector, &delta, block, now) {
-                Merged::Counted { entries, revises } => {
-                    self.metrics.entries.inc_by(entries as u64);
-                    self.metrics.windows_revised.inc_by(revises.into());
-                    self.metrics.delta_bytes.inc_by(block.entries.len() as u64);
-                    self.metrics.records.inc_by(block.total.records);
-                }
-                Merged::TooOld => {
-                    self.metrics.blocks_too_old.inc();
-                    let resent = now.instant - now.instant_of(delta.read_at) > SILENCE;
-                    self.late.insert((minute_of(block.epoch), collector, resent));
-                }
-                Merged::Refused => {
-                    self.metrics.blocks_refused.inc();
-                }
-            }
+        let Exports { folded, parcels } = std::mem::take(&mut delta.exports);
+        if folded.is_some_and(|folded| !self.arbiter.handle_folded(collector, from, &folded, now.instant)) {
+            self.metrics.blocks_refused.inc_by(delta.blocks.len() as u64);
+            delta.blocks.clear();
         }
+        for block in &delta.blocks {
+            let merged = self.windows.merge(collector, &delta, block, now);
+            self.note_merged(merged, collector, delta.read_at, block, now);
+        }
+        for parcel in parcels {
+            let delivery =
+                Delivery { stream: (collector, delta.incarnation), read_at: delta.read_at, parcel };
+            self.arbiter.handle_parcel(from, delivery, now.instant);
+        }
+        if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
+            self.arbiter.handle_progress(collector, delta.read_at);
+        }
+        self.apply_rulings(now);
         for close in std::mem::take(&mut delta.closes) {
             self.windows.close((collector, delta.incarnation), delta.sequence, close, now);
         }
@@ -196,8 +201,62 @@ impl Replica {
         }
     }
 
+    fn note_merged(
+        &mut self,
+        merged: Merged,
+        collector: CollectorId,
+        read_at: Time,
+        block: &Block,
+        now: Now,
+    ) {
+        match merged {
+            Merged::Counted { entries, revises } => {
+                self.metrics.entries.inc_by(entries as u64);
+                self.metrics.windows_revised.inc_by(revises.into());
+                self.metrics.delta_bytes.inc_by(block.entries.len() as u64);
+                self.metrics.records.inc_by(block.total.records);
+            }
+            Merged::TooOld => {
+                self.metrics.blocks_too_old.inc();
+                let resent = now.instant - now.instant_of(read_at) > SILENCE;
+                self.late.insert((minute_of(block.epoch), collector, resent));
+            }
+            Merged::Refused => {
+                self.metrics.blocks_refused.inc();
+            }
+        }
+    }
+
+    fn apply_rulings(&mut self, now: Now) {
+        while let Some(ruling) = self.arbiter.poll_ruling() {
+            match ruling {
+                Ruling::Count(Delivery { stream, read_at, parcel }) => {
+                    for block in &parcel.blocks {
+                        let merged = self.windows.merge_parcel(stream, read_at, block, now);
+                        self.note_merged(merged, stream.0, read_at, block, now);
+                    }
+                }
+                Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {
+                    for block in &parcel.blocks {
+                        self.metrics.copied_records.inc_by(block.total.records);
+                        if let Some(contribution) = self.windows.contribution(stream, block.epoch, now) {
+                            contribution.left_out += block.total;
+                        }
+                    }
+                }
+                Ruling::Doubt { stream, exporter, epoch } => {
+                    if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
+                        contribution.doubted.insert(exporter);
+                    }
+                }
+            }
+        }
+    }
+
     /// Looks for crossings in what has been merged.
     pub fn detect(&mut self, now: Now) {
+        self.arbiter.handle_time(now.instant);
+        self.apply_rulings(now);
         if let Some(time) = self.streams.take_step_back() {
             self.windows.set_aside_from(time);
         }
@@ -351,7 +410,9 @@ impl Replica {
     }
 
     fn beat(&mut self, now: Now) {
-        self.outputs.extend(self.streams.take_acks().map(|(collector, ack)| Output::Ack(collector, ack)));
+        self.outputs.extend(
+            self.streams.take_acks(self.arbiter.shared()).map(|(collector, ack)| Output::Ack(collector, ack)),
+        );
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
@@ -375,6 +436,7 @@ impl Replica {
             self.readings.set_targets(mine, |_| false);
         }
         self.windows.forget_old(now);
+        self.arbiter.tidy(now.time, now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);
         self.readings.forget_gone(&self.windows);
         self.drafted = self.drafted.split_off(&self.windows.horizon());

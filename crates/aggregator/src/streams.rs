@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::{Ack, Delta, Incarnation};
+use floodwall_wire::dual::Source;
 use rangemap::RangeSet;
 
 use crate::Now;
@@ -131,7 +132,7 @@ impl Streams {
             let closes = delta.closes.iter().map(|close| close.epoch);
             stream.closed_through = closes.fold(stream.closed_through, Epoch::max).min(delta.read_at.epoch());
         }
-        let blocks = delta.blocks.iter().map(|block| block.epoch);
+        let blocks = delta.all_blocks().map(|block| block.epoch);
         stream.newest_window = blocks.fold(stream.newest_window.max(now.time.epoch()), Epoch::max);
         stream.merged.insert(delta.sequence..after);
         if stream.merged.len() > MAX_RANGES {
@@ -144,6 +145,13 @@ impl Streams {
     /// The earliest time to which any collector's clock has stepped back since the last call.
     pub(crate) fn take_step_back(&mut self) -> Option<Time> {
         self.stepped_back_to.take()
+    }
+
+    /// Whether this is a stream's newest delta, and no earlier one is still expected.
+    pub(crate) fn has_all_up_to(&self, (id, incarnation): StreamId, sequence: u64, now: Instant) -> bool {
+        self.collectors[usize::from(id)].streams.get(&incarnation).is_some_and(|stream| {
+            !stream.expects_resend(now) && stream.merged.last().is_some_and(|range| range.end - 1 == sequence)
+        })
     }
 
     pub(crate) fn merged(&self, (id, incarnation): StreamId) -> Option<&RangeSet<u64>> {
@@ -176,11 +184,18 @@ impl Streams {
     }
 
     /// An acknowledgement for each stream that has sent anything since the last call.
-    pub(crate) fn take_acks(&mut self) -> impl Iterator<Item = (NodeName, Ack)> {
-        self.collectors.iter_mut().flat_map(|Collector { name, streams, .. }| {
-            streams.iter_mut().filter(|(_, stream)| stream.ack_due).map(|(incarnation, stream)| {
+    pub(crate) fn take_acks(
+        &mut self,
+        mut shared: BTreeMap<CollectorId, Vec<Source>>,
+    ) -> impl Iterator<Item = (NodeName, Ack)> {
+        self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
+            let shared = shared.remove(&id).unwrap_or_default();
+            streams.iter_mut().filter(|(_, stream)| stream.ack_due).map(move |(incarnation, stream)| {
                 stream.ack_due = false;
-                (name.clone(), Ack { incarnation: *incarnation, merged: stream.merged.clone() })
+                (
+                    name.clone(),
+                    Ack { incarnation: *incarnation, merged: stream.merged.clone(), shared: shared.clone() },
+                )
             })
         })
     }

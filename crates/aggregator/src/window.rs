@@ -208,10 +208,14 @@ impl Window {
         let (mut closed, mut short, mut other_plan) = (false, false, false);
         for (_, contribution) in self.contributions.range((id, 0)..=(id, Incarnation::MAX)) {
             other_plan |= contribution.plans.is_some_and(|plans| plans != (around.plan, around.plan));
+            lacks.extend(contribution.doubted.iter().map(|exporter| {
+                let reason = "handed over between two collectors".to_owned();
+                Lack::Gap(id, Gap { exporter: Some(*exporter), reason, part: 1.0 })
+            }));
             if let Some((_, close)) = &contribution.close {
                 closed = true;
                 other_plan |= close.plan != around.plan;
-                short |= close.total != contribution.merged;
+                short |= close.total != contribution.merged + contribution.left_out;
                 lacks.extend(close.gaps.iter().map(|gap| Lack::Gap(id, gap.clone())));
             }
         }

@@ -13,7 +13,7 @@ use floodwall_model::{Count, Epoch, Instant, Plans, Time};
 use floodwall_sketch::{Block, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::query::Status;
-use floodwall_wire::replica::{StreamCopy, WindowCopy};
+use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
 
 use crate::streams::{CollectorId, StreamId, Streams};
 use crate::window::Window;
@@ -90,14 +90,56 @@ impl Windows {
     }
 
     pub(crate) fn merge(&mut self, collector: CollectorId, delta: &Delta, block: &Block, now: Now) -> Merged {
+        self.merge_live(collector, delta.read_at, block, now, |window, copies| {
+            count(window, copies, collector, delta, block, now.instant)
+        })
+    }
+
+    /// Merges a block of a parcel. A window copied from a sibling does not take it, since the sibling may have
+    /// counted another collector's copy. That window falls short of its close, and is copied again.
+    pub(crate) fn merge_parcel(
+        &mut self,
+        stream: StreamId,
+        read_at: Time,
+        block: &Block,
+        now: Now,
+    ) -> Merged {
+        self.merge_live(stream.0, read_at, block, now, |window, _| {
+            if window.copied.is_none() {
+                window.add_block(stream, block, now.instant);
+            }
+        })
+    }
+
+    /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.
+    pub(crate) fn contribution(
+        &mut self,
+        stream: StreamId,
+        epoch: Epoch,
+        now: Now,
+    ) -> Option<&mut Contribution> {
+        self.open(epoch, now);
+        let window = self.ledgers.get_mut(&epoch).filter(|window| window.copied.is_none())?;
+        window.touch(now.instant);
+        Some(window.contributions.entry(stream).or_default())
+    }
+
+    fn merge_live(
+        &mut self,
+        collector: CollectorId,
+        read_at: Time,
+        block: &Block,
+        now: Now,
+        enter: impl FnOnce(&mut Window, &mut Traffic),
+    ) -> Merged {
         if !self.open(block.epoch, now) {
             return if block.epoch < now.time.epoch() { Merged::TooOld } else { Merged::Refused };
         }
-        let Ok(entries) = self.live.merge(block, collector, delta.read_at) else { return Merged::Refused };
+        let Ok(entries) = self.live.merge(block, collector, read_at) else { return Merged::Refused };
         let window = self.ledgers.get_mut(&block.epoch).expect("opened above");
         let revised_before = window.revised;
         window.detected += block.total;
-        count(window, &mut self.copies, collector, delta, block, now.instant);
+        enter(window, &mut self.copies);
         Merged::Counted { entries, revises: window.revised && !revised_before }
     }
 

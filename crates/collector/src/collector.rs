@@ -10,10 +10,12 @@ use floodwall_flow::Decoder;
 use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Sketcher};
 use floodwall_wire::delta::{Delta, Incarnation};
+use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
 use crate::Received;
 use crate::absent::Absent;
+use crate::apart::Apart;
 use crate::sightings::{Observation, Sightings};
 use crate::streams::{Progress, Streams};
 use crate::trusted::Trusted;
@@ -68,6 +70,7 @@ pub(crate) struct Collector {
 /// Where the exporters' flows go.
 struct Counter {
     sketcher: Sketcher,
+    apart: Apart,
     sightings: Sightings,
     trusted: Trusted,
 }
@@ -79,7 +82,10 @@ impl Counter {
         let trusted = self.trusted.contains(record.src);
         let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
         let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-        self.sketcher.add(&Sample { dst, class, trusted, start, end, packets, bytes, rate });
+        let sample = Sample { dst, class, trusted, start, end, packets, bytes, rate };
+        if !self.apart.take(flow, &sample) {
+            self.sketcher.add(&sample);
+        }
         if !trusted {
             self.sightings.add(Observation {
                 record,
@@ -104,6 +110,7 @@ impl Collector {
             absent: Absent::new(learned.roster, since.time),
             counter: Counter {
                 sketcher: Sketcher::new(plans.clone()),
+                apart: Apart::new(plans.clone(), since.instant),
                 sightings: Sightings::default(),
                 trusted: Trusted::new(&plans.newest().policy.trusted),
             },
@@ -132,12 +139,18 @@ impl Collector {
         self.exporters.set_settings(plans.newest().policy.exporters.clone());
         self.counter.trusted = Trusted::new(&plans.newest().policy.trusted);
         self.counter.sketcher.set_plans(plans.clone());
+        self.counter.apart.set_plans(plans.clone());
         self.plans = plans;
     }
 
     /// Sets the targets whose traffic is described in sightings. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
         self.counter.sightings.set_targets(targets, self.plans.newest());
+    }
+
+    /// `shared` lists the sources that a replica also has from another collector.
+    pub(crate) fn handle_shared(&mut self, shared: &[Source]) {
+        self.counter.apart.handle_ack(shared, self.now.instant);
     }
 
     pub(crate) fn handle_clock(&mut self, now: Moment) {
@@ -190,6 +203,10 @@ impl Collector {
         }
         for (shard, block) in self.counter.sketcher.take(self.released_through) {
             self.streams.add_block(shard, block, &self.plans);
+        }
+        let send = |parcel, blocks| self.streams.add_parcel(&parcel, blocks, &self.plans);
+        if let Some(folded) = self.counter.apart.poll(self.now.instant, send) {
+            self.streams.add_folded(&folded);
         }
         self.counter
             .sightings

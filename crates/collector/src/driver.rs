@@ -94,7 +94,10 @@ impl<S: Socket> Driver<S> {
                 biased;
                 input = self.uplink.next() => match input {
                     Input::Up(peer) => self.outbox.handle_up(&peer.name),
-                    Input::Message(peer, Message::Ack(ack)) => self.outbox.handle_ack(&peer.name, &ack, clock.instant()),
+                    Input::Message(peer, Message::Ack(ack)) => {
+                        self.outbox.handle_ack(&peer.name, &ack, clock.instant());
+                        self.collector.handle_shared(&ack.shared);
+                    }
                     Input::Plans(plans) => {
                         self.outbox.set_plans(&plans);
                         self.collector.set_plans(plans);

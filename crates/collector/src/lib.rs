@@ -8,6 +8,7 @@
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O.
 
 mod absent;
+mod apart;
 mod collector;
 mod driver;
 pub mod memory;

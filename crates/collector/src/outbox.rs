@@ -293,7 +293,7 @@ mod tests {
     }
 
     fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
-        outbox.handle_ack(replica, &Ack { incarnation, merged: [merged].into() }, now);
+        outbox.handle_ack(replica, &Ack { incarnation, merged: [merged].into(), shared: Vec::new() }, now);
     }
 
     fn resent(outbox: &mut Outbox, now: Instant) -> Vec<u8> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use floodwall_model::{Count, Epoch, Instant, Plans, ShardId, Time};
 use floodwall_sketch::Block;
 use floodwall_wire::delta::{Close, Delta, Gap, Incarnation, Sighting};
+use floodwall_wire::dual::{Exports, Folded, Parcel};
 
 /// The longest that a shard goes without a delta. Its detection waits on every collector's progress.
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -38,6 +39,7 @@ struct Stream {
     sequence: u64,
     sent_at: Option<Instant>,
     blocks: Vec<Block>,
+    exports: Exports,
     closes: BTreeSet<Epoch>,
     sightings: Vec<Sighting>,
 }
@@ -70,13 +72,45 @@ impl Streams {
     }
 
     pub(crate) fn add_block(&mut self, shard: ShardId, block: Block, plans: &Plans) {
+        self.account(shard, &block, plans).blocks.push(block);
+    }
+
+    /// Every shard gets the parcel, blocks or none: its fingerprints speak for all of its records.
+    pub(crate) fn add_parcel(&mut self, parcel: &Parcel, blocks: Vec<(ShardId, Block)>, plans: &Plans) {
+        let mut by_shard: BTreeMap<ShardId, Vec<Block>> = BTreeMap::new();
+        for (shard, block) in blocks {
+            self.account(shard, &block, plans);
+            by_shard.entry(shard).or_default().push(block);
+        }
+        for (shard, stream) in &mut self.shards {
+            stream
+                .exports
+                .parcels
+                .push(Parcel { blocks: by_shard.remove(shard).unwrap_or_default(), ..parcel.clone() });
+        }
+    }
+
+    pub(crate) fn add_folded(&mut self, folded: &Folded) {
+        for stream in self.shards.values_mut() {
+            match &mut stream.exports.folded {
+                Some(earlier) => {
+                    earlier.sources.extend(&folded.sources);
+                    earlier.sent = earlier.sent.cover(folded.sent);
+                }
+                None => stream.exports.folded = Some(folded.clone()),
+            }
+        }
+    }
+
+    /// Adds a block to its window's total, and returns the stream that is to carry it.
+    fn account(&mut self, shard: ShardId, block: &Block, plans: &Plans) -> &mut Stream {
         let closed = self.window(block.epoch, plans).is_some_and(|window| {
             *window.totals.entry(shard).or_default() += block.total;
             window.gaps.is_some()
         });
         let stream = self.shards.entry(shard).or_default();
         stream.closes.extend(closed.then_some(block.epoch));
-        stream.blocks.push(block);
+        stream
     }
 
     pub(crate) fn add_sighting(&mut self, shard: ShardId, sighting: Sighting) {
@@ -96,7 +130,10 @@ impl Streams {
     pub(crate) fn poll_deltas(&mut self, progress: Progress, mut send: impl FnMut(ShardId, Delta)) {
         let mut newest_close = Epoch::MIN;
         for (&shard, stream) in &mut self.shards {
-            let empty = stream.blocks.is_empty() && stream.closes.is_empty() && stream.sightings.is_empty();
+            let empty = stream.blocks.is_empty()
+                && stream.exports.parcels.is_empty()
+                && stream.closes.is_empty()
+                && stream.sightings.is_empty();
             if empty && stream.sent_at.is_some_and(|sent_at| progress.now - sent_at < HEARTBEAT) {
                 continue;
             }
@@ -113,6 +150,7 @@ impl Streams {
                 first_window: self.first_window,
                 seen_through: progress.seen_through,
                 blocks: std::mem::take(&mut stream.blocks),
+                exports: std::mem::take(&mut stream.exports),
                 closes: std::mem::take(&mut stream.closes).into_iter().map(close).collect(),
                 sightings: std::mem::take(&mut stream.sightings),
             };

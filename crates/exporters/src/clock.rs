@@ -25,6 +25,8 @@ use crate::span::{Ms, SECOND, Span};
 
 /// A smaller change of offset is drift or jitter.
 const STEP: Ms = 80;
+/// A step of this much or more shows in a whole-second header at once, or soon enough.
+const NEARLY_A_SECOND: Ms = SECOND - STEP * 3 / 2;
 /// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
 const CREEP: Ms = 30;
 const CALM: Ms = 200;
@@ -254,7 +256,7 @@ impl Clock {
             (self.round.low, self.round.slack) = (residual, slack);
         }
         self.handle_time(arrived);
-        step.or_else(|| self.end_round(arrived))
+        step.or_else(|| self.end_round(arrived)).or_else(|| self.misplaced(arrived))
     }
 
     /// Ends the settling if its time has come.
@@ -320,23 +322,21 @@ impl Clock {
             if let Some(era) =
                 self.previous.filter(|era| self.slewing.from == era.ended && self.slewing.to > era.ended)
             {
-                let whole_seconds = era.offset - residual > SECOND - STEP;
+                let whole_seconds = era.offset - residual >= NEARLY_A_SECOND;
                 self.slewing.to =
                     if whole_seconds { era.ended } else { self.slewing.to + lag.clamp(0, fall) * SLEW_RATIO };
-                (self.offset, self.slack) = (residual, slack);
-                return Some(self.misplaced(era.ended));
             }
         } else if fall > STEP && self.runs {
             // A whole-second clock shows a step of under a second only at its next tick. Until then,
             // records were placed too late, though never after their arrival.
-            if self.whole_seconds && fall < SECOND {
+            if self.whole_seconds && fall < NEARLY_A_SECOND {
                 let owed = (self.slewing.to - arrived).max(0) + lag.clamp(0, fall) * SLEW_RATIO;
                 self.slewing = Span { from: arrived, to: arrived + owed.min(SECOND * SLEW_RATIO) };
             }
             if fall > STEP + self.slack {
                 self.begin_era(residual, slack, arrived);
                 self.settle_again(arrived);
-                return Some(self.misplaced(last_arrived - self.grain()).cover(Span::at(arrived)));
+                return Some(Span::between(last_arrived - self.grain(), arrived));
             }
         }
         (self.offset, self.slack) = (residual, slack);
@@ -361,7 +361,7 @@ impl Clock {
             let lag = arrived.saturating_sub(end).saturating_sub(self.offset);
             self.slewing =
                 Span { from: arrived, to: arrived + if back <= lag { back * SLEW_RATIO } else { 0 } };
-            return Some(self.misplaced(arrived));
+            return Some(Span::at(arrived));
         }
         self.settling.get_or_insert(Settling { suspect: true, ..Settling::new(arrived, self.offset) });
         None
@@ -376,9 +376,11 @@ impl Clock {
         })
     }
 
-    /// From `since` until slewing has brought records close to their true times.
-    fn misplaced(&self, since: Ms) -> Span {
-        Span { from: since, to: (self.slewing.to - CREEP * SLEW_RATIO).max(since) }
+    /// Since when records have been placed away from their true times, if a step is still being slewed.
+    fn misplaced(&self, now: Ms) -> Option<Span> {
+        let era = self.previous.filter(|era| self.slewing.from - era.ended <= ORDERLY)?;
+        (!self.is_settling() && self.slewing.to - now > CREEP * SLEW_RATIO)
+            .then(|| Span::between(era.ended, now))
     }
 
     fn begin_era(&mut self, offset: Ms, slack: Ms, now: Ms) {

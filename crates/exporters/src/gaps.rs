@@ -93,6 +93,7 @@ impl Marks {
         let joins = |mark: &Mark| {
             let both = mark.sent.cover(sent);
             full || both.to - both.from < SECOND / 2
+                || (mark.part >= 1.0 && part >= 1.0 && mark.sent.overlaps(sent))
         };
         match self.0.iter_mut().rfind(|mark| mark.reason == reason) {
             Some(mark) if joins(mark) => (mark.sent, mark.part) = (mark.sent.cover(sent), mark.part + part),

@@ -19,6 +19,6 @@ mod stream;
 mod timeline;
 mod windows;
 
-pub use floodwall_model::routers::{Router, Settings};
 pub use exporters::{Exporters, Flow, Refusal, Sending};
+pub use floodwall_model::routers::{Router, Settings};
 pub use windows::Verdict;

@@ -12,8 +12,8 @@ use crate::sequence::{Numbers, Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::timeline::Timeline;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
-use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
 use crate::{Flow, Sending};
+use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
 
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
 /// Windows stop waiting for an exporter that has been silent this long.

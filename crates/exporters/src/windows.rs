@@ -8,7 +8,7 @@ use floodwall_model::{Epoch, Time};
 use floodwall_wire::delta::Gap;
 
 use crate::gaps::{Lack, Reason};
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::span::{Ms, SECOND, Span};
 use crate::{Flow, Sending};
 
 /// No window closes sooner after its end: an exporter not yet heard from may be a second behind.
@@ -45,8 +45,6 @@ pub(crate) struct Windows {
     unannounced: BTreeSet<Epoch>,
     /// Windows up to this one were open, or were skipped, when true time stepped.
     stepped_through: Epoch,
-    /// True time that is passing a second time. Counting into it again would make traffic look doubled.
-    replayed: Span,
 }
 
 impl Windows {
@@ -59,7 +57,6 @@ impl Windows {
             closed: VecDeque::new(),
             unannounced: BTreeSet::new(),
             stepped_through: Epoch::MIN,
-            replayed: Span::at(LONG_AGO),
         }
     }
 
@@ -71,6 +68,8 @@ impl Windows {
         self.shift
     }
 
+    /// After a short step back, records count into closed windows again and revise them. The aggregators keep
+    /// the two passes apart for detection.
     pub(crate) fn handle_time(&mut self, now: Ms, time: Time) {
         let (was, change) = (Time(now + self.shift), time.0 - now - self.shift);
         // Both clocks were rounded to milliseconds.
@@ -86,9 +85,6 @@ impl Windows {
             let earliest = self.first.min(time.epoch());
             *self = Self { first: earliest, next: time.epoch(), ..Self::new(now, time) };
             self.stepped_through = time.epoch();
-        } else if change < 0 {
-            let to = was.0.max(self.replayed.to);
-            self.replayed = Span { from: Time::start_of(self.first - 1).0, to };
         } else if time.epoch() - self.next > 2 * KEPT_WINDOWS {
             self.closed.clear();
             self.next = time.epoch() - KEPT_WINDOWS;
@@ -171,9 +167,7 @@ impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
     ) -> bool {
         let windows = &mut *self.windows;
         let (start, end) = (Time(span.from + windows.shift), Time(span.to + windows.shift));
-        if windows.replayed.contains(end.0) {
-            return false;
-        }
+
         (self.count)(&Flow { stream, sending, record, start, end, rate });
         start.0 < windows.next * SECOND && windows.reopen(start, end)
     }

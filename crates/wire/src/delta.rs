@@ -8,6 +8,8 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::dual::{Exports, Source};
+
 /// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
 pub type Incarnation = u64;
 
@@ -27,8 +29,16 @@ pub struct Delta {
     /// Every exporter has reported its traffic up to here, as far as the collector can tell.
     pub seen_through: Time,
     pub blocks: Vec<Block>,
+    pub exports: Exports,
     pub closes: Vec<Close>,
     pub sightings: Vec<Sighting>,
+}
+
+impl Delta {
+    /// Its own blocks and its parcels', which together make up the totals in its stream's closes.
+    pub fn all_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.iter().chain(self.exports.parcels.iter().flat_map(|parcel| &parcel.blocks))
+    }
 }
 
 /// A collector's word that a window has had its time.
@@ -82,4 +92,6 @@ pub struct Detail {
 pub struct Ack {
     pub incarnation: Incarnation,
     pub merged: RangeSet<u64>,
+    /// The sources that the replica also has from another collector.
+    pub shared: Vec<Source>,
 }

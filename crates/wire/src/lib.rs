@@ -2,6 +2,7 @@
 
 pub mod consensus;
 pub mod delta;
+pub mod dual;
 pub mod edge;
 pub mod evidence;
 pub mod link;

@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, NodeName, Volume};
 use ipnet::IpNet;
@@ -65,6 +67,10 @@ pub struct StreamCopy {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contribution {
     pub merged: Count,
+    /// What was left out because another collector's copy of it counts.
+    pub left_out: Count,
+    /// Exporters of which something was left out that may be in no other copy.
+    pub doubted: BTreeSet<IpAddr>,
     /// The lowest and the highest version of the plans under which its blocks were counted.
     pub plans: Option<(u64, u64)>,
     /// The newest close, and the sequence number of the delta that carried it.

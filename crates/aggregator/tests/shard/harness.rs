@@ -128,6 +128,7 @@ impl Collector {
             first_window: self.first_window,
             seen_through: now,
             blocks,
+            exports: Default::default(),
             closes: closing.iter().map(close).collect(),
             sightings: Vec::from_iter((self.flood > 0 && now.slice() == 0).then_some(sighting)),
         };

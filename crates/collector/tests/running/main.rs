@@ -119,7 +119,7 @@ async fn a_pause_that_the_socket_rides_out_moves_no_record_and_makes_no_old_one_
     rig.play(8).await;
     let notes = rig.notes(0);
     assert!((epoch - 1..epoch + 4).all(|epoch| notes.complete(epoch) == Some(SECOND)));
-    let carries_it = |delta: &&Delta| delta.blocks.iter().any(|block| block.epoch == epoch);
+    let carries_it = |delta: &&Delta| delta.all_blocks().any(|block| block.epoch == epoch);
     assert!(notes.0.iter().find(carries_it).unwrap().read_at < Time::start_of(epoch).plus_ms(300));
 }
 

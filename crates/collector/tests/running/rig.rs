@@ -38,7 +38,7 @@ impl Notes {
     }
 
     pub(crate) fn merged(&self, epoch: Epoch) -> Count {
-        let blocks = self.distinct().into_values().flat_map(|delta| &delta.blocks);
+        let blocks = self.distinct().into_values().flat_map(Delta::all_blocks);
         blocks.filter(|block| block.epoch == epoch).map(|block| block.total).sum()
     }
 
@@ -219,7 +219,10 @@ async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
         if let Event::Message(peer, Message::Delta(delta)) = env.inbox.recv().await {
             let (incarnation, merged) = (delta.incarnation, merged.entry(delta.incarnation).or_default());
             merged.insert(delta.sequence..delta.sequence + 1);
-            env.net.send(&peer.name, &Message::Ack(Ack { incarnation, merged: merged.clone() }));
+            env.net.send(
+                &peer.name,
+                &Message::Ack(Ack { incarnation, merged: merged.clone(), shared: Vec::new() }),
+            );
             notes.lock().unwrap().0.push(delta);
         }
     }

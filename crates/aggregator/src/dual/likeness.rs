@@ -1,0 +1,173 @@
+//! Whether two collectors that hear one source hear the same records.
+//!
+//! An address alone does not say: a load balancer or a NAT sends different records from one address to each
+//! collector. So each parcel carries the least hashes of its records. The collectors cut their parcels at
+//! different moments, so a hash is tried only if it is low enough that the other would have listed it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwall_model::{Instant, Time};
+use floodwall_wire::dual::{PRINTS, Parcel, Stretch};
+
+use super::GUARD_MS;
+
+/// Once the other collector has read this far past a parcel, it is tried even if nothing later has come.
+const RIPE_MS: i64 = 500;
+const KEPT: (usize, Duration) = (256, Duration::from_secs(5));
+/// Once a comparison has this many votes, it adds one only now and then.
+const SETTLED: (u32, Duration) = (16, Duration::from_millis(200));
+/// Misses in both directions that prove a difference.
+const FEW: u32 = 3;
+/// Votes are halved here, so that a change of set-up is followed.
+const MOST_VOTES: u32 = 32;
+
+struct Printed {
+    serial: u64,
+    arrived: Instant,
+    sent: Stretch,
+    /// When the unbroken run of sending that it is part of began.
+    run_from: Time,
+    prints: Vec<u32>,
+}
+
+/// The fingerprints of one collector's recent parcels of one source.
+#[derive(Default)]
+pub(super) struct Prints {
+    recent: VecDeque<Printed>,
+    serial: u64,
+    through: Time,
+    run: Option<Stretch>,
+    /// The latest sending whose fingerprints are not here: it was folded, or they have been forgotten.
+    unprinted_through: Option<Time>,
+}
+
+impl Prints {
+    fn extend_run(&mut self, sent: Stretch) -> Time {
+        let run =
+            self.run.filter(|run| run.is_within(2 * GUARD_MS, sent)).map_or(sent, |run| run.cover(sent));
+        self.run.insert(run).from
+    }
+
+    pub(super) fn add_folded(&mut self, sent: Stretch) {
+        self.extend_run(sent);
+        self.unprinted_through = self.unprinted_through.max(Some(sent.to));
+    }
+
+    pub(super) fn add(&mut self, parcel: &Parcel, now: Instant) {
+        let run_from = self.extend_run(parcel.sent);
+        self.serial += 1;
+        self.through = self.through.max(parcel.sent.to);
+        let prints = parcel.prints.iter().copied().take(PRINTS).collect();
+        self.recent.push_back(Printed {
+            serial: self.serial,
+            arrived: now,
+            sent: parcel.sent,
+            run_from,
+            prints,
+        });
+        if self.recent.len() > KEPT.0 {
+            self.forget_oldest();
+        }
+    }
+
+    fn forget_oldest(&mut self) {
+        self.unprinted_through =
+            self.unprinted_through.max(self.recent.pop_front().map(|oldest| oldest.sent.to));
+    }
+
+    pub(super) fn tidy(&mut self, now: Instant) {
+        while self.recent.front().is_some_and(|oldest| now - oldest.arrived >= KEPT.1) {
+            self.forget_oldest();
+        }
+        self.through = self.recent.iter().map(|printed| printed.sent.to).max().unwrap_or_default();
+    }
+
+    /// Whether most of another collector's parcel is among these. `None` if these cannot tell. While it
+    /// is `early` in a comparison, a miss counts if the two merely began together.
+    fn holds(&self, other: &Printed, early: bool) -> Option<bool> {
+        let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, other.sent));
+        let listed_up_to = |printed: &Printed| printed.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX);
+        let threshold = near(GUARD_MS).map(listed_up_to).min()?;
+        let tried = other.prints.iter().filter(|print| **print <= threshold);
+        // Wider, so that a copy is still recognised if the two collectors disagree about the router's clock.
+        let is_here =
+            |print: &&u32| near(10 * GUARD_MS).any(|printed| printed.prints.binary_search(print).is_ok());
+        let (count, found) = (tried.clone().count(), tried.filter(is_here).count());
+
+        // Where one collector's share ends and the other's begins, a copy is missing on both sides too.
+        let before = other.sent.from.plus_ms(-GUARD_MS);
+        let surrounded = self.through.ms_since(other.sent.to) > GUARD_MS
+            && self.recent.iter().any(|printed| printed.sent.from < before);
+        let held = if surrounded { 2 * found >= count } else { found > 0 };
+        let began_together = early
+            && other.sent.from.ms_since(other.run_from) <= GUARD_MS
+            && near(GUARD_MS).any(|printed| printed.run_from.ms_since(other.run_from).abs() <= GUARD_MS);
+        let would_hold = (surrounded || began_together) && self.unprinted_through < Some(before);
+        (count > 0 && (held || would_hold)).then_some(held)
+    }
+}
+
+/// How one collector's parcels have fared among another's.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Votes {
+    found: u32,
+    missed: u32,
+    tried_through: u64,
+    voted_at: Instant,
+}
+
+impl Votes {
+    /// Tries those of `ours` that `theirs` has had time to match. Their collector has read through `read_at`.
+    pub(super) fn update(&mut self, ours: &Prints, theirs: &Prints, read_at: Time, now: Instant) {
+        let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
+        for printed in ours.recent.range(untried..) {
+            if theirs.through.ms_since(printed.sent.to) <= GUARD_MS
+                && read_at.ms_since(printed.sent.to) < RIPE_MS
+            {
+                break;
+            }
+            self.tried_through = printed.serial;
+            if self.found + self.missed >= SETTLED.0 && now - self.voted_at < SETTLED.1 {
+                continue;
+            }
+            let Some(found) = theirs.holds(printed, self.missed < FEW) else { continue };
+            *if found { &mut self.found } else { &mut self.missed } += 1;
+            self.voted_at = now;
+            if self.found + self.missed >= MOST_VOTES {
+                (self.found, self.missed) = (self.found / 2, self.missed / 2);
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Likeness {
+    Copies,
+    Different,
+    /// Nothing has matched so far, but little has been tried.
+    SeemDifferent,
+    Unknown,
+}
+
+impl Likeness {
+    /// A collector that loses much or began later lacks many of the other's records, but the other has most
+    /// of its. So a match in one direction proves copies, while a difference should show in both.
+    pub(super) fn of(one_way: Votes, other_way: Votes) -> Self {
+        let both = [one_way, other_way];
+        if both.iter().any(|votes| votes.found > 0 && votes.found >= votes.missed) {
+            Self::Copies
+        } else if both.iter().all(|votes| votes.missed >= FEW + SETTLED.0 * votes.found) {
+            Self::Different
+        } else if both.iter().any(|votes| votes.found > 0) {
+            Self::Unknown
+        } else if both.iter().any(|votes| votes.missed >= SETTLED.0) {
+            // One has so much more traffic that it lists none of the hashes that the other could match.
+            Self::Different
+        } else if both.iter().all(|votes| votes.missed > 0) {
+            Self::SeemDifferent
+        } else {
+            Self::Unknown
+        }
+    }
+}

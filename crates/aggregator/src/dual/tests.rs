@@ -1,0 +1,225 @@
+//! One router sends a record every millisecond, numbered by its time. Collectors pack what reaches them into
+//! parcels, whose one block lists those numbers.
+
+use std::collections::BTreeSet;
+
+use floodwall_model::Count;
+use floodwall_sketch::Block;
+use floodwall_wire::dual::PRINTS;
+use proptest::prelude::*;
+
+use super::*;
+
+/// What one collector hears, and when a replica hears of it.
+#[derive(Clone, Debug)]
+struct Path {
+    hears: Range<i64>,
+    /// It hears one record in this many.
+    one_in: i64,
+    /// Added to each record's number, so that a path can carry other records.
+    others: i64,
+    /// By how much it misjudges the router's clock.
+    error: i64,
+    tick: i64,
+    delay: i64,
+    /// What is sent during this time arrives at its end.
+    cut: Range<i64>,
+    folded: Range<i64>,
+}
+
+fn path(hears: Range<i64>) -> Path {
+    Path { hears, one_in: 1, others: 0, error: 0, tick: 20, delay: 1, cut: 0..0, folded: 0..0 }
+}
+
+#[derive(Default)]
+struct Outcome {
+    /// Each record's number, with when and from whom it was counted.
+    counted: BTreeMap<i64, (i64, CollectorId)>,
+    doubted: BTreeSet<Epoch>,
+    refused: usize,
+}
+
+impl Outcome {
+    fn count(&mut self, blocks: &[Block], from: CollectorId, now: i64) {
+        for number in blocks.iter().flat_map(|block| block.entries.chunks(8)) {
+            let number = i64::from_le_bytes(number.try_into().unwrap());
+            assert!(self.counted.insert(number, (now, from)).is_none(), "record {number} counted twice");
+        }
+    }
+
+    fn missing(&self, numbers: Range<i64>) -> Vec<i64> {
+        numbers.filter(|number| !self.counted.contains_key(number)).collect()
+    }
+
+    fn longest_delay(&self, numbers: Range<i64>, others: i64) -> i64 {
+        self.counted
+            .range(numbers.start + others..numbers.end + others)
+            .map(|(n, (at, _))| at - (n - others))
+            .max()
+            .unwrap()
+    }
+}
+
+fn parcel(path: &Path, times: &[i64]) -> Parcel {
+    let hash = |time: &i64| {
+        ((time + path.others) as u64)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .rotate_left(29)
+            .wrapping_mul(0xbf58_476d_1ce4_e5b9)
+            >> 32
+    };
+    let prints: BTreeSet<_> = times.iter().map(|time| hash(time) as u32).collect();
+    let block = |times: &[i64]| Block {
+        epoch: times[0] / 1000,
+        plan: 1,
+        total: Count::ZERO,
+        floor: Count::ZERO,
+        entries: times.iter().flat_map(|time| (time + path.others).to_le_bytes()).collect(),
+    };
+    Parcel {
+        source: 7,
+        exporter: [192, 0, 2, 1].into(),
+        since: Time(path.hears.start + path.error),
+        sent: Stretch { from: Time(times[0] + path.error), to: Time(times[times.len() - 1] + path.error) },
+        prints: prints.into_iter().take(PRINTS).collect(),
+        blocks: times.chunk_by(|a, b| a / 1000 == b / 1000).map(block).collect(),
+    }
+}
+
+fn play(paths: &[Path]) -> Outcome {
+    let mut arrivals: BTreeMap<i64, Vec<_>> = BTreeMap::new();
+    for (id, path) in (0..).zip(paths) {
+        let heard: Vec<_> = path.hears.clone().filter(|time| time % path.one_in == 0).collect();
+        for times in heard.chunk_by(|a, b| a / path.tick == b / path.tick) {
+            let sent = (times[0] / path.tick + 1) * path.tick;
+            let at = if path.cut.contains(&sent) { path.cut.end } else { sent } + path.delay;
+            arrivals.entry(at).or_default().push((id, path.folded.contains(&sent), parcel(path, times)));
+        }
+    }
+    let (mut arbiter, mut outcome) = (Arbiter::default(), Outcome::default());
+    for now in 0..arrivals.keys().last().unwrap() + 2_000 {
+        let instant = Instant(now * 1000);
+        for (id, folded, parcel) in arrivals.remove(&now).unwrap_or_default() {
+            let name = NodeName::from(format!("collector-{id}"));
+            if !folded {
+                arbiter.handle_parcel(
+                    &name,
+                    Delivery { stream: (id, 0), read_at: Time(now), parcel },
+                    instant,
+                );
+            } else if arbiter.handle_folded(
+                id,
+                &name,
+                &Folded { sources: [7].into(), sent: parcel.sent },
+                instant,
+            ) {
+                outcome.count(&parcel.blocks, id, now);
+            } else {
+                outcome.refused += 1;
+            }
+        }
+        for (id, path) in (0..).zip(paths).filter(|(_, path)| !path.cut.contains(&(now - path.delay))) {
+            arbiter.handle_progress(id, Time(now - path.delay - path.tick));
+        }
+        arbiter.handle_time(instant);
+        if now % 1000 == 0 {
+            arbiter.tidy(Time(now), instant);
+        }
+        while let Some(ruling) = arbiter.poll_ruling() {
+            match ruling {
+                Ruling::Count(delivery) => outcome.count(&delivery.parcel.blocks, delivery.stream.0, now),
+                Ruling::Doubt { epoch, .. } => drop(outcome.doubted.insert(epoch)),
+                Ruling::LeaveOut(_) => {}
+            }
+        }
+    }
+    outcome
+}
+
+#[test]
+fn two_copies_count_once_and_at_once_and_every_replica_prefers_the_same() {
+    for delay in [1, 150] {
+        let outcome =
+            play(&[Path { delay, ..path(0..8_000) }, Path { tick: 23, error: 15, ..path(0..8_000) }]);
+        assert_eq!(outcome.missing(1_000..8_000), [0; 0]);
+        assert!(outcome.counted.range(1_000..).all(|(_, (_, from))| *from == 0));
+        assert!(outcome.longest_delay(2_000..8_000, 0) <= 20 + delay);
+        assert!(outcome.doubted.iter().all(|epoch| *epoch == 0));
+    }
+}
+
+#[test]
+fn when_the_preferred_collector_dies_the_other_takes_over_and_only_the_guard_is_lost() {
+    let outcome = play(&[path(0..4_500), Path { error: 15, ..path(0..9_000) }]);
+    let missing = outcome.missing(0..9_000);
+    assert!(missing.len() <= 220 && missing[0] == 4_500, "{missing:?}");
+    assert_eq!(outcome.doubted, [4].into());
+    assert!(outcome.longest_delay(4_500..9_000, 0) <= 550);
+}
+
+#[test]
+fn the_death_of_the_other_collector_costs_nothing() {
+    let outcome = play(&[path(0..9_000), Path { error: 15, ..path(0..4_500) }]);
+    assert_eq!((outcome.missing(0..9_000), outcome.doubted.len()), (vec![], 0));
+}
+
+#[test]
+fn the_backlog_of_a_collector_that_was_cut_off_is_not_counted_again() {
+    let outcome =
+        play(&[Path { cut: 3_500..20_500, ..path(0..25_000) }, Path { error: 15, ..path(0..25_000) }]);
+    assert!(outcome.missing(0..25_000).iter().all(|number| outcome.doubted.contains(&(number / 1000))));
+    assert!(outcome.doubted.iter().all(|epoch| [3, 19, 20].contains(epoch)), "{:?}", outcome.doubted);
+}
+
+#[test]
+fn a_second_destination_added_later_changes_nothing() {
+    let outcome = play(&[Path { folded: 1_500..4_300, ..path(0..9_000) }, path(4_000..9_000)]);
+    assert_eq!((outcome.missing(0..9_000), outcome.doubted.len(), outcome.refused), (vec![], 0, 0));
+}
+
+#[test]
+fn a_folded_backlog_is_refused_if_a_second_destination_was_counted_meanwhile() {
+    let outcome =
+        play(&[Path { folded: 1_500..9_001, cut: 3_000..12_000, ..path(0..9_000) }, path(5_000..9_000)]);
+    assert_eq!(outcome.missing(5_000..9_000), [0; 0]);
+    assert!(outcome.refused >= 200);
+}
+
+#[test]
+fn different_records_from_one_address_all_count_and_soon() {
+    // Alike in volume; one with a hundredth of the other's; and a single record each.
+    for (end, one_in, delay) in [(6_000, 1, 350), (6_000, 100, 1_000), (1, 1, 1_000)] {
+        let outcome = play(&[path(0..end), Path { others: 1 << 40, one_in, ..path(0..end) }]);
+        assert_eq!(outcome.counted.len() as i64, end + (end + one_in - 1) / one_in);
+        assert!(outcome.doubted.is_empty());
+        assert!(
+            outcome.longest_delay(0..end, 1 << 40) <= delay,
+            "{}",
+            outcome.longest_delay(0..end, 1 << 40)
+        );
+    }
+}
+
+#[test]
+fn a_copy_that_has_lost_most_of_its_records_is_still_a_copy() {
+    for lossy in [0, 1] {
+        let mut paths = [path(0..8_000), Path { error: 15, ..path(0..8_000) }];
+        paths[lossy].one_in = 10;
+        assert!(play(&paths).counted.len() >= 800);
+    }
+}
+
+fn any_path() -> impl Strategy<Value = Path> {
+    let stretch =
+        |longest: i64| (0..6_000i64, 1..longest).prop_map(|(from, length): (i64, i64)| from..from + length);
+    (stretch(6_000), -90..90i64, 10..40i64, 1..300i64, stretch(8_000), stretch(3_000)).prop_map(
+        |(hears, error, tick, delay, cut, folded)| Path { error, tick, delay, cut, folded, ..path(hears) },
+    )
+}
+
+proptest! {
+    #[test]
+    fn no_timing_of_copies_counts_a_record_twice(paths in prop::collection::vec(any_path(), 2..4)) {
+        prop_assert!(!play(&paths).counted.is_empty());
+    }
+}

@@ -1,0 +1,167 @@
+//! Keeps a router's traffic out of the common sketch while another collector may have it too.
+//!
+//! Sums cannot be deduplicated, so a replica must be able to leave one copy out whole. A new source is
+//! therefore sketched apart, in parcels. If the replicas' acknowledgements do not call it shared, it is
+//! folded into the common sketch, which is cheaper, and deltas only name it. The aggregator's `dual` module
+//! has the other half.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use floodwall_exporters::Flow;
+use floodwall_flow::FlowTimes;
+use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
+use floodwall_sketch::{Block, Sample, Sketcher};
+use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A source is folded once acknowledgements have come for this long without calling it shared.
+const UNCONTESTED: Duration = Duration::from_millis(1_500);
+/// A source that has brought no record for this long starts afresh.
+const IDLE: Duration = Duration::from_secs(30);
+
+struct Tracked {
+    exporter: IpAddr,
+    since: Time,
+    /// When it was first seen, or last called shared.
+    contested_at: Instant,
+    active_at: Instant,
+    folded: bool,
+    /// What this tick has brought.
+    sent: Option<Stretch>,
+    samples: Vec<Sample>,
+    prints: Vec<u32>,
+}
+
+pub(crate) struct Apart {
+    sketcher: Sketcher,
+    /// Bounded by the collector's limit on streams.
+    sources: Vec<(Source, Tracked)>,
+    index: BTreeMap<Source, usize>,
+    /// The place of the last record's source, which is nearly always that of the next.
+    current: usize,
+    acknowledged_at: Instant,
+    now: Instant,
+}
+
+impl Apart {
+    pub(crate) fn new(plans: Plans, now: Instant) -> Self {
+        let (sketcher, sources, index) = (Sketcher::exact(plans), Vec::new(), BTreeMap::new());
+        Self { sketcher, sources, index, current: 0, acknowledged_at: now, now }
+    }
+
+    pub(crate) fn set_plans(&mut self, plans: Plans) {
+        self.sketcher.set_plans(plans);
+    }
+
+    /// Takes a sample if its source is kept apart. Otherwise it belongs in the common sketch.
+    #[inline]
+    pub(crate) fn take(&mut self, flow: &Flow, sample: &Sample) -> bool {
+        if self.sources.get(self.current).is_none_or(|(source, _)| *source != flow.sending.source) {
+            self.select(flow);
+        }
+        let tracked = &mut self.sources[self.current].1;
+        let sent = Stretch { from: flow.sending.earliest, to: flow.sending.latest };
+        tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
+        if !tracked.folded {
+            tracked.samples.push(*sample);
+            keep_least(&mut tracked.prints, print(flow));
+        }
+        !tracked.folded
+    }
+
+    fn select(&mut self, flow: &Flow) {
+        self.current = *self.index.entry(flow.sending.source).or_insert_with(|| {
+            let tracked = Tracked {
+                exporter: flow.stream.source.ip(),
+                since: flow.sending.latest,
+                contested_at: self.now,
+                active_at: self.now,
+                folded: false,
+                sent: None,
+                samples: Vec::new(),
+                prints: Vec::new(),
+            };
+            self.sources.push((flow.sending.source, tracked));
+            self.sources.len() - 1
+        });
+    }
+
+    /// `shared` lists the sources that a replica also has from another collector.
+    pub(crate) fn handle_ack(&mut self, shared: &[Source], now: Instant) {
+        self.acknowledged_at = now;
+        for place in shared.iter().filter_map(|source| self.index.get(source)) {
+            self.sources[*place].1.contested_at = now;
+        }
+    }
+
+    /// Ends a tick. Each parcel comes without its blocks, which are beside it by shard.
+    pub(crate) fn poll(
+        &mut self,
+        now: Instant,
+        mut send: impl FnMut(Parcel, Vec<(ShardId, Block)>),
+    ) -> Option<Folded> {
+        self.now = now;
+        let mut folded: Option<Folded> = None;
+        for (source, tracked) in &mut self.sources {
+            if let Some(sent) = tracked.sent.take() {
+                tracked.active_at = now;
+                if tracked.folded {
+                    let all = folded.get_or_insert(Folded { sources: [].into(), sent });
+                    all.sources.insert(*source);
+                    all.sent = all.sent.cover(sent);
+                } else {
+                    std::mem::take(&mut tracked.samples).iter().for_each(|sample| self.sketcher.add(sample));
+                    let (exporter, since, prints) =
+                        (tracked.exporter, tracked.since, std::mem::take(&mut tracked.prints));
+                    let parcel =
+                        Parcel { source: *source, exporter, since, sent, prints, blocks: Vec::new() };
+                    send(parcel, self.sketcher.take(Epoch::MAX));
+                }
+            }
+            tracked.folded = self.acknowledged_at - tracked.contested_at >= UNCONTESTED;
+        }
+        if self.sources.iter().any(|(_, tracked)| now - tracked.active_at >= IDLE) {
+            self.sources.retain(|(_, tracked)| now - tracked.active_at < IDLE);
+            self.index =
+                self.sources.iter().enumerate().map(|(place, (source, _))| (*source, place)).collect();
+        }
+        folded
+    }
+}
+
+/// A hash of what a record says, which does not depend on how it was packed or numbered.
+fn print(flow: &Flow) -> u32 {
+    let record = flow.record;
+    let bits = |address| match address {
+        IpAddr::V4(address) => u128::from(address.to_bits()),
+        IpAddr::V6(address) => address.to_bits(),
+    };
+    let (start, end) = match record.times {
+        FlowTimes::Uptime { start_ms, end_ms } => (start_ms.into(), end_ms.into()),
+        FlowTimes::Unix { start_ms, end_ms } => (start_ms as u64, end_ms as u64),
+        // The packets of a flood can be alike in all else.
+        FlowTimes::AtExport | FlowTimes::Unknown => (0, flow.sending.sequence.into()),
+    };
+    let pair = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
+    let ports =
+        u64::from(record.src_port) << 24 | u64::from(record.dst_port) << 8 | u64::from(record.protocol);
+    let words = [
+        bits(record.src),
+        bits(record.dst),
+        pair(start, end),
+        pair(record.packets, record.bytes),
+        pair(ports, record.input.into()),
+    ];
+    xxh3_64(words.map(u128::to_le_bytes).as_flattened()) as u32
+}
+
+fn keep_least(prints: &mut Vec<u32>, print: u32) {
+    if prints.get(PRINTS - 1).is_none_or(|greatest| print < *greatest)
+        && let Err(place) = prints.binary_search(&print)
+    {
+        prints.truncate(PRINTS - 1);
+        prints.insert(place, print);
+    }
+}
