@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Member, NodeName, Plan};
-use floodwall_node::{Clock, Disk, Frame, Monitor, Net};
+use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
 use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
-use crate::store::{self, Store};
+use crate::store::{self, Contents, Store};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The least time between two attempts to open the database.
@@ -211,14 +211,24 @@ fn health(view: &View) -> Health {
     }
 }
 
-async fn open(disk: &Disk, keeper: &mut Keeper) {
-    let opened = match disk.open(store::NAME, store::FORMAT).await {
-        Ok(database) => disk.offload(move || Store::open(database)).await.map_err(|error| error.to_string()),
-        Err(error) => Err(error.source().map_or(error.to_string(), |cause| format!("{error}: {cause}"))),
-    };
-    match opened {
-        Ok((store, contents)) => keeper.handle_opened(store, contents),
-        Err(failure) => keeper.handle_failure(failure),
+async fn load(disk: &Disk) -> Result<(Store, Contents), DiskError> {
+    let database = disk.open(store::NAME, store::FORMAT).await?;
+    let opened = disk.offload(move || Store::open(database)).await;
+    opened.map_err(|source| DiskError::Database { name: store::NAME.to_owned(), source })
+}
+
+/// A file that is damaged as a whole is as good as a lost one: it is set aside, and repair fills a new one.
+async fn open(disk: &Disk) -> Result<(Store, Contents), DiskError> {
+    match load(disk).await {
+        Err(error) if error.is_damage() => {
+            tracing::error!(
+                ?error,
+                "the saved minutes are damaged; setting them aside and fetching them anew"
+            );
+            disk.set_aside(store::NAME).await?;
+            load(disk).await
+        }
+        loaded => loaded,
     }
 }
 
@@ -243,7 +253,14 @@ async fn keep(
     loop {
         if keeper.needs_store() && clock.instant() >= next_open {
             next_open = clock.instant() + REOPEN;
-            open(&disk, &mut keeper).await;
+            match open(&disk).await {
+                Ok((store, contents)) => keeper.handle_opened(store, contents),
+                Err(error) => {
+                    keeper.handle_failure(
+                        error.source().map_or(error.to_string(), |cause| format!("{error}: {cause}")),
+                    );
+                }
+            }
         }
         let mut batch = Vec::new();
         tokio::select! {

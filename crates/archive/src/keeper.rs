@@ -255,6 +255,7 @@ impl Keeper {
             return;
         }
         self.inventory.saved.insert(span(start));
+        tracing::debug!(minute = start, bytes = value.len(), "saved a minute");
         if self.failure.take().is_some() {
             tracing::info!("saving minutes again");
         }

@@ -66,18 +66,17 @@ pub(crate) struct Contents {
 pub(crate) struct Store(Arc<Database>);
 
 impl Store {
-    pub(crate) fn open(database: Arc<Database>) -> Result<(Self, Contents), Error> {
+    pub(crate) fn open(database: Arc<Database>) -> Result<(Self, Contents), redb::Error> {
         let store = Self(database);
         let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
         if store.0.begin_read()?.open_table(HEADS).is_err() {
-            store.write(|transaction| {
-                for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
-                    transaction.open_table(table)?;
-                }
-                transaction.open_table(SUPERSEDED)?;
-                transaction.open_table(ROWS)?;
-                Ok(())
-            })?;
+            let transaction = store.0.begin_write()?;
+            for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
+                transaction.open_table(table)?;
+            }
+            transaction.open_table(SUPERSEDED)?;
+            transaction.open_table(ROWS)?;
+            transaction.commit()?;
         }
         let transaction = store.0.begin_read()?;
         for entry in transaction.open_table(HEADS)?.iter()? {

@@ -144,6 +144,27 @@ fn a_wiped_replica_waits_for_the_only_other_one_that_knows_the_minute() {
 }
 
 #[test]
+fn a_lone_vote_that_comes_back_with_an_old_disk_does_not_outrank_the_saved_minute() {
+    let mut shard = Shard::new([5, 5, 5]);
+    shard.run(&[0], 600);
+    while shard.nodes[0].disks.len() == 1 {
+        match shard.flying.pop() {
+            Some(message) => shard.deliver(message),
+            None => {
+                shard.now = shard.now + ATTEMPT;
+                shard.poll(0);
+            }
+        }
+    }
+    shard.flying.clear();
+    (0..3).for_each(|at| shard.restart(at, 0, 9));
+    shard.run(&[0, 1, 2], 10);
+    shard.restart(0, 1, 9);
+    shard.run(&[0, 1, 2], 20);
+    assert_eq!(shard.chosen(), [b"9"]);
+}
+
+#[test]
 fn no_schedule_of_losses_restarts_and_rollbacks_chooses_two_values() {
     // The last seed has a replica promise one proposer, restart, and then promise a lower ballot.
     for seed in (0..20_000).chain([78_881]) {
