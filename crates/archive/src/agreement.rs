@@ -88,6 +88,10 @@ impl Agreement {
         self.candidate.as_ref()
     }
 
+    fn has_complete_candidate(&self) -> bool {
+        self.candidate.as_ref().is_some_and(|candidate| candidate.merit.complete)
+    }
+
     /// The bytes most likely to be saved.
     pub(crate) fn likeliest(&self) -> Option<&Bytes> {
         self.vote
@@ -108,8 +112,7 @@ impl Agreement {
         if !actions.is_empty() || self.likeliest().is_none() {
             return actions;
         }
-        let complete = self.candidate.as_ref().is_some_and(|candidate| candidate.merit.complete);
-        let wait = TURN * me.turn + if complete { Duration::ZERO } else { PARTIAL_WAIT };
+        let wait = TURN * me.turn + if self.has_complete_candidate() { Duration::ZERO } else { PARTIAL_WAIT };
         if now < *self.next_attempt.get_or_insert(now + wait) {
             return Vec::new();
         }
@@ -128,6 +131,7 @@ impl Agreement {
         {
             (self.attempt, self.next_attempt) = (None, Some(now));
         }
+        let complete = self.has_complete_candidate();
         match (step, &mut self.attempt) {
             (Step::Prepare(ballot), _) => vec![Action::Send(from.clone(), self.promise(ballot, me))],
             (Step::Accept { life, vote }, _) if life == me.life && vote.ballot == self.promised => {
@@ -140,6 +144,8 @@ impl Agreement {
                 promises.insert(from.clone(), promise);
                 self.propose(now)
             }
+            // A replica that still waits for windows has nothing better to offer than a complete minute.
+            (Step::Refuse { ballot, promised }, _) if complete && promised <= ballot => Vec::new(),
             (Step::Refuse { ballot: refused, promised }, Some(Attempt::Preparing { ballot, .. }))
                 if refused == *ballot =>
             {

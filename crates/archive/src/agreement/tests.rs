@@ -132,6 +132,18 @@ fn a_replica_with_open_windows_holds_the_others_back() {
 }
 
 #[test]
+fn a_lagging_replica_does_not_hold_back_a_complete_minute() {
+    let mut shard = Shard::new([5, 5, 0]);
+    shard.nodes[0]
+        .agreement
+        .offer(Candidate { merit: Merit { complete: true, ..Merit::default() }, ..candidate(7) });
+    shard.nodes[2].agreement = Agreement::default();
+    shard.nodes[2].voter.unsettled = true;
+    shard.run(&[0, 1, 2], 2);
+    assert_eq!(shard.chosen(), [b"7"]);
+}
+
+#[test]
 fn a_wiped_replica_waits_for_the_only_other_one_that_knows_the_minute() {
     let mut shard = Shard::new([5, 5, 9]);
     shard.run(&[0, 1], 10);

@@ -1,0 +1,63 @@
+# Knowing that a window is complete, and catching up
+
+## The problem
+
+Deltas arrive in any order, more than once, or never: a collector resends its spool, loses it, or restarts, and
+a replica restarts with nothing. A window may be called complete only if every record of every collector is in
+it exactly once, and a replica that returns must neither count twice nor forget.
+
+## Completeness: totals, not sequence numbers
+
+The obvious test is "no hole in the stream up to the close". One lost delta then spoils every later window of
+that stream, and a restarted replica has a hole at the start of every stream for good. So sequence numbers only
+remove duplicates, and each close carries the total that its stream has sent for that window. A collector is
+accounted for when that equals what the replica merged from it. The test is the same for a lost delta, a lost
+spool and an absent replica, and spoils only the windows that really lack something.
+
+The first wire format had cumulative acknowledgements. They fail for the same reason: a restarted replica never
+gets the deltas that its earlier life acknowledged, so its mark would never move and the collector would spool
+everything. Acknowledgements list ranges.
+
+## Catching up
+
+Three designs were thought through. Only the last was built, so there are no figures for the others.
+
+| design | why not |
+| --- | --- |
+| Copy a snapshot of windows and duplicate state, then start merging | Detection would wait for the copy, which takes seconds (below). |
+| Merge at once, and overwrite windows with the copies | Deltas that this replica had and the sibling did not must be replayed, and detection would see them twice. |
+| Merge at once, and keep copies apart from what detection sees | Chosen. |
+
+Each copied window carries the sequence ranges that may be in it. A later delta always goes to detection, and
+goes to the copy only if it is outside those ranges. Any mistake therefore makes a copy short, which the totals
+reveal, and never makes it double. The same copy repairs a replica that was paused or cut off.
+
+Measured with real processes on one shared 32-core machine (load average 25 to 115 from other work): one shard,
+4 collectors, 1 M IPFIX records a second, 5,000 customers, 500,000 addresses, 205 s. One replica was paused for
+10 s, two were wiped and the third restarted back to back, and one was then killed.
+
+| measure | result |
+| --- | --- |
+| windows complete | 195 of 195; none differed when read again at the end (the last 118 s of them) |
+| from a window's end to `complete`, median | 2.4 s |
+| from restart to healthy, copying 155 to 159 windows | 3.3 to 3.8 s |
+
+## The allowance
+
+The controller believes any replica that calls a second quiet, so each must know when it cannot tell.
+
+- A replica trusts its flood shares only if it proved the flood itself, or learned them from one that did. The
+  first version trusted them for any rule that appeared while it ran. A replica that heard of a rule late would
+  then have valued a dead collector at nothing.
+- For a window that a slow exporter holds open, the first idea was to allow the waiting collector's whole peak.
+  The newest minute is then never quiet, so a rule on a collector with any slow exporter would go a minute late
+  or never. Instead the replica measures how much of this target's traffic arrives after its first reading.
+- That measure first used only seconds since the rule. A test in which an exporter turns slow under a rule
+  failed: open seconds had no allowance. Revised seconds now count too.
+
+## A step back in time looked like a flood
+
+When true time steps back, collectors put two stretches of traffic in the same slices. In a test, traffic at
+0.85 times the limit crossed it after a step of 300 ms. A replica now notices a collector's time falling, and
+moves the affected windows to where the copies live: counts go on, and detection starts those seconds afresh.
+Windows age by the monotonic clock, so a step ahead does not drop a minute before it is saved.

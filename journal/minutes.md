@@ -1,0 +1,73 @@
+# Agreeing on a saved minute
+
+## The problem
+
+A minute is saved when the same bytes are synced on two of three replicas, and must never change afterwards.
+Replicas can hold different versions of it. Any replica may come back with an empty disk or an old copy, and
+cannot tell.
+
+## Options
+
+| design | verdict |
+| --- | --- |
+| Each replica writes its own version; two equal hashes mean saved | Never saves a minute on which all three differ, and a wiped replica can pair up with the third on other bytes. |
+| The controllers' Raft log names each minute's hash | Saving would need a leader as well as the shard's majority. |
+| Single-decree Paxos among the replicas | Wrong as it stands, since it trusts an acceptor's disk. Chosen, with the changes below. |
+
+Only the third was built. It is tested by random schedules of 400 steps: messages lost, repeated and reordered,
+any replica restarting, and one disk returning to any state that it ever had. A schedule fails if two values are
+chosen, or if none is once the network is sound. Each rule was then taken out in turn.
+
+| agreement | failures in 1,000,000 schedules |
+| --- | --- |
+| as built | 0 |
+| a restarted replica's promise counts like any other | 7,684 |
+| an `Accept` is valid for any life of the replica, and any ballot not below its promise | 196 |
+| a restarted replica's promise counts before the proposer knew of that life | 4 |
+| rounds count from one, not from true time | 0, but a scripted schedule fails |
+
+## Two bugs that the argument on paper missed
+
+The first design had only the first two rules, and passed the 3,000 schedules that the test then ran.
+
+- Seed 17,253: a replica cast a lone vote in round 3 and was wiped. All three had restarted, so they chose
+  another value in round 2. Then the wiped disk was restored from its copy, and the old vote outranked the
+  choice. Letting two equal votes beat a higher one is no fix, as the single vote can be the chosen one. Rounds
+  now start from true time, so a later attempt outranks an earlier one that nobody remembers.
+- Seed 78,881, one of 2 failures in 200,000 after that fix: a proposer collected all three promises, but they
+  straddled one replica's restart. Its earlier life had promised a higher ballot to the third, which had
+  answered this proposer before that. The proposer now starts again when it meets a life that it did not know.
+
+The price of safety: a replica that restarted after a minute ended, beside a dead one, cannot help to save that
+minute. The dead one and its own earlier life may have saved it already.
+
+## Time to save
+
+Real processes on a busy shared machine, one shard, 1 M records a second, 5,000 customers. Times run from the
+minute's end, of which about 2.4 s is its last window settling.
+
+| minute | saved after |
+| --- | --- |
+| complete, with one replica's disk really full (a 40 MB tmpfs) | 4.5 s |
+| complete, just after two replicas were wiped and the third restarted | 8.3 s |
+| partial, at a load average over 100 | 12.0 s |
+
+## Deleting by age without trusting the clock
+
+True time is a median, but on one machine all three controllers share a clock. Waiting until a jump has lasted
+only postpones the loss. So a minute goes only if it is old by the clock and a whole retention's worth of newer
+minutes exists. A wild clock then deletes one minute for each that is saved, as a right one does.
+
+## Reading a day
+
+1,440 minutes of 5,000 customers on one shard, 10,000 subnets, warm page cache, test profile, same machine.
+
+| query | layout | time |
+| --- | --- | --- |
+| one customer's series | decoding each whole minute | 8.0 s |
+| | rows in 64 buckets a minute, by customer | 29 to 39 ms |
+| every row's peaks | a record for each minute | 1.9 s |
+| | a record for each hour, and whole minutes at the ends (23 hours) | 110 ms |
+
+A key for each customer and minute would read faster still, but would dirty a page for each customer at every
+save. That day took 2.2 GB on disk, from 858 kB of agreed bytes a minute. Nothing is compressed.
