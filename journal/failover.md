@@ -47,6 +47,12 @@ slow and careful: it can afford the witnesses' round trip and the one below.
 The cost is three sends to each enforcer for a new rule, and a filter that may stand for up to 10 s with no
 rule behind it when the controllers have just lost their majority.
 
+One run tried that cost, also at `4ccbc3f`: 1,000 floods in one second and 200 more around a killed leader, with
+400 enforcer processes, 50 dashboards and 300,000 records a second, at a load average near 35. All were blocked
+rightly: p50 609 ms, p99 774 ms, worst 791 ms. The three controllers used 0.75 cores. The generator was up to
+121 ms late, so the tail is rough. 300 dashboard requests failed and 1,800 were timed; that fits the dead
+controller's share, but was not traced.
+
 ## A commit long after its proposal
 
 A leader that has lost its followers still appends. When they return, minutes later, the entry commits: a block
