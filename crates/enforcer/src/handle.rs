@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use axum::body::Bytes;
 use axum::extract::State;
-use axum::extract::rejection::JsonRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -116,32 +116,33 @@ struct DropsBody {
     drops: Vec<DropBody>,
 }
 
+/// Scripts work amounts out as a rate times an interval, so they need not be whole.
 #[derive(Deserialize)]
 struct DropBody {
     target: String,
-    packets: u64,
-    bytes: u64,
+    packets: f64,
+    bytes: f64,
 }
 
-async fn drops(State(handle): State<Handle>, body: Result<Json<DropsBody>, JsonRejection>) -> Response {
+async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
     let refuse =
         |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
     if handle.has_counters {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
-    let drops = match body {
-        Ok(Json(body)) => body.drops,
-        Err(JsonRejection::JsonDataError(error)) => {
-            return refuse(StatusCode::BAD_REQUEST, error.body_text());
-        }
-        Err(rejection) => return refuse(rejection.status(), rejection.body_text()),
+    let drops = match serde_json::from_slice::<DropsBody>(&body) {
+        Ok(body) => body.drops,
+        Err(error) => return refuse(StatusCode::BAD_REQUEST, error.to_string()),
     };
+    if let Some(drop) = drops.iter().find(|drop| drop.packets < 0.0 || drop.bytes < 0.0) {
+        return refuse(StatusCode::BAD_REQUEST, format!("the drops for {} are negative", drop.target));
+    }
     let counted = handle.add_drops(drops.iter().filter_map(|drop| {
         let target = drop
             .target
             .parse::<IpNet>()
             .or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
-        Some((target.ok()?.trunc(), Volume { packets: drop.packets, bytes: drop.bytes }))
+        Some((target.ok()?.trunc(), Volume { packets: drop.packets as u64, bytes: drop.bytes as u64 }))
     }));
     Json(json!({ "counted": counted, "ignored": drops.len() - counted })).into_response()
 }

@@ -1,0 +1,38 @@
+//! An enforcer's HTTP API, on a real cluster.
+
+use floodwall_testkit::{Cluster, Spec, eventually};
+use serde_json::{Value, json};
+
+#[test]
+fn an_edge_lists_its_filter_and_its_drops_reach_the_rule_while_bad_reports_count_for_nothing() {
+    let mut cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    let rule = cluster.request("POST", "controller-0", "/api/v1/rules", &json!({"target": "198.18.0.7"})).1;
+    let filters = || cluster.get("enforcer-0", "/api/v1/filters").1["filters"].take();
+    let filter = eventually("the filter", || filters().get(0).cloned());
+    assert_eq!(
+        json!([filter["rule_id"], filter["target"], filter["protocols"], filter["except"]]),
+        json!([rule["id"], "198.18.0.7/32", ["tcp", "udp", "icmp", "gre", "esp", "other"], []]),
+    );
+
+    let report = |cluster: &Cluster, drops: Value| {
+        cluster.request("POST", "enforcer-0", "/api/v1/drops", &json!({ "drops": drops }))
+    };
+    let drop = |target: &str, packets: Value| json!({"target": target, "packets": packets, "bytes": 100});
+    let good = drop("198.18.0.7/32", json!(5));
+    for bad in [drop("198.18.0.7", json!(-1)), drop("198.18.0.7", json!("many")), json!({})] {
+        assert_eq!(report(&cluster, json!([good, bad])).0, 400, "{bad}");
+    }
+    let mixed =
+        json!([good, drop("198.18.0.7", json!(2.0)), drop("198.18.0.8", json!(9)), drop("?", json!(9))]);
+    assert_eq!(report(&cluster, mixed), (200, json!({"counted": 2, "ignored": 2})));
+    eventually("the drops to reach a controller", || {
+        let rules = cluster.get("controller-1", "/api/v1/rules").1;
+        (rules["rules"][0]["live"]["dropped"] == json!({"packets": 7, "bytes": 200})).then_some(())
+    });
+
+    cluster.token = "wrong".into();
+    assert_eq!(
+        (cluster.get("enforcer-0", "/api/v1/filters").0, report(&cluster, json!([good])).0),
+        (401, 401)
+    );
+}
