@@ -18,6 +18,7 @@ QUIET_CASES = {
     "lossy-exported": ("loss_share = 0.001\nexport_dropped = true", "", None),
     "long-flows": ("export_dropped = true", "flow_seconds = 35", None),
     "dead-collector": ("export_dropped = true", "routers = 1", ("collector-0", 10)),
+    "dead-bystander": ("export_dropped = true", "routers = 1", ("collector-1", 10)),
     "dead-enforcer": ("", "", ("enforcer-1", 10)),
     "dead-leader": ("", "", ("leader", FLOOD_SECONDS + 30)),
 }
