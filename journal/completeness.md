@@ -42,6 +42,10 @@ Measured with real processes on one shared 32-core machine (load average 25 to 1
 | from a window's end to `complete`, median | 2.4 s |
 | from restart to healthy, copying 155 to 159 windows | 3.3 to 3.8 s |
 
+A second run, with one of the wipes replaced by overwriting the head of the minutes file, had 193 of 193 windows
+complete, and restarts of 4.3 to 6.0 s. In both, the replica that had been paused stayed at about 1.15 GB resident,
+against 0.67 GB for the others.
+
 ## The allowance
 
 The controller believes any replica that calls a second quiet, so each must know when it cannot tell.

@@ -50,7 +50,7 @@ minute's end, of which about 2.4 s is its last window settling.
 | --- | --- |
 | complete, with one replica's disk really full (a 40 MB tmpfs) | 4.5 s |
 | complete, just after two replicas were wiped and the third restarted | 8.3 s |
-| partial, at a load average over 100 | 12.0 s |
+| partial, with the first replica paused | 12.0 s |
 
 ## Deleting by age without trusting the clock
 
@@ -70,4 +70,10 @@ minutes exists. A wild clock then deletes one minute for each that is saved, as 
 | | a record for each hour, and whole minutes at the ends (23 hours) | 110 ms |
 
 A key for each customer and minute would read faster still, but would dirty a page for each customer at every
-save. That day took 2.2 GB on disk, from 858 kB of agreed bytes a minute. Nothing is compressed.
+save. That day took 2.2 GB on disk, from 858 kB of agreed bytes a minute.
+
+## Compression
+
+Those figures are from before compression. A real minute of the 1 M records a second above was 3.42 MB, which is
+150 GB a month on each replica. The `zstd` program made it 2.04 MB at level 1 (43 ms), 1.72 MB at level 3 (62 ms)
+and 1.56 MB at level 9 (156 ms). The summary in a minute is now compressed at level 3.

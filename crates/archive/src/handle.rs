@@ -139,16 +139,16 @@ impl Archive {
             let (superseded, inputs) = (view.inventory.superseded.contains(&start), self.inputs.clone());
             self.query(respond, move || {
                 let read = store.read(start).inspect_err(|_| drop(inputs.try_send(Input::Suspect(start))));
-                Ok(Reply::Part(read?.1.into_part(true, superseded)))
+                read?.1.into_part(true, superseded).map(Reply::Part)
             });
         } else if view.saved_elsewhere.contains(&start) {
             respond(unavailable("the replica has yet to fetch that minute"));
         } else if let Some(value) = view.unsaved.get(&start).cloned() {
             self.query(respond, move || {
-                Ok(Reply::Part(Minute::decode(start, &value)?.into_part(false, false)))
+                Minute::decode(start, &value)?.into_part(false, false).map(Reply::Part)
             });
         } else if let Some(draft) = recent() {
-            self.query(respond, move || Ok(Reply::Part(Minute::render(&draft)?.into_part(false, false))));
+            self.query(respond, move || Minute::render(&draft)?.into_part(false, false).map(Reply::Part));
         } else if view.unsaved_elsewhere.contains(&start) || view.may_lack(start) {
             respond(unavailable("only another replica can have that minute"));
         } else {

@@ -16,6 +16,8 @@ use crate::sealed::{seal, unseal};
 
 /// How many windows are decoded at once, which bounds the memory that adding them up takes.
 const SECONDS_AT_ONCE: usize = 6;
+/// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
+const COMPRESSION: i32 = 3;
 
 /// The windows of a minute, as one replica has them.
 #[derive(Clone, Debug)]
@@ -38,6 +40,7 @@ pub(crate) struct Minute {
     pub(crate) shards: ShardId,
     pub(crate) merit: Merit,
     pub(crate) peaks: Vec<Peak>,
+    /// An encoded summary, compressed.
     summary: Bytes,
 }
 
@@ -102,7 +105,9 @@ impl Minute {
                 complete_seconds: complete_seconds as u8,
             },
             peaks: peaks.into_values().collect(),
-            summary: sum.for_archive().encode(),
+            summary: zstd::encode_all(&*sum.for_archive().encode(), COMPRESSION)
+                .expect("writing to memory cannot fail")
+                .into(),
         })
     }
 
@@ -116,12 +121,17 @@ impl Minute {
         if minute.start == start { Ok(minute) } else { Err(Error::Damaged) }
     }
 
-    pub(crate) fn summary(&self) -> Result<Summary, Error> {
-        Summary::decode(&self.summary).map_err(|_| Error::Damaged)
+    fn encoded_summary(&self) -> Result<Bytes, Error> {
+        zstd::decode_all(&*self.summary).map(Bytes::from).map_err(|_| Error::Damaged)
     }
 
-    pub(crate) fn into_part(self, saved: bool, superseded: bool) -> Part {
-        let Self { status, missing, revised, shards, summary, .. } = self;
-        Part { status, missing, revised, saved, superseded, shards, summary }
+    pub(crate) fn summary(&self) -> Result<Summary, Error> {
+        Summary::decode(&self.encoded_summary()?).map_err(|_| Error::Damaged)
+    }
+
+    pub(crate) fn into_part(self, saved: bool, superseded: bool) -> Result<Part, Error> {
+        let summary = self.encoded_summary()?;
+        let Self { status, missing, revised, shards, .. } = self;
+        Ok(Part { status, missing, revised, saved, superseded, shards, summary })
     }
 }
