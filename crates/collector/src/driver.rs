@@ -107,7 +107,7 @@ impl<S: Socket> Driver<S> {
                     Input::Down(_) | Input::Message(..) => {}
                 },
                 written = self.saver.written() => if let Err(error) = written {
-                    tracing::error!(%error, "cannot save templates or spool deltas; detection goes on");
+                    tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
                     self.metrics.disk_errors.inc();
                     self.saver.handle_failure(&mut self.outbox, clock.instant());
                 },

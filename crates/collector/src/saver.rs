@@ -6,12 +6,12 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use floodwall_model::{Instant, Time};
-use floodwall_node::Disk;
+use floodwall_node::{Disk, DiskError};
 use floodwall_wire::Message;
 
 use crate::collector::{Collector, Learned, Moment};
 use crate::outbox::{Outbox, SpoolChanges};
-use crate::store::{Saved, Store, StoreError};
+use crate::store::{Saved, Store};
 
 const BETWEEN_WRITES: Duration = Duration::from_millis(250);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -20,7 +20,7 @@ const LEARNED_LASTS_MS: i64 = 3_600_000;
 /// They are saved this often even if unchanged, to show that they are current.
 const LEARNED_RENEWED_MS: i64 = 600_000;
 
-type Write = Pin<Box<dyn Future<Output = Result<Store, StoreError>> + Send>>;
+type Write = Pin<Box<dyn Future<Output = Result<Store, DiskError>> + Send>>;
 
 pub(crate) struct Saver {
     disk: Disk,
@@ -35,10 +35,10 @@ pub(crate) struct Saver {
 impl Saver {
     /// Puts the spool back in `outbox`, and returns what had been learned.
     pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Learned) {
-        let (store, saved) = match async { Store::open(&disk).await?.load(&disk).await }.await {
+        let (store, saved) = match Store::load(&disk).await {
             Ok((store, saved)) => (Some(store), saved),
             Err(error) => {
-                tracing::error!(%error, "starting without saved templates or spooled deltas");
+                tracing::error!(?error, "starting without saved templates or spooled deltas");
                 (None, Saved::default())
             }
         };
@@ -96,7 +96,7 @@ impl Saver {
     }
 
     /// Completes when the write in progress does. Dropping the future loses nothing.
-    pub(crate) async fn written(&mut self) -> Result<(), StoreError> {
+    pub(crate) async fn written(&mut self) -> Result<(), DiskError> {
         let Some(write) = &mut self.write else { return std::future::pending().await };
         let result = write.await;
         self.write = None;

@@ -11,20 +11,13 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableErro
 
 use crate::outbox::{DeltaId, SpoolChanges};
 
+const NAME: &str = "collector";
 /// The version of the tables below, and of what is encoded in them. Spooled deltas are in the wire format.
 const FORMAT: u32 = 100 * floodwall_wire::VERSION + 1;
 /// When it was saved, and the postcard form of what was learned.
 const LEARNED: TableDefinition<(), (i64, &[u8])> = TableDefinition::new("learned");
 /// Shard, incarnation and sequence number; and the frame.
 const SPOOL: TableDefinition<(u16, u64, u64), &[u8]> = TableDefinition::new("spool");
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum StoreError {
-    #[error(transparent)]
-    Open(#[from] DiskError),
-    #[error("the collector's database failed: {0}")]
-    Database(#[from] redb::Error),
-}
 
 /// What an earlier incarnation left.
 #[derive(Default)]
@@ -37,12 +30,24 @@ pub(crate) struct Saved {
 pub(crate) struct Store(Arc<Database>);
 
 impl Store {
-    pub(crate) async fn open(disk: &Disk) -> Result<Self, StoreError> {
-        Ok(Self(disk.open("collector", FORMAT).await?))
+    pub(crate) async fn open(disk: &Disk) -> Result<Self, DiskError> {
+        Ok(Self(disk.open(NAME, FORMAT).await?))
     }
 
-    pub(crate) async fn load(self, disk: &Disk) -> Result<(Self, Saved), StoreError> {
-        Ok(disk.offload(move || self.read().map(|saved| (self, saved))).await?)
+    /// Opens and reads it. A damaged file, as a copy from a running node can be, counts as a wiped one.
+    pub(crate) async fn load(disk: &Disk) -> Result<(Self, Saved), DiskError> {
+        let load = || async {
+            let store = Self::open(disk).await?;
+            disk.offload(move || store.read().map(|saved| (store, saved))).await.map_err(failed)
+        };
+        match load().await {
+            Err(error) if error.is_damage() => {
+                tracing::error!(?error, "the collector's database is damaged; setting it aside");
+                disk.set_aside(NAME).await?;
+                load().await
+            }
+            loaded => loaded,
+        }
     }
 
     pub(crate) async fn save(
@@ -50,8 +55,8 @@ impl Store {
         disk: &Disk,
         learned: Option<(Time, Vec<u8>)>,
         spool: SpoolChanges,
-    ) -> Result<Self, StoreError> {
-        Ok(disk.offload(move || self.write(learned, spool).map(|()| self)).await?)
+    ) -> Result<Self, DiskError> {
+        disk.offload(move || self.write(learned, spool).map(|()| self)).await.map_err(failed)
     }
 
     fn read(&self) -> Result<Saved, redb::Error> {
@@ -90,4 +95,8 @@ impl Store {
         }
         Ok(transaction.commit()?)
     }
+}
+
+fn failed(source: redb::Error) -> DiskError {
+    DiskError::Database { name: NAME.into(), source }
 }
