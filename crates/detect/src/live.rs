@@ -1,6 +1,7 @@
 //! The part of a window that is still kept entry by entry.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::hint::black_box;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -30,22 +31,24 @@ pub(crate) struct Watch {
     pub(crate) alarmed: bool,
     /// Entries came since it was last judged.
     pub(crate) changed: bool,
-    /// When it was first over its limit, while narrower targets might still explain that.
-    pub(crate) doubted_since: Option<Time>,
 }
 
-/// One row's part of one subnet.
+/// One row's part of one subnet. What merging an IPv4 entry needs is in the first cache line.
 #[derive(Debug)]
+#[repr(C, align(64))]
 pub(crate) struct Cell {
-    pub(crate) log: Log,
-    pub(crate) hosts: HostRooms,
     pub(crate) watch: Watch,
     host_scale: Scale,
-    has_class_limits: bool,
-    wide: Option<u32>,
+    /// The place of its row in `Live::rows`, or `NARROW`.
+    wide: u32,
+    pub(crate) hosts: HostRooms,
+    pub(crate) log: Log,
     pub(crate) row: RowId,
     pub(crate) target: IpNet,
 }
+
+/// The cell is its row's only one.
+const NARROW: u32 = u32::MAX;
 
 /// A row of several subnets.
 #[derive(Debug)]
@@ -56,6 +59,14 @@ pub(crate) struct WideRow {
     pub(crate) cells: Vec<u32>,
 }
 
+/// An entry of a block with its cell, for which its row's number stands in at first.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    entry: u32,
+    cell: u32,
+    bucket: u8,
+}
+
 pub(crate) struct Live {
     pub(crate) plan: Arc<Plan>,
     pub(crate) cells: Vec<Cell>,
@@ -63,12 +74,15 @@ pub(crate) struct Live {
     cell_places: HashMap<(RowId, u64), u32, FixedState>,
     row_places: HashMap<RowId, u32, FixedState>,
     pub(crate) alarms: Vec<Unit>,
+    /// When each unit was first over its limit while narrower targets might still explain that.
+    pub(crate) doubted_since: BTreeMap<Unit, Time>,
+    has_class_limits: bool,
     pub(crate) entries: usize,
 }
 
 impl Watch {
     fn new(scale: Scale) -> Self {
-        Self { scale, room: Room::default(), alarmed: false, changed: false, doubted_since: None }
+        Self { scale, room: Room::default(), alarmed: false, changed: false }
     }
 
     /// Takes traffic off the room. True if that raises the alarm, as it also does if a host had no room.
@@ -91,6 +105,8 @@ impl Live {
             cell_places,
             row_places,
             alarms: Vec::new(),
+            doubted_since: BTreeMap::new(),
+            has_class_limits: false,
             entries: 0,
         }
     }
@@ -111,6 +127,7 @@ impl Live {
             (row.watch, row.total) = (Watch::new(row.watch.scale), Volume::ZERO);
         }
         self.alarms.clear();
+        self.doubted_since.clear();
         self.entries = 0;
         Some(self)
     }
@@ -131,36 +148,45 @@ impl Live {
     }
 
     /// Appends entries. Those for addresses that this plan gives to no customer are left out.
-    ///
-    /// The steps run one after another over the whole block, so that the cache misses of each overlap.
-    pub(crate) fn append(&mut self, entries: &[Entry], origin: Origin, places: &mut Vec<Option<u32>>) {
-        places.clear();
-        places.extend(entries.iter().map(|entry| self.plan.customers.owner(entry.address)));
-        for (entry, place) in entries.iter().zip(places.iter_mut()) {
-            *place = place.map(|row| match self.cell_places.get(&(row, subnet_key(entry.address))) {
-                Some(place) => *place,
-                None => self.add_cell(row, entry.address),
-            });
-        }
-        for (entry, place) in entries.iter().zip(places.iter()) {
-            let Some(place) = *place else { continue };
-            let bucket = bucket_of(entry.address);
-            self.cells[place as usize].log.push(entry, bucket, origin);
-            self.take_room(place, entry, bucket, entry.tally.count.volume());
+    pub(crate) fn append(&mut self, entries: &[Entry], origin: Origin, places: &mut Vec<Place>) {
+        self.locate(entries, places);
+        for Place { entry, cell, bucket } in places.iter().copied() {
+            let entry = &entries[entry as usize];
+            self.cells[cell as usize].log.push(entry, bucket, origin);
+            self.take_room(cell, entry, bucket, entry.tally.count.volume());
         }
         self.entries += entries.len();
     }
 
     /// Takes off the room for entries of the second before, since the spans that end in this one cover it.
-    pub(crate) fn note_earlier(&mut self, entries: &[Entry]) {
-        for entry in entries {
-            let Some(row) = self.plan.customers.owner(entry.address) else { continue };
-            let place = match self.cell_places.get(&(row, subnet_key(entry.address))) {
-                Some(place) => *place,
-                None => self.add_cell(row, entry.address),
-            };
-            self.take_room(place, entry, bucket_of(entry.address), Volume::ZERO);
+    pub(crate) fn note_earlier(&mut self, entries: &[Entry], places: &mut Vec<Place>) {
+        self.locate(entries, places);
+        for Place { entry, cell, bucket } in places.iter().copied() {
+            self.take_room(cell, &entries[entry as usize], bucket, Volume::ZERO);
         }
+    }
+
+    /// Finds each entry's cell, and brings what merging will touch into the cache.
+    ///
+    /// Nearly every entry misses the cache several times, each miss waiting for the last. Short loops over the
+    /// whole block, a step at a time, let the processor wait for dozens of misses at once.
+    fn locate(&mut self, entries: &[Entry], places: &mut Vec<Place>) {
+        places.clear();
+        for (index, entry) in (0..).zip(entries) {
+            let row = self.plan.customers.owner(entry.address);
+            places.extend(row.map(|row| Place { entry: index, cell: row, bucket: bucket_of(entry.address) }));
+        }
+        for place in places.iter_mut() {
+            let (row, address) = (place.cell, entries[place.entry as usize].address);
+            place.cell = match self.cell_places.get(&(row, subnet_key(address))) {
+                Some(cell) => *cell,
+                None => self.add_cell(row, address),
+            };
+        }
+        let cells = || places.iter().map(|place| (&self.cells[place.cell as usize], place.bucket));
+        black_box(cells().fold(0, |sum, (cell, _)| sum ^ cell.wide));
+        black_box(cells().fold(0, |sum, (cell, _)| sum ^ cell.log.touch()));
+        black_box(cells().fold(0, |sum, (cell, bucket)| sum ^ cell.hosts.touch(bucket)));
     }
 
     #[inline]
@@ -170,14 +196,14 @@ impl Live {
         }
         let (cell, volume) = (&mut self.cells[place as usize], entry.tally.count.volume());
         let by_class =
-            if cell.has_class_limits { &self.plan.customers.row(cell.row).limits.by_class[..] } else { &[] };
+            if self.has_class_limits { &self.plan.customers.row(cell.row).limits.by_class[..] } else { &[] };
         let host_load = cell.host_scale.host_load(by_class, entry.kind.class(), volume);
         let host_had_room = !entry.listed || cell.hosts.take(bucket, host_load);
         if cell.watch.take(volume, host_had_room) {
             self.alarms.push(Unit::Cell(place));
         }
-        if let Some(place) = cell.wide {
-            let row = &mut self.rows[place as usize];
+        let place = cell.wide;
+        if let Some(row) = self.rows.get_mut(place as usize) {
             row.total += counted;
             if row.watch.take(volume, true) {
                 self.alarms.push(Unit::Row(place));
@@ -198,13 +224,13 @@ impl Live {
             self.rows[wide as usize].cells.push(place);
             wide
         });
+        self.has_class_limits |= !row.limits.by_class.is_empty();
         self.cells.push(Cell {
             log: Log::default(),
             hosts: HostRooms::default(),
             watch: Watch::new(Scale::of(row.limit(target))),
             host_scale: Scale::of(host_limit(row)),
-            has_class_limits: !row.limits.by_class.is_empty(),
-            wide,
+            wide: wide.unwrap_or(NARROW),
             row: id,
             target,
         });

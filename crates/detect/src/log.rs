@@ -57,6 +57,7 @@ const LISTED: u8 = 1 << 6;
 const LARGE: u8 = 1 << 7;
 
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Log {
     packed: Vec<Packed>,
     /// Each entry's address, in an IPv6 subnet.
@@ -68,6 +69,12 @@ pub(crate) struct Log {
 impl Log {
     pub(crate) fn len(&self) -> usize {
         self.packed.len()
+    }
+
+    /// Reads from the end of the log, to bring it into the cache.
+    #[inline]
+    pub(crate) fn touch(&self) -> u8 {
+        self.packed.last().map_or(0, |packed| packed.flags)
     }
 
     #[inline]

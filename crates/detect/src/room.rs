@@ -76,6 +76,12 @@ impl HostRooms {
         }
     }
 
+    /// Reads a host's room, to bring it into the cache.
+    #[inline]
+    pub(crate) fn touch(&self, bucket: u8) -> u16 {
+        self.each.as_ref().map_or(0, |each| each[usize::from(bucket)].0)
+    }
+
     pub(crate) fn share(&mut self, room: Room) {
         *self = Self { shared: room, each: None };
     }

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 
 use crate::compact::summarise;
 use crate::judge::{Findings, Hosts, Judge, Rules};
-use crate::live::{Live, Unit};
+use crate::live::{Live, Place, Unit};
 use crate::log::Origin;
 use crate::profile::JUDGED;
 use crate::reading::{Seen, read};
@@ -58,7 +58,7 @@ pub struct Traffic {
     seen_through: Time,
     now: Time,
     entries: Vec<Entry>,
-    places: Vec<Option<u32>>,
+    places: Vec<Place>,
 }
 
 impl Traffic {
@@ -117,7 +117,7 @@ impl Traffic {
         self.touched.push(block.epoch);
         let next = block.epoch.saturating_add(1);
         if let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut()) {
-            live.note_earlier(&self.entries);
+            live.note_earlier(&self.entries, &mut self.places);
             self.touched.push(next);
         }
         Ok(self.entries.len())
@@ -160,17 +160,18 @@ impl Traffic {
         let Some(live) = self.windows.get(&epoch).and_then(|window| window.live.as_ref()) else {
             return Vec::new();
         };
+        let doubted_since = live.doubted_since.get(&unit).copied();
         let mut rooms = [Room::default(); BUCKETS];
         let (room, hosts, found) = match unit {
             Unit::Cell(place) => {
                 let cell = &live.cells[place as usize];
-                let mut judge = self.judge_for(&live.plan, cell.row, epoch, cell.watch.doubted_since);
+                let mut judge = self.judge_for(&live.plan, cell.row, epoch, doubted_since);
                 let (room, hosts) = judge.cell(cell.target, &mut rooms);
                 (room, Some((place, hosts)), judge.found)
             }
             Unit::Row(place) => {
                 let row = &live.rows[place as usize];
-                let mut judge = self.judge_for(&live.plan, row.row, epoch, row.watch.doubted_since);
+                let mut judge = self.judge_for(&live.plan, row.row, epoch, doubted_since);
                 (judge.row(), None, judge.found)
             }
         };
@@ -184,7 +185,7 @@ impl Traffic {
         let watch = live.watch_mut(unit);
         (watch.room, watch.alarmed, watch.changed) = (room, false, false);
         if found.doubted {
-            watch.doubted_since.get_or_insert(self.now);
+            live.doubted_since.entry(unit).or_insert(self.now);
         }
         if found.muted {
             let doubted = found.doubted && self.now.ms_since(window.newest) < EVIDENCE_MS;

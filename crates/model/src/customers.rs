@@ -3,6 +3,8 @@
 //! Nested prefixes are flattened into disjoint ranges, so the longest match is a search in one sorted array.
 
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -70,11 +72,13 @@ pub fn subnet_key(address: IpAddr) -> u64 {
 }
 
 /// The customer file, indexed for the longest match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<Row>", into = "Vec<Row>")]
 pub struct Customers {
     rows: Vec<Row>,
     v4: Ranges<u32>,
+    /// Made at the first lookup, which many nodes never do.
+    v4_index: OnceLock<SubnetIndex>,
     v6: Ranges<u128>,
 }
 
@@ -92,8 +96,12 @@ impl Customers {
     #[inline]
     pub fn owner(&self, address: IpAddr) -> Option<RowId> {
         match address {
-            IpAddr::V4(address) => self.v4.owner(address.to_bits()),
-            IpAddr::V6(address) => self.v6.owner(address.to_bits()),
+            IpAddr::V4(address) => {
+                let candidates =
+                    self.v4_index.get_or_init(|| SubnetIndex::of(&self.v4.starts)).ranges(address.to_bits());
+                self.v4.owner(address.to_bits(), candidates)
+            }
+            IpAddr::V6(address) => self.v6.owner(address.to_bits(), 0..=self.v6.starts.len() - 1),
         }
     }
 
@@ -112,6 +120,14 @@ impl Customers {
     }
 }
 
+impl PartialEq for Customers {
+    fn eq(&self, other: &Self) -> bool {
+        self.rows == other.rows
+    }
+}
+
+impl Eq for Customers {}
+
 impl From<Vec<Row>> for Customers {
     /// The rows' prefixes must be distinct and have no host bits set.
     fn from(mut rows: Vec<Row>) -> Self {
@@ -127,7 +143,7 @@ impl From<Vec<Row>> for Customers {
                 }
             }
         }
-        Self { rows, v4: Ranges::flatten(v4), v6: Ranges::flatten(v6) }
+        Self { rows, v4: Ranges::flatten(v4), v4_index: OnceLock::new(), v6: Ranges::flatten(v6) }
     }
 }
 
@@ -138,7 +154,7 @@ impl From<Customers> for Vec<Row> {
 }
 
 /// `owners[i]` owns the addresses from `starts[i]` up to the next start. The first start is zero.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 struct Ranges<K> {
     starts: Vec<K>,
     owners: Vec<RowId>,
@@ -173,10 +189,52 @@ impl<K: Copy + Default + Ord> Ranges<K> {
         self.owners.push(owner);
     }
 
+    /// `candidates` are the ranges among which the address is known to be.
     #[inline]
-    fn owner(&self, address: K) -> Option<RowId> {
-        let owner = self.owners[self.starts.partition_point(|start| *start <= address) - 1];
+    fn owner(&self, address: K, candidates: RangeInclusive<usize>) -> Option<RowId> {
+        let (first, last) = candidates.into_inner();
+        let owner =
+            self.owners[first + self.starts[first + 1..last + 1].partition_point(|start| *start <= address)];
         (owner != NO_ROW).then_some(owner)
+    }
+}
+
+/// Narrows the search for an IPv4 address to the ranges of its /16, or of its /24 where the /16 has many.
+#[derive(Clone, Debug)]
+struct SubnetIndex {
+    /// For each /16, the range of its first address, and where its /24s start in `subnets`, if they are there.
+    blocks: Vec<(u32, Option<u32>)>,
+    /// The range of the first address of each /24 of a block, and of the next block.
+    subnets: Vec<u32>,
+}
+
+impl SubnetIndex {
+    const MANY_RANGES: u32 = 32;
+
+    fn of(starts: &[u32]) -> Self {
+        let range_of = |address: u64| starts.partition_point(|start| u64::from(*start) <= address) as u32 - 1;
+        let mut subnets = Vec::new();
+        let block = |block: u64| {
+            let (first, next) = (range_of(block << 16), range_of((block + 1) << 16));
+            let place = (next - first > Self::MANY_RANGES).then(|| {
+                subnets.extend((0..=256).map(|subnet| range_of((block << 16) + (subnet << 8))));
+                subnets.len() as u32 - 257
+            });
+            (first, place)
+        };
+        Self { blocks: (0..=1 << 16).map(block).collect(), subnets }
+    }
+
+    #[inline]
+    fn ranges(&self, address: u32) -> RangeInclusive<usize> {
+        let block = (address >> 16) as usize;
+        match self.blocks[block] {
+            (first, None) => first as usize..=self.blocks[block + 1].0 as usize,
+            (_, Some(place)) => {
+                let subnet = (place + (address >> 8 & 0xff)) as usize;
+                self.subnets[subnet] as usize..=self.subnets[subnet + 1] as usize
+            }
+        }
     }
 }
 
@@ -210,6 +268,17 @@ mod tests {
         assert_eq!(pps("10.0.0.0/25", "10.0.0.1/32"), 300);
         assert_eq!(pps("10.0.0.0/25", "10.0.0.0/25"), 200);
         assert_eq!(pps("10.0.0.0/16", "10.0.0.0/16"), 400);
+    }
+
+    #[test]
+    fn a_crowded_block_gives_the_same_owners_as_a_search_of_the_rows() {
+        let address = |offset: u32| IpAddr::from(Ipv4Addr::from_bits(0x0a00_ff00 + offset));
+        let hosts = (0..70_000).step_by(255).map(|offset| address(offset).into());
+        let nets = hosts.chain(["10.0.0.0/15", "10.1.3.0/24"].map(|net| net.parse().unwrap()));
+        let customers = Customers::from(nets.map(row).collect::<Vec<_>>());
+        for address in (0..70_000).map(address) {
+            assert_eq!(customers.owner(address), customers.covering(address.into()), "{address}");
+        }
     }
 
     proptest! {

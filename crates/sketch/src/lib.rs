@@ -9,6 +9,7 @@ mod block;
 mod entry;
 mod gate;
 mod hold;
+mod lanes;
 mod sample;
 mod sketcher;
 mod summary;
