@@ -145,6 +145,7 @@ impl Driver {
         };
         match request {
             Request::Latest => respond(self.replica.latest(now)),
+            Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::Window(epoch) => respond(self.replica.window(epoch, now)),
             Request::Minute(start) => self.archive.minute(start, || self.replica.draft(start, now), respond),
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use floodwall_archive::Draft;
 use floodwall_model::{Epoch, Missing, MissingKind, Time};
-use floodwall_wire::query::{Part, Reply};
+use floodwall_wire::query::{Part, Reply, Standing};
 
 use crate::{Now, Output, Replica, minute_of};
 
@@ -27,6 +27,13 @@ impl Replica {
     }
 
     pub fn window(&mut self, epoch: Epoch, now: Now) -> Reply {
+        match self.standing(epoch, now) {
+            Reply::Standing(standing) => Reply::Part(standing.into_part(self.windows.summary(epoch))),
+            excuse => excuse,
+        }
+    }
+
+    pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {
         if !self.is_caught_up() {
             return unavailable("the replica is catching up");
         }
@@ -37,8 +44,8 @@ impl Replica {
             self.windows.open(epoch, now);
         }
         self.judge(epoch..=epoch, now);
-        if let Some(part) = self.part(epoch) {
-            return Reply::Part(part);
+        if let Some(standing) = self.standing_of(epoch) {
+            return Reply::Standing(standing);
         }
         let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();
         if self.windows.has_room_for(epoch, now)
@@ -50,17 +57,19 @@ impl Replica {
     }
 
     fn part(&mut self, epoch: Epoch) -> Option<Part> {
+        Some(self.standing_of(epoch)?.into_part(self.windows.summary(epoch)))
+    }
+
+    fn standing_of(&self, epoch: Epoch) -> Option<Standing> {
         let window = self.windows.ledgers.get(&epoch)?;
         let lacks = window.lacks.iter().filter(|lack| window.is_missing(lack));
         let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
-        Some(Part {
+        Some(Standing {
             status: window.status,
             missing: missing.into_iter().collect(),
             revised: window.revised,
-            saved: false,
-            superseded: false,
             shards: self.plans.at(epoch).shards,
-            summary: self.windows.summary(epoch),
+            total: self.windows.total(epoch),
         })
     }
 

@@ -157,6 +157,13 @@ impl Windows {
         }
     }
 
+    pub(crate) fn total(&self, epoch: Epoch) -> Count {
+        match self.ledgers.get(&epoch) {
+            Some(window) if window.copied.is_some() => self.copies.total(epoch),
+            _ => self.live.total(epoch),
+        }
+    }
+
     /// Lets the counts of a window that has left `open` be compacted.
     pub(crate) fn settle(&mut self, epoch: Epoch) {
         self.live.settle(epoch);

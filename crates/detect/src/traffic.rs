@@ -228,6 +228,11 @@ impl Traffic {
         row.map_or_else(Seen::default, |row| read(&mut self.judge_for(plan, row, epoch, None), target))
     }
 
+    /// The total of a window's [`Summary`], without the work of making it.
+    pub fn total(&self, epoch: Epoch) -> Count {
+        self.windows.get(&epoch).map_or(Count::ZERO, |window| window.total)
+    }
+
     /// A window's encoded [`Summary`], which is empty if nothing was merged.
     pub fn summary(&mut self, epoch: Epoch) -> Bytes {
         match self.windows.get_mut(&epoch) {

@@ -18,6 +18,8 @@ pub struct Query {
 pub enum Request {
     /// The newest ended second for which the replica has heard from a collector.
     Latest,
+    /// A window's status and total. It costs a replica nothing, where its summary can cost tens of milliseconds.
+    Standing(Epoch),
     Window(Epoch),
     Minute(Epoch),
     /// A subject's traffic in each saved minute that starts in `from..to`.
@@ -54,6 +56,7 @@ pub struct Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Latest(Epoch),
+    Standing(Standing),
     Part(Part),
     /// Oldest first. A minute that is not saved has no point.
     Series(Vec<Point>),
@@ -72,6 +75,23 @@ pub enum Status {
     /// The bound holds.
     Complete,
     Partial,
+}
+
+/// How one shard's part of a window stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub status: Status,
+    pub missing: Vec<Missing>,
+    pub revised: bool,
+    pub shards: ShardId,
+    pub total: Count,
+}
+
+impl Standing {
+    pub fn into_part(self, summary: Bytes) -> Part {
+        let Self { status, missing, revised, shards, .. } = self;
+        Part { status, missing, revised, saved: false, superseded: false, shards, summary }
+    }
 }
 
 /// One shard's part of a window or a minute.

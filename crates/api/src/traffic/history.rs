@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Protocol, ShardId};
 pub use floodwall_wire::query::Peak;
@@ -10,8 +11,10 @@ use floodwall_wire::query::{self, Reply, Request, Subject};
 use futures_util::future::try_join_all;
 
 use super::view::{as_json, combined};
-use super::{Aggregators, Merit, Point, Series, Traffic};
+use super::{Aggregators, Approach, Merit, Point, Series, Traffic};
 use crate::Error;
+
+const PATIENCE: Duration = Duration::from_millis(300);
 
 impl<A: Aggregators> Traffic<A> {
     /// A point for each minute that starts in `epochs`, with a row for each protocol.
@@ -58,8 +61,9 @@ impl<A: Aggregators> Traffic<A> {
         judge: impl Fn(Reply) -> Option<(Merit, Vec<T>)> + Copy,
     ) -> Result<Vec<T>, Error> {
         let shards: Range<ShardId> = 0..self.replicas.plans()?.newest().shards;
-        let answers = try_join_all(shards.map(|shard| self.replicas.ask(shard, request, judge))).await?;
-        Ok(answers.into_iter().flatten().flatten().collect())
+        let approach = Approach::OneFirst { patience: PATIENCE, replica: None };
+        let ask = |shard| self.replicas.ask(shard, request, approach.clone(), judge);
+        Ok(try_join_all(shards.map(ask)).await?.into_iter().flatten().flat_map(|(items, _)| items).collect())
     }
 }
 

@@ -1,10 +1,13 @@
 //! Gets each shard's best answer from its replicas.
 //!
-//! The replica that last gave a good answer is asked alone, because answers are large and the quickest
-//! replica is usually the nearest. The other two are asked as soon as it is slow or its answer might be
-//! bettered. Once there is some answer, the rest get a short grace; a replica that lets that pass is not
-//! waited for again for a while, so a paused process costs one query some time and the next ones none.
+//! A cheap question goes to all three at once. A costly one goes to one, and to the others only if that one is
+//! slow or its answer might be bettered: a replica does not detect floods while it summarises a window, so
+//! they must not all do so together. For the same reason every controller prefers the same replica.
+//!
+//! Once there is some answer, the rest get a short grace. A replica that lets that pass is not waited for
+//! again for a while, so a paused process costs one query some time and the next ones none.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -13,11 +16,10 @@ use floodwall_model::{NodeName, Plans, ShardId, Time};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
 
-const HEDGE_AFTER: Duration = Duration::from_millis(30);
 /// Enough for a round trip between sites.
 const GRACE: Duration = Duration::from_millis(200);
 const SLOW_FOR: Duration = Duration::from_secs(3);
@@ -41,95 +43,119 @@ pub(super) enum Merit {
     Enough,
 }
 
+/// Whom to ask first, and how long to wait before asking the rest.
+#[derive(Clone, Debug)]
+pub(super) enum Approach {
+    AllAtOnce,
+    OneFirst { patience: Duration, replica: Option<NodeName> },
+}
+
 pub(super) struct Replicas<A> {
     pub(super) aggregators: A,
-    favourites: Mutex<BTreeMap<ShardId, NodeName>>,
     slow_until: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 impl<A: Aggregators> Replicas<A> {
     pub(super) fn new(aggregators: A) -> Self {
-        Self { aggregators, favourites: Mutex::default(), slow_until: Mutex::default() }
+        Self { aggregators, slow_until: Mutex::default() }
     }
 
     pub(super) fn plans(&self) -> Result<Plans, Error> {
         self.aggregators.plans().ok_or_else(Error::catching_up)
     }
 
-    /// The best answer of a shard's replicas. `judge` picks the answer out of a reply, with its merit.
+    /// The best answer of a shard's replicas, and whose it is. `judge` picks the answer out of a reply.
     ///
     /// `None` means that a majority has no such thing: a lone replica may lack what the other two hold.
     pub(super) async fn ask<T>(
         &self,
         shard: ShardId,
         request: &Request,
+        approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
-    ) -> Result<Option<T>, Error> {
-        let mut unasked = self.in_order(shard)?;
-        let majority = unasked.len() / 2 + 1;
-        let mut silent = unasked.clone();
-        let ask = |name: NodeName| async {
-            (self.aggregators.ask(&name, request.clone(), GIVE_UP_AFTER).await, name)
-        };
-        let mut asked: FuturesUnordered<_> = unasked.pop().map(ask).into_iter().collect();
-        let mut next = timeout(HEDGE_AFTER, asked.next()).await.ok().flatten();
-        let (mut best, mut lacking, mut excuses) = (None::<(Merit, T, NodeName)>, 0, Vec::new());
+    ) -> Result<Option<(T, NodeName)>, Error> {
+        let mut silent: Vec<_> = self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
+        let mut heard = Heard { best: None, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
+        let ask = |name: NodeName| async { (self.aggregators.ask(&name, request.clone(), GIVE_UP_AFTER).await, name) };
+        let (mut asked, mut unasked) = (FuturesUnordered::new(), silent.clone());
+        let mut next = None;
+        if let Approach::OneFirst { patience, replica } = approach {
+            unasked.sort_by_key(|name| (replica.as_ref() == Some(name), !self.is_slow(name), Reverse(name.clone())));
+            let first = unasked.pop();
+            asked.extend(first.clone().map(ask));
+            next = self.next_by(Instant::now() + patience, &mut asked, first.as_slice()).await;
+        }
         let mut deadline = None;
         loop {
             if let Some((reply, name)) = next {
                 silent.retain(|other| *other != name);
-                match reply {
-                    Reply::NotFound => lacking += 1,
-                    Reply::Unavailable(why) => excuses.push(format!("{name}: {why}")),
-                    reply => {
-                        let better = judge(reply).filter(|new| best.as_ref().is_none_or(|old| new.0 > old.0));
-                        best = better.map(|(merit, answer)| (merit, answer, name)).or(best);
-                    }
-                }
+                heard.handle(name, reply, &judge);
             }
-            let answered = best.is_some() || lacking >= majority;
-            if matches!(best, Some((Merit::Enough, ..)))
-                || silent.iter().all(|name| answered && self.is_slow(name))
-            {
+            if heard.is_enough() || silent.iter().all(|name| heard.is_answered() && self.is_slow(name)) {
                 break;
             }
             asked.extend(unasked.drain(..).map(ask));
-            next = if answered {
-                let deadline = *deadline.get_or_insert_with(|| Instant::now() + GRACE);
-                let Ok(next) = timeout_at(deadline, asked.next()).await else {
-                    self.mark_slow(silent);
-                    break;
-                };
-                next
-            } else {
-                asked.next().await
+            next = match heard.is_answered().then(|| *deadline.get_or_insert_with(|| Instant::now() + GRACE)) {
+                Some(deadline) => self.next_by(deadline, &mut asked, &silent).await,
+                None => asked.next().await,
             };
-        }
-        match best {
-            Some((_, answer, name)) => {
-                self.favourites.lock().unwrap().insert(shard, name);
-                Ok(Some(answer))
+            if next.is_none() {
+                break;
             }
-            None if lacking >= majority => Ok(None),
-            None => Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", excuses.join("; ")))),
+        }
+        match heard.best {
+            Some((_, Reverse(name), answer)) => Ok(Some((answer, name))),
+            None if heard.is_answered() => Ok(None),
+            None => Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", heard.excuses.join("; ")))),
         }
     }
 
-    /// A shard's replicas, with the one to ask first at the end.
-    fn in_order(&self, shard: ShardId) -> Result<Vec<NodeName>, Error> {
-        let mut names: Vec<_> =
-            self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
-        let favourite = self.favourites.lock().unwrap().get(&shard).cloned();
-        names.sort_by_key(|name| favourite.as_ref() == Some(name));
-        Ok(names)
+    /// The next reply, unless the deadline comes first. Then the replicas that were `awaited` are slow.
+    async fn next_by<F: Future>(
+        &self,
+        deadline: Instant,
+        asked: &mut FuturesUnordered<F>,
+        awaited: &[NodeName],
+    ) -> Option<F::Output> {
+        timeout_at(deadline, asked.next()).await.unwrap_or_else(|_| {
+            let until = Instant::now() + SLOW_FOR;
+            self.slow_until.lock().unwrap().extend(awaited.iter().map(|name| (name.clone(), until)));
+            None
+        })
     }
 
     fn is_slow(&self, name: &NodeName) -> bool {
         self.slow_until.lock().unwrap().get(name).is_some_and(|until| Instant::now() < *until)
     }
+}
 
-    fn mark_slow(&self, names: Vec<NodeName>) {
-        let until = Instant::now() + SLOW_FOR;
-        self.slow_until.lock().unwrap().extend(names.into_iter().map(|name| (name, until)));
+/// The replies so far.
+struct Heard<T> {
+    /// Of equal answers, that of the first replica by name.
+    best: Option<(Merit, Reverse<NodeName>, T)>,
+    lacking: usize,
+    majority: usize,
+    excuses: Vec<String>,
+}
+
+impl<T> Heard<T> {
+    fn handle(&mut self, from: NodeName, reply: Reply, judge: impl Fn(Reply) -> Option<(Merit, T)>) {
+        match reply {
+            Reply::NotFound => self.lacking += 1,
+            Reply::Unavailable(why) => self.excuses.push(format!("{from}: {why}")),
+            reply => {
+                let new = judge(reply).map(|(merit, answer)| (merit, Reverse(from), answer));
+                let better = new.filter(|new| self.best.as_ref().is_none_or(|old| (new.0, &new.1) > (old.0, &old.1)));
+                self.best = better.or(self.best.take());
+            }
+        }
+    }
+
+    fn is_answered(&self) -> bool {
+        self.best.is_some() || self.lacking >= self.majority
+    }
+
+    fn is_enough(&self) -> bool {
+        matches!(self.best, Some((Merit::Enough, ..)))
     }
 }

@@ -11,14 +11,15 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{Aggregators, Breakdown, Period, Row, Traffic, VIEW_LIFE, View};
+use super::{Aggregators, Breakdown, Period, Row, Traffic, View};
 use crate::Error;
 use crate::cache::Life;
 
 /// Points held at once: two minutes of some sixty different charts.
 pub(super) const POINTS: usize = 8192;
 /// Seconds of one series being loaded at once. It leaves room for other requests' loads.
-const AT_ONCE: usize = 2;
+const AT_ONCE: usize = 3;
+const UNSETTLED_LIFE: Life = Life::millis(400, 1200);
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Series {
@@ -79,8 +80,8 @@ impl<A: Aggregators> Traffic<A> {
                 let age = Duration::from_millis(traffic.now().ms_since(period.end()).max(0) as u64);
                 let life = match (view, point.status) {
                     (_, Some(Status::Complete)) => Life::FOREVER,
-                    (Err(Error::Unavailable(_)), _) => VIEW_LIFE,
-                    _ => Life { fresh: VIEW_LIFE.fresh.max(age / 2), usable: VIEW_LIFE.usable.max(age) },
+                    (Err(Error::Unavailable(_)), _) => UNSETTLED_LIFE,
+                    _ => Life { fresh: UNSETTLED_LIFE.fresh.max(age / 2), usable: UNSETTLED_LIFE.usable.max(age) },
                 };
                 (Arc::new(point), life)
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_config::{LimitTable, Source, parse_customers};
 use floodwall_model::{Class, Count, Member, Missing, MissingKind, Plan, Plans, Policy, Role};
 use floodwall_sketch::{By, Cell, Kind, Line, Scope, Summary, Tally};
-use floodwall_wire::query::{self, Subject};
+use floodwall_wire::query::{self, Part, Reply, Request, Standing, Status, Subject};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -16,12 +16,15 @@ use super::*;
 const NOW: Epoch = 6010;
 const WINDOW: Period = Period::Window(6000);
 const MINUTE: Period = Period::Minute(5940);
+/// How long a replica takes to summarise a window.
+const SUMMARY_MS: u64 = 80;
 
 /// Two shards, whose replicas are named `0a` to `1c`. One with no reply set is paused.
 #[derive(Clone, Default)]
 struct Script {
     replies: Arc<Mutex<BTreeMap<String, Reply>>>,
-    questions: Arc<Mutex<usize>>,
+    /// The replicas that were asked for a window's summary, in order.
+    summarised: Arc<Mutex<Vec<String>>>,
 }
 
 impl Script {
@@ -55,13 +58,19 @@ impl Aggregators for Script {
     }
 
     async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
-        *self.questions.lock().unwrap() += 1;
+        let is_costly = matches!(request, Request::Window(_));
+        self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
         let reply = self.replies.lock().unwrap().get(replica).cloned();
-        sleep(if reply.is_some() { Duration::from_millis(1) } else { timeout }).await;
+        let work = Duration::from_millis(if is_costly { SUMMARY_MS } else { 1 });
+        sleep(if reply.is_some() { work } else { timeout }).await;
         match (request, reply) {
             (_, None) => down(),
             (Request::Latest, Some(_)) => {
                 Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
+            }
+            (Request::Standing(_), Some(Reply::Part(Part { status, missing, revised, shards, summary, .. }))) => {
+                let total = Summary::decode(&summary).unwrap().total();
+                Reply::Standing(Standing { status, missing, revised, shards, total })
             }
             (_, Some(reply)) => reply,
         }
@@ -103,16 +112,17 @@ fn by_customer() -> Breakdown {
 
 /// Asks once whatever was cached has run out.
 async fn report(traffic: &Arc<Traffic<Script>>, period: Period) -> Result<Value, Error> {
-    sleep(VIEW_LIFE.usable).await;
+    sleep(MINUTE_LIFE.usable).await;
     let view = traffic.view(period).await?;
     Ok(json!(view.report(view.rows(&by_customer()).await.json.clone(), traffic.now())))
 }
 
 #[tokio::test(start_paused = true)]
-async fn fifty_readers_cost_one_question_a_shard_and_get_the_sum() {
+async fn fifty_readers_cost_one_summary_a_shard_and_get_the_sum() {
     let (script, traffic) = healthy();
     let reports = join_all((0..50).map(|_| report(&traffic, WINDOW))).await;
-    assert_eq!(*script.questions.lock().unwrap(), 2);
+    report(&traffic, WINDOW).await.unwrap();
+    assert_eq!(script.summarised.lock().unwrap().len(), 2);
     let expected = json!({
         "epoch": 6000, "status": "complete", "missing": [], "revised": false, "stale": true, "age_ms": 9000,
         "total": {"records": 2, "packets": 30, "bytes": 0},
@@ -144,7 +154,7 @@ async fn a_paused_replica_delays_one_question_and_not_the_next() {
         for (epoch, most_ms) in [(6000, 250), (6001, 5)] {
             let asked = Instant::now();
             assert_eq!(traffic.view(Period::Window(epoch)).await.unwrap().status(), Status::Partial);
-            assert!(asked.elapsed() <= Duration::from_millis(most_ms), "{paused}: {:?}", asked.elapsed());
+            assert!(asked.elapsed() <= Duration::from_millis(most_ms + SUMMARY_MS), "{paused}: {:?}", asked.elapsed());
         }
     }
 }
@@ -221,4 +231,36 @@ async fn a_series_has_a_gap_for_a_minute_that_a_shard_lacks() {
     let series = traffic.minutes(Subject::Carrier, None, 1..181).await.unwrap();
     let packets: Vec<_> = series.points.iter().map(|point| point.count.map(|count| count.packets)).collect();
     assert_eq!(packets, [None, Some(12), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_replica_of_a_shard_is_ever_taken_from_detection_to_summarise_an_open_window() {
+    let (script, traffic) = healthy();
+    for packets in 1..=5 {
+        script.set("0a 0b 0c", Reply::Part(part(0, Status::Open, packets)));
+        assert_eq!(report(&traffic, WINDOW).await.unwrap()["total"]["packets"], 20 + packets);
+    }
+    script.set("0a 0b 0c", Reply::Part(part(0, Status::Complete, 5)));
+    assert_eq!(report(&traffic, WINDOW).await.unwrap()["status"], "complete");
+    let summarised = script.summarised.lock().unwrap();
+    assert_eq!(summarised.iter().filter(|name| name.starts_with('0')).collect::<Vec<_>>(), ["0a"; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watcher_of_the_latest_second_never_waits_and_the_fetching_stops_when_it_leaves() {
+    let (script, traffic) = healthy();
+    traffic.latest().await.unwrap();
+    let fill = |packets| script.set("0a 0b 0c", Reply::Part(Part { revised: true, ..part(0, Status::Complete, packets) }));
+    for packets in 11..15 {
+        fill(packets);
+        sleep(Duration::from_secs(2)).await;
+        let asked = Instant::now();
+        assert_eq!(traffic.latest().await.unwrap().total_of(0).unwrap().packets, packets);
+        assert_eq!(asked.elapsed(), Duration::ZERO);
+    }
+    sleep(Duration::from_secs(5)).await;
+    script.summarised.lock().unwrap().clear();
+    fill(99);
+    sleep(Duration::from_secs(5)).await;
+    assert!(script.summarised.lock().unwrap().is_empty());
 }

@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Missing, MissingKind, Protocol, Time};
-use floodwall_sketch::{By, Scope, Summary};
-use floodwall_wire::query::{Part, Request, Status};
+use bytes::Bytes;
+use floodwall_model::{Count, Epoch, Missing, MissingKind, Protocol, ShardId, Time};
+use floodwall_sketch::{By, MalformedSummary, Scope, Summary};
+use floodwall_wire::query::{Part, Status};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use crate::Error;
@@ -36,12 +39,6 @@ impl Period {
         Time::start_of(self.epoch().saturating_add(if matches!(self, Self::Window(_)) { 1 } else { 60 }))
     }
 
-    pub(super) fn request(self) -> Request {
-        match self {
-            Self::Window(epoch) => Request::Window(epoch),
-            Self::Minute(epoch) => Request::Minute(epoch),
-        }
-    }
 }
 
 impl fmt::Display for Period {
@@ -118,16 +115,32 @@ pub struct Report {
 /// The counts of a view, which a later view shares if they have not changed.
 struct Counts {
     summary: Summary,
+    /// The total of each shard's summary.
+    totals: Vec<Option<Count>>,
+    made_at: Instant,
     breakdowns: Cache<Breakdown, Arc<Rows>>,
+}
+
+impl Counts {
+    fn add_up(encoded: &[Option<Bytes>], made_at: Instant) -> Result<Self, MalformedSummary> {
+        let decoded = encoded.iter().map(|bytes| bytes.as_deref().map(Summary::decode).transpose());
+        let decoded = decoded.collect::<Result<Vec<_>, _>>()?;
+        let totals = decoded.iter().map(|summary| summary.as_ref().map(Summary::total)).collect();
+        let summary = match <[_; 1]>::try_from(decoded) {
+            Ok([only]) => only.unwrap_or_default(),
+            Err(several) => Summary::sum(several.iter().flatten()),
+        };
+        Ok(Self { summary, totals, made_at, breakdowns: Cache::new(BREAKDOWNS) })
+    }
 }
 
 pub struct View {
     pub period: Period,
     /// By shard. A minute has no part from a shard that was down throughout.
-    pub(super) parts: Vec<Option<Part>>,
+    parts: Vec<Option<Part>>,
     counts: Arc<Counts>,
-    /// What clients have asked of it, which they are likely to ask of the next window too.
-    asked: Mutex<BTreeSet<Breakdown>>,
+    /// What clients have asked of this period, which they are likely to ask of the next too.
+    asked: Arc<Mutex<BTreeSet<Breakdown>>>,
 }
 
 impl View {
@@ -136,27 +149,29 @@ impl View {
         parts: Vec<Option<Part>>,
         previous: Option<&Self>,
     ) -> Result<Self, Error> {
-        let encoded =
-            |parts: &[Option<Part>]| parts.iter().flatten().map(|part| part.summary.clone()).collect();
-        let summaries: Vec<_> = encoded(&parts);
+        let encoded = |parts: &[Option<Part>]| parts.iter().map(|part| Some(part.as_ref()?.summary.clone())).collect();
+        let (summaries, now): (Vec<_>, _) = (encoded(&parts), Instant::now());
         let counts = match previous.filter(|previous| encoded(&previous.parts) == summaries) {
             Some(previous) => previous.counts.clone(),
             None => {
-                let summary = offload(move || {
-                    let mut decoded = summaries.iter().map(|bytes| Summary::decode(bytes)).collect::<Result<
-                        Vec<_>,
-                        _,
-                    >>(
-                    )?;
-                    Ok(if decoded.len() == 1 { decoded.remove(0) } else { Summary::sum(&decoded) })
-                });
-                let summary = summary.await.map_err(|error: floodwall_sketch::MalformedSummary| {
-                    Error::Unavailable(format!("{period}: {error}"))
-                })?;
-                Arc::new(Counts { summary, breakdowns: Cache::new(BREAKDOWNS) })
+                let counts = offload(move || Counts::add_up(&summaries, now)).await;
+                counts.map_err(|error| Error::Unavailable(format!("{period}: {error}")))?.into()
             }
         };
-        Ok(Self { period, parts, counts, asked: Mutex::default() })
+        Ok(Self { period, parts, counts, asked: previous.map(|view| view.asked.clone()).unwrap_or_default() })
+    }
+
+    pub(super) fn part(&self, shard: ShardId) -> Option<&Part> {
+        self.parts.get(usize::from(shard))?.as_ref()
+    }
+
+    pub(super) fn total_of(&self, shard: ShardId) -> Option<Count> {
+        *self.counts.totals.get(usize::from(shard))?
+    }
+
+    /// The time since its counts were fetched.
+    pub(super) fn counted_ago(&self) -> Duration {
+        self.counts.made_at.elapsed()
     }
 
     pub fn status(&self) -> Status {
