@@ -5,6 +5,7 @@
 
 mod cache;
 mod error;
+mod metrics;
 pub mod routes;
 mod schema;
 pub mod traffic;
@@ -18,6 +19,7 @@ use axum::{Json, Router, middleware};
 use floodwall_config::Config;
 use floodwall_controller::Handle;
 use floodwall_model::{Plan, Plans, Time};
+use floodwall_node::Monitor;
 use floodwall_node::http::Tokens;
 use floodwall_wire::query::{Reply, Request};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -53,7 +55,7 @@ impl Api {
     }
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
-    pub fn router(self, tokens: &Tokens) -> Router {
+    pub fn router(self, tokens: &Tokens, monitor: &Monitor) -> Router {
         let (routes, mut document) =
             OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -61,6 +63,7 @@ impl Api {
         describe_failures(&mut document);
         tokens
             .protect(routes)
+            .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))
             .route("/api/v1/openapi.json", get(Json(Arc::new(document))))
             .layer(DefaultBodyLimit::max(BODY_LIMIT))
             .layer(middleware::map_response(error::as_json))

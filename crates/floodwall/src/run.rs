@@ -40,7 +40,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     })
     .await?;
     let monitor = env.monitor.clone();
-    let serve_http = |routes| http::serve(node.http_listen(), &credentials, monitor, routes);
+    let serve_http = |routes| http::serve(node.http_listen(), &credentials, monitor.clone(), routes);
     match node.role {
         Role::Collector => {
             let address = node.flows_listen().context("a collector needs a flows_port")?;
@@ -60,7 +60,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         Role::Controller => {
             let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
             let api = floodwall_api::Api::new(controller, config.clone());
-            serve_http(api.router(&config.secrets().tokens()?)).await?;
+            serve_http(api.router(&config.secrets().tokens()?, &monitor)).await?;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
         }

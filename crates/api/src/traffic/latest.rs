@@ -59,10 +59,11 @@ impl<A: Aggregators> Traffic<A> {
         let load = |previous: Option<Loaded>| {
             let traffic = self.clone();
             async move {
-                let view = match async { traffic.view(Period::Window(traffic.latest_epoch().await?)).await }.await {
-                    Ok(view) => view,
-                    Err(error) => return (Err(Error::Unavailable(error.to_string())), FAILURE_LIFE),
-                };
+                let view =
+                    match async { traffic.view(Period::Window(traffic.latest_epoch().await?)).await }.await {
+                        Ok(view) => view,
+                        Err(error) => return (Err(Error::Unavailable(error.to_string())), FAILURE_LIFE),
+                    };
                 if let Some(Ok(previous)) = previous {
                     view.prepare_like(&previous).await;
                 }
@@ -84,6 +85,9 @@ impl<A: Aggregators> Traffic<A> {
         let shards = 0..self.replicas.plans()?.at(now.epoch() - 1).shards;
         let ask = |shard| self.replicas.ask(shard, &Request::Latest, Approach::AllAtOnce, judge);
         let epochs = try_join_all(shards.map(ask)).await?.into_iter().map(|answer| Some(answer?.0));
-        epochs.min().flatten().ok_or_else(|| Error::Unavailable("a shard has not yet heard from any collector".into()))
+        epochs
+            .min()
+            .flatten()
+            .ok_or_else(|| Error::Unavailable("a shard has not yet heard from any collector".into()))
     }
 }

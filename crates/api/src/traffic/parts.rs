@@ -19,7 +19,12 @@ const REFILL_AFTER: Duration = Duration::from_millis(400);
 
 impl<A: Aggregators> Traffic<A> {
     /// `None` if the shard has no such period. A part that was final stays, unless a replica has news of it.
-    pub(super) async fn part(&self, shard: ShardId, period: Period, held: Option<&View>) -> Result<Option<Part>, Error> {
+    pub(super) async fn part(
+        &self,
+        shard: ShardId,
+        period: Period,
+        held: Option<&View>,
+    ) -> Result<Option<Part>, Error> {
         let fetched = match period {
             Period::Window(epoch) => self.window_part(shard, epoch, held).await,
             Period::Minute(epoch) => self.minute_part(shard, epoch).await,
@@ -36,18 +41,26 @@ impl<A: Aggregators> Traffic<A> {
         }
     }
 
-    async fn window_part(&self, shard: ShardId, epoch: Epoch, held: Option<&View>) -> Result<Option<Part>, Error> {
+    async fn window_part(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        held: Option<&View>,
+    ) -> Result<Option<Part>, Error> {
         let judge = |reply| match reply {
             Reply::Standing(standing) => Some((merit(standing.status, standing.missing.len()), standing)),
             _ => None,
         };
-        let standing = self.replicas.ask(shard, &Request::Standing(epoch), Approach::AllAtOnce, judge).await?;
+        let standing =
+            self.replicas.ask(shard, &Request::Standing(epoch), Approach::AllAtOnce, judge).await?;
         let Some((standing, replica)) = standing else { return Ok(None) };
         if let Some((view, part)) = held.and_then(|view| Some((view, view.part(shard)?))) {
             if view.total_of(shard) == Some(standing.total) {
                 return Ok(Some(standing.into_part(part.summary.clone())));
             }
-            if (part.status, standing.status) == (Status::Open, Status::Open) && view.counted_ago() < REFILL_AFTER {
+            if (part.status, standing.status) == (Status::Open, Status::Open)
+                && view.counted_ago() < REFILL_AFTER
+            {
                 return Ok(Some(part.clone()));
             }
         }

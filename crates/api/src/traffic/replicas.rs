@@ -74,13 +74,18 @@ impl<A: Aggregators> Replicas<A> {
         approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
     ) -> Result<Option<(T, NodeName)>, Error> {
-        let mut silent: Vec<_> = self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
+        let mut silent: Vec<_> =
+            self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
         let mut heard = Heard { best: None, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
-        let ask = |name: NodeName| async { (self.aggregators.ask(&name, request.clone(), GIVE_UP_AFTER).await, name) };
+        let ask = |name: NodeName| async {
+            (self.aggregators.ask(&name, request.clone(), GIVE_UP_AFTER).await, name)
+        };
         let (mut asked, mut unasked) = (FuturesUnordered::new(), silent.clone());
         let mut next = None;
         if let Approach::OneFirst { patience, replica } = approach {
-            unasked.sort_by_key(|name| (replica.as_ref() == Some(name), !self.is_slow(name), Reverse(name.clone())));
+            unasked.sort_by_key(|name| {
+                (replica.as_ref() == Some(name), !self.is_slow(name), Reverse(name.clone()))
+            });
             let first = unasked.pop();
             asked.extend(first.clone().map(ask));
             next = self.next_by(Instant::now() + patience, &mut asked, first.as_slice()).await;
@@ -95,7 +100,8 @@ impl<A: Aggregators> Replicas<A> {
                 break;
             }
             asked.extend(unasked.drain(..).map(ask));
-            next = match heard.is_answered().then(|| *deadline.get_or_insert_with(|| Instant::now() + GRACE)) {
+            next = match heard.is_answered().then(|| *deadline.get_or_insert_with(|| Instant::now() + GRACE))
+            {
                 Some(deadline) => self.next_by(deadline, &mut asked, &silent).await,
                 None => asked.next().await,
             };
@@ -106,7 +112,9 @@ impl<A: Aggregators> Replicas<A> {
         match heard.best {
             Some((_, Reverse(name), answer)) => Ok(Some((answer, name))),
             None if heard.is_answered() => Ok(None),
-            None => Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", heard.excuses.join("; ")))),
+            None => {
+                Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", heard.excuses.join("; "))))
+            }
         }
     }
 
@@ -145,7 +153,8 @@ impl<T> Heard<T> {
             Reply::Unavailable(why) => self.excuses.push(format!("{from}: {why}")),
             reply => {
                 let new = judge(reply).map(|(merit, answer)| (merit, Reverse(from), answer));
-                let better = new.filter(|new| self.best.as_ref().is_none_or(|old| (new.0, &new.1) > (old.0, &old.1)));
+                let better =
+                    new.filter(|new| self.best.as_ref().is_none_or(|old| (new.0, &new.1) > (old.0, &old.1)));
                 self.best = better.or(self.best.take());
             }
         }

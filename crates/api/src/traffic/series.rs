@@ -81,7 +81,10 @@ impl<A: Aggregators> Traffic<A> {
                 let life = match (view, point.status) {
                     (_, Some(Status::Complete)) => Life::FOREVER,
                     (Err(Error::Unavailable(_)), _) => UNSETTLED_LIFE,
-                    _ => Life { fresh: UNSETTLED_LIFE.fresh.max(age / 2), usable: UNSETTLED_LIFE.usable.max(age) },
+                    _ => Life {
+                        fresh: UNSETTLED_LIFE.fresh.max(age / 2),
+                        usable: UNSETTLED_LIFE.usable.max(age),
+                    },
                 };
                 (Arc::new(point), life)
             }

@@ -68,7 +68,10 @@ impl Aggregators for Script {
             (Request::Latest, Some(_)) => {
                 Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
             }
-            (Request::Standing(_), Some(Reply::Part(Part { status, missing, revised, shards, summary, .. }))) => {
+            (
+                Request::Standing(_),
+                Some(Reply::Part(Part { status, missing, revised, shards, summary, .. })),
+            ) => {
                 let total = Summary::decode(&summary).unwrap().total();
                 Reply::Standing(Standing { status, missing, revised, shards, total })
             }
@@ -154,7 +157,11 @@ async fn a_paused_replica_delays_one_question_and_not_the_next() {
         for (epoch, most_ms) in [(6000, 250), (6001, 5)] {
             let asked = Instant::now();
             assert_eq!(traffic.view(Period::Window(epoch)).await.unwrap().status(), Status::Partial);
-            assert!(asked.elapsed() <= Duration::from_millis(most_ms + SUMMARY_MS), "{paused}: {:?}", asked.elapsed());
+            assert!(
+                asked.elapsed() <= Duration::from_millis(most_ms + SUMMARY_MS),
+                "{paused}: {:?}",
+                asked.elapsed()
+            );
         }
     }
 }
@@ -250,7 +257,9 @@ async fn only_one_replica_of_a_shard_is_ever_taken_from_detection_to_summarise_a
 async fn a_watcher_of_the_latest_second_never_waits_and_the_fetching_stops_when_it_leaves() {
     let (script, traffic) = healthy();
     traffic.latest().await.unwrap();
-    let fill = |packets| script.set("0a 0b 0c", Reply::Part(Part { revised: true, ..part(0, Status::Complete, packets) }));
+    let fill = |packets| {
+        script.set("0a 0b 0c", Reply::Part(Part { revised: true, ..part(0, Status::Complete, packets) }))
+    };
     for packets in 11..15 {
         fill(packets);
         sleep(Duration::from_secs(2)).await;

@@ -38,7 +38,6 @@ impl Period {
     pub(super) fn end(self) -> Time {
         Time::start_of(self.epoch().saturating_add(if matches!(self, Self::Window(_)) { 1 } else { 60 }))
     }
-
 }
 
 impl fmt::Display for Period {
@@ -149,7 +148,8 @@ impl View {
         parts: Vec<Option<Part>>,
         previous: Option<&Self>,
     ) -> Result<Self, Error> {
-        let encoded = |parts: &[Option<Part>]| parts.iter().map(|part| Some(part.as_ref()?.summary.clone())).collect();
+        let encoded =
+            |parts: &[Option<Part>]| parts.iter().map(|part| Some(part.as_ref()?.summary.clone())).collect();
         let (summaries, now): (Vec<_>, _) = (encoded(&parts), Instant::now());
         let counts = match previous.filter(|previous| encoded(&previous.parts) == summaries) {
             Some(previous) => previous.counts.clone(),
