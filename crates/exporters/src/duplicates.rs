@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
 use foldhash::fast::FixedState;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 
@@ -46,11 +46,11 @@ impl Duplicates {
             self.current.clear();
             (self.previous_since, self.current_since) = (self.current_since, arrived);
         }
-        let seed = match source.ip() {
+        let address: u64 = match source.ip() {
             IpAddr::V4(address) => address.to_bits().into(),
-            IpAddr::V6(address) => xxh3_64_with_seed(&address.octets(), 0),
+            IpAddr::V6(address) => xxh3_64(&address.octets()),
         };
-        let hash = xxh3_64_with_seed(payload, seed);
+        let hash = xxh3_64(payload) ^ address;
         match self.current.insert(hash, source.port()).or_else(|| self.previous.get(&hash).copied()) {
             None => Seen::Never,
             Some(port) if port == source.port() => Seen::FromThisPort,

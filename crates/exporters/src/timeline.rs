@@ -126,13 +126,11 @@ impl Timeline {
         self.observe_stamps(datagram);
         let (uses_uptime, uses_wall) = self.in_use();
         let header = &datagram.header;
-        let latest = |clock: &Clock, end: &dyn Fn(&Record) -> Option<i64>| {
-            clock.has_whole_seconds().then(|| datagram.records.iter().filter_map(end).max()).flatten()
-        };
+
         let mut steps = [None, None];
         if let (Some(clock), Some(uptime)) = (&mut self.uptime, header.uptime_ms) {
             let header = clock.unwrap(uptime);
-            let latest_flow_end = latest(clock, &|record| match record.times {
+            let latest_flow_end = latest_end(clock, datagram, |record| match record.times {
                 FlowTimes::Uptime { end_ms, .. } => Some(header + since(end_ms, uptime)),
                 _ => None,
             });
@@ -146,7 +144,7 @@ impl Timeline {
                 FlowTimes::Uptime { end_ms, .. } => Some(header + since(end_ms, uptime_at(header, boot?))),
                 _ => None,
             };
-            let latest_flow_end = if uses_wall { latest(clock, &end) } else { None };
+            let latest_flow_end = if uses_wall { latest_end(clock, datagram, end) } else { None };
             let step = clock.observe(&Reading { header, latest_flow_end, arrived, order });
             steps[1] = step.filter(|_| uses_wall);
         }
@@ -190,6 +188,11 @@ impl Timeline {
         };
         Placer { uptime, wall, sent, longest_span, lag, fine_stamps: self.fine_stamps }
     }
+}
+
+/// The latest flow end in a datagram, if its clock needs one.
+fn latest_end(clock: &Clock, datagram: &Datagram, end: impl Fn(&Record) -> Option<i64>) -> Option<i64> {
+    clock.has_whole_seconds().then(|| datagram.records.iter().filter_map(end).max()).flatten()
 }
 
 /// Signed milliseconds from one uptime to another, across a wrap.
