@@ -1,0 +1,57 @@
+# Counting a router once when it exports to two collectors
+
+## The problem
+
+Carriers send each router's export to two collectors. Sketches add up, so the router would count twice, and
+traffic at half a limit would be blocked. After merging, nothing can take a copy out again.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Name a primary for each router | simple | The default would be wrong. Not built. |
+| A lease from the controllers | one copy on the wire | A cut-off collector must stop counting, so a router with one destination loses its backlog. Failover waits for a leader. Not built. |
+| Always sketch each router apart | no states | 4.5 bytes a record for each copy (8.9 for two), against 2.5 folded |
+| Apart while new or shared, else folded (kept) | costs a router with one destination only its name in each delta | needs a rule for a folded backlog |
+
+The bytes are from `floodwall bench` at 400,000 records a second over 14 routers, with and without
+`dual_export`. A shared router is always apart, so that run also prices the third option.
+
+Each replica decides alone, by one rule: two collectors' copies never count for sending times within 200 ms of
+each other. It needs no timing to be safe. If a folded backlog breaks it, the sums are refused whole and their
+windows stay partial.
+
+The first idea was that a replica should keep whichever copy it heard first. But two collectors place a record
+near a boundary in different seconds, so replicas would disagree about totals and revise each other's complete
+windows. They now all prefer the collector that has had the router longest.
+
+With 8 routers and 50 floods, killing the preferred collector gave a time to block of 1,015 ms at the median
+and 1,238 ms at worst. Killing the other gave 513 and 522 ms. None of 53,000 counts was out of bound in either.
+
+## Telling copies from different records
+
+One address can send different records to two collectors, and then both must count. Hashes of datagrams would
+miss a router that packs and numbers each destination by itself, so records are hashed, and each tick carries
+its 32 least hashes.
+
+The first version called two streams different once a few ticks of each were missing from the other. All eight
+scripted tests passed. A property test over start and end times, clock errors, cuts and folding then found six
+ways to count a record twice, the first within 14 cases:
+
+1. Where one collector's share ends and the other's begins, copies are missing on both sides too.
+2. Fingerprints that had been forgotten looked like records never seen.
+3. Misses in one direction only show that one stream is a part of the other.
+4. Two short, partly overlapping runs had more misses than matches.
+5. Misses at the start of a run reached the threshold before the one match was tried.
+6. A collector that was merely cut off looked as if it lacked the records.
+
+All are the same mistake: taking absence for evidence without showing that the other side would have had the
+record. A miss now counts only where the other's fingerprints surround it, or both began together and the
+other is known to have read past it. 40,000 cases pass. The price is that two different streams wait up to
+350 ms when they first meet, or up to a second if one is a hundred times the other.
+
+## What remains
+
+This is sampling. A copy that has lost nearly everything can pass for a different stream, and its few records
+then count twice. A lone datagram beside a very busy stream cannot be judged, and is left out of a partial
+window.

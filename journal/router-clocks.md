@@ -1,0 +1,67 @@
+# Placing records when routers' clocks are wrong
+
+## The problem
+
+Traffic at 0.9 times a limit must never be blocked, so placement may not squeeze any second by more than 11%.
+A router's clock can be off by any amount, and arrival time turns every stall into a burst. The usual answer
+is the least recent value of arrival minus header time. The work was in what that filter does while it is
+wrong: at the start, after a step, and during a stall.
+
+`crates/exporters/tests/routers` plays a steady router (200 packets and 50 datagrams a second) in simulated
+time and reports the fullest one-second span as a multiple of the truth. Each option below was measured by
+switching one mechanism off and running `cargo test -p floodwall-exporters clocks::`. The tests stop at the
+first span over 1.11, so the figures are the first failure and not the worst.
+
+| option | result |
+| --- | --- |
+| place records at once, by the estimate so far | 11 of 16 tests fail. IPFIX with 700 ms of lag: **1.34** in its first second, with no fault at all. A backlog as the first thing heard: **4.02** |
+| believe every rise of the offset at once | 3 of 16 fail. A 500 ms stall, and 200 ms of jitter, are taken for clock steps and leave windows partial |
+| headers only, without flow ends | a router that exports on a one-second tick is misplaced by **264 ms** in complete windows |
+| hold while settling, doubt rises, use flow ends (kept) | at most 1.11 in every test; within 50 ms in every complete window |
+
+The first row was the surprise. A whole-second header overstates the offset until the next tick, so early
+records land late and the following ones land on top of them. Every IPFIX router would have done this at every
+collector start.
+
+Starting from the lowest possible offset would avoid holding, since the estimate could then only rise. On
+paper it detects no sooner, because the early traffic is diluted, and it hides a short pulse. It was not built.
+
+## What the tests found
+
+- **A tick inside a backlog pins nothing.** Settling ended at the first change of second, even when that came
+  in a flush of old datagrams: 1.51. A tick now counts only if it is not too soon after the start or the last.
+- **A time limit on doubt was wrong while a backlog drains.** An 8 s stall drained at 1.25 times takes 32 s.
+  After 20 s the delay was taken for a step, and the rest was squeezed: 1.19. Doubt now outlasts the limit
+  while the delay is falling.
+- **Small steps are harder than large ones.** A day's step shows in the next header. A step of 300 ms in a
+  whole-second header shows up to a second later, after records have been misplaced: 1.29. Two remedies were
+  needed. Time already given out is taken back slowly, and flow ends that run backwards hold records until
+  the next tick. Taking it back at a tenth of real time left no margin (just over 1.11); a twelfth does.
+- **Uncountable IPFIX messages showed as loss.** Each left a hole of its own, the list of holes overflowed,
+  and 793 records were reported lost when none was. Neighbouring holes of that kind now join, and the held
+  messages fill them once their template comes, which also uncovers a real loss among them.
+
+## Closing a window
+
+A window is complete only after a datagram sent later than its end plus the router's lag. Closing on a timer
+would settle sooner for a router that sends rarely, but a datagram lost just before a silence would then
+leave a complete window short. A router's usual pause is a middling one of its last eight, not the longest,
+or one outage would slow every later verdict.
+
+Whether a stream keeps its sequence rule is decided once, by 24 good steps in a row. A moving average would
+have called heavy real loss a broken rule, and so hidden it just when it matters.
+
+## Cost
+
+`cargo bench -p floodwall-exporters`, on 32 vCPUs at a load average of 67, so all figures are high. In
+nanoseconds a record, at 30 records a datagram:
+
+| format | 7 routers, 0.2 M/s: decode | with tracking | 400 routers, 10 M/s: decode | with tracking |
+| --- | --- | --- | --- | --- |
+| NetFlow v5 | 8 | 25 | 14 | 43 |
+| NetFlow v9 | 22 | 41 | 32 | 71 |
+| IPFIX | 26 | 50 | 34 | 74 |
+| sFlow | 23 | 41 | 39 | 70 |
+
+Tracking costs about as much as decoding, which is more than was hoped. In a profile, about half of it is
+hashing each datagram and the table of hashes. Placing the records is about a quarter.
