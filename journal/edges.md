@@ -1,0 +1,28 @@
+# Reconciling real edges
+
+An enforcer can come back with an old disk or none, to an edge that holds more, less or other than it
+remembers. So neither back end remembers: each marks its own entries, reads them back every second, and applies
+the difference.
+
+- **nftables.** Rewriting the table on each change is simplest, but resets or races with the counters that hold
+  the rules. Each filter has its own chain and named counter, and each rule's comment is a digest of its chain,
+  so one listing shows what has drifted. Interval maps refuse nested targets; one exact map for each prefix
+  length does not.
+- **GoBGP.** A marker community would tell our routes from others', but announcing a route that an operator had
+  also injected would replace theirs. GoBGP keeps local routes apart by path identifier, so that is the mark.
+  Routes cross the API in BGP's own encoding, which spares the `.proto` files and a build step.
+- **`except` in FlowSpec.** Cutting the target up around a spared host takes 16 prefixes for a /16 and 96 for an
+  IPv6 /32, times the filter's routes. One route with no action does it, by the order of FlowSpec rules. It has
+  the destination alone: with the filter's protocols too, it would come ahead of the other customer's own full
+  block. BIRD shows that the routes arrive as meant; no router that applies them was tried.
+
+## Measured
+
+`experiments/rule_lifetimes.py` on a shared 32-core AMD EPYC. The time runs from a new rule's acknowledgement
+until the last enforcer has it, over 20 rules.
+
+| edge | rules held | idle CPU | one more rule: median, most |
+| --- | --- | --- | --- |
+| nftables | 100 | 0.01 cores | 34 ms, 61 ms |
+| nftables | 1,000 | 0.06 cores | 43 ms, 59 ms |
+| 400 simulated | 1,000 | 0.43 cores in all | 32 ms, 62 ms |

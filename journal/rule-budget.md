@@ -1,0 +1,44 @@
+# When the rule budget is short
+
+Routers hold a few thousand FlowSpec rules. Past that, a flood must share a rule or go unblocked, and sharing
+drops innocent neighbours' traffic of the same kind.
+
+## Options
+
+- **Alert only.** No innocent address is touched, and every flood past the budget gets through.
+- **Whole subnets.** Replace the host rules of the most crowded /24 with one.
+- **The tightest pair.** Replace the two closest neighbours with the narrowest prefix that holds both.
+
+Host floods at random addresses, rows of /22, a budget of 3,000. Each cell is floods left unblocked, then
+innocent addresses covered. Whole subnets are given every flood beforehand; pairs are chosen as floods come.
+From `cargo run --release -p floodwall-rules --example costs`.
+
+| floods | among | alert only | whole subnets | tightest pair |
+| --- | --- | --- | --- | --- |
+| 4,000 | 65,536 addresses | 1,000; 0 | 0; 11,491 | 0; 5,562 |
+| 10,000 | 65,536 | 7,000; 0 | 0; 36,321 | 0; 41,508 |
+| 4,000 | 2 M | 1,000; 0 | 194; 175,144 | 158; 129,831 |
+| 10,000 | 2 M | 7,000; 0 | 2,792; 715,657 | 3,520; 440,776 |
+
+Pairs won: just past the budget, which is the likely case, they cover a half to three quarters as many
+innocent addresses. They are not better everywhere. At over three times the budget, dense floods cost 14% more
+than whole subnets chosen with hindsight, and sparse ones leave more floods unblocked.
+
+Hosts never share a cover wider than their subnet. Going on up to the row would block more of the sparse
+floods, but a customer's whole /16 for two hosts is a worse outage than the attack. Those floods raise alerts.
+
+## What a cover needed
+
+- **A limit.** A /29 has none, and its row's prefix limit would call two running host floods quiet. It is held
+  to the tightest limit that its floods crossed, on the traffic that it matches only, so that its innocent
+  addresses' other traffic does not hold it.
+- **To answer the floods inside it.** Aggregators go on proving each host, and those would get their own
+  rules again as soon as a place was free. Such a crossing now only restarts the cover's count, or widens it.
+- **No provisional filters near the budget,** where the outcome depends on the order of the log.
+
+## Cost
+
+The search is a pass over all rules, about 0.1 ms. At first every decider ran it for every repeat of every
+unanswered crossing; with 3,500 floods that have no neighbour, that would have taken most of a core in the
+middle of the largest attack. Now only the ledger searches everywhere, once for each flood, and repeats look at
+the two adjacent rules. Applying the 10,000 sparse floods still takes 1.1 s in all, in commands of 1,000.
