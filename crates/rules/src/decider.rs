@@ -38,8 +38,6 @@ const SHARE_KNOWN_AFTER: Epoch = 2;
 const BENEFIT_OF_DOUBT: Epoch = 600;
 /// How many silent edges are named as the reason why a rule is held.
 const EDGES_NAMED: usize = 4;
-/// How many of a flood's ingress routers its rule records.
-const ROUTERS_RECORDED: usize = 16;
 
 /// What a decider is asked against.
 #[derive(Clone, Copy, Debug)]
@@ -203,8 +201,6 @@ impl Decider {
         watch.tally.handle_reading(replica, epoch, &reading, rule, context.plan);
         if watch.detail == Detail::default() {
             watch.detail = reading.detail;
-            watch.detail.exporters.sort_by_key(|(_, volume)| std::cmp::Reverse(volume.packets));
-            watch.detail.exporters.truncate(ROUTERS_RECORDED);
         }
     }
 
