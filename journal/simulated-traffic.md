@@ -43,9 +43,37 @@ beyond that skips records and says so, because a catch-up burst would be a real 
 
 ## What went wrong
 
-- The first three carrier runs shared the machine with compilers (load average over 90). The generator
-  ticked up to 2 s late and said that it had fallen behind; blocks took up to 16 s. In one, complete
-  windows were up to 2.4% off the truth, probably because routers that send one burst every second or two
-  with whole-second headers give too little to fix their clocks by. No figure from a run that fell behind is used.
 - The judge first failed the long-flow scenario for having no complete window. The cluster was right: the
   routers announce a 60 s timeout, and the judge asked after 4 s. It now waits for the announced timeout.
+- The judge called it an early withdrawal when a filter that no controller had acknowledged lapsed, as it
+  is meant to. That is now a missed flood and nothing else.
+
+## Wrong counts on a starved machine
+
+The first six carrier runs shared the machine with compilers (load average 33 to 120), and the generator
+fell behind in all of them. One passed; in the others blocks took up to 16 s or never came, and three of
+those had counts out of bound, some in complete windows (a total 2.4% low).
+
+To tell the cluster's fault from the generator's, we stopped and continued one side at a time, at 200,000
+records a second for 36 s. Each node ran for about 150 ms between stops of up to 1.5 s; the generator ran
+for about 8 ms between stops of up to 1.2 s. One run each, with over 70,000 counts checked:
+
+| starved | formats | counts out of bound |
+| --- | --- | --- |
+| every node | IPFIX | 0 |
+| every node | v5 and sFlow | 0 |
+| generator | IPFIX | 0 |
+| generator | v5 | 0 |
+| generator | sFlow | 16 |
+| generator | v5 and sFlow | 2,384 |
+| both | IPFIX | 0 |
+| both | v5 and sFlow | 1,175 |
+
+Only a starved generator gave wrong counts. It stamps a tick's sFlow samples and is stopped before they
+leave, so even a router's quickest datagrams are far over 20 ms old, and its clock is misjudged. The
+carrier runs were IPFIX, and this did not reproduce them. The likely cause there is that a burst every
+second or so, with whole-second headers, fixes a clock too loosely; that is not shown.
+
+With every node starved, two filters left an edge about 9 s after onset although their rules are listed as
+acknowledged before then. The timing fits a provisional filter lapsing at an edge that had not yet received
+the committed set.

@@ -21,8 +21,8 @@ const MAGIC: &[u8] = b"floodwall recording 1\n";
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Rule {
     pub(crate) target: IpNet,
-    /// Whether a controller ever listed it.
-    pub(crate) listed: bool,
+    /// `None` if no controller ever listed it.
+    pub(crate) acknowledged_at: Option<Time>,
     pub(crate) detected_at: Option<Time>,
     /// By the enforcer's position among those that were never faulted.
     pub(crate) installed_at: BTreeMap<u32, Time>,

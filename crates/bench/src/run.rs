@@ -192,12 +192,14 @@ impl Run<'_> {
             id: String,
             target: IpNet,
             detected_at: Option<Time>,
+            acknowledged_at: Time,
         }
         #[derive(Deserialize)]
         struct Listing {
             rules: Vec<Listed>,
         }
-        let fresh = |target| Rule { target, listed: false, detected_at: None, installed_at: BTreeMap::new() };
+        let fresh =
+            |target| Rule { target, acknowledged_at: None, detected_at: None, installed_at: BTreeMap::new() };
         let mut rules = BTreeMap::new();
         let mut due = self.start;
         while due < self.last_block() {
@@ -215,7 +217,7 @@ impl Run<'_> {
                 self.api.ask::<Listing>("/api/v1/rules", None).into_iter().flat_map(|listing| listing.rules)
             {
                 let rule = rules.entry(listed.id).or_insert_with(|| fresh(listed.target));
-                (rule.listed, rule.detected_at) = (true, listed.detected_at);
+                (rule.acknowledged_at, rule.detected_at) = (Some(listed.acknowledged_at), listed.detected_at);
             }
         }
         rules

@@ -80,7 +80,7 @@ impl Judge<'_> {
 
     /// Checks what polling one edge showed: the filter's protocols, its stated time, and how long it stayed.
     fn sighting(&mut self, sighting: &Sighting, floods: &[&Flood]) {
-        let Sighting { target, protocols, installed_at, appeared, removed_at, .. } = sighting;
+        let Sighting { rule_id, target, protocols, installed_at, appeared, removed_at } = sighting;
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
             self.wrong
@@ -93,7 +93,13 @@ impl Judge<'_> {
             self.score.over_wide += 1;
             self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
         }
-        let Some(removed_at) = removed_at else { return };
+        // A filter that was installed ahead of its acknowledgement is meant to go if that does not come.
+        let acknowledged_at = self.seen.rules.get(rule_id).and_then(|rule| rule.acknowledged_at);
+        let Some(removed_at) =
+            removed_at.as_ref().filter(|at| acknowledged_at.is_some_and(|since| since < **at))
+        else {
+            return;
+        };
         self.score.withdrawn += 1;
         // A flood keeps its rule only while it is over the limit, which a faint or brief one need not be.
         let holds_until =
@@ -111,7 +117,8 @@ impl Judge<'_> {
     fn flood(&mut self, number: usize, flood: &Flood, rule: Option<&Rule>) -> Option<FloodOutcome> {
         let (target, onset) = (flood.target, self.truth.onset(number)?);
         let exceeded = |times: f64| self.truth.exceeded(number, (flood.limit_pps as f64 * times) as u64);
-        let everywhere = rule.filter(|rule| rule.listed && rule.installed_at.len() == self.seen.enforcers);
+        let everywhere = rule
+            .filter(|rule| rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers);
         let blocked_at = everywhere.and_then(|rule| rule.installed_at.values().copied().max());
         let owed_from = exceeded(1.25).map(|at| if flood.times_limit >= 2.0 { onset } else { at });
         match (rule, blocked_at, owed_from) {
@@ -123,8 +130,10 @@ impl Judge<'_> {
             }
             (Some(rule), None, _) => {
                 self.score.missed += 1;
-                let (edges, listed) =
-                    (rule.installed_at.len(), if rule.listed { "listed" } else { "never listed" });
+                let (edges, listed) = (
+                    rule.installed_at.len(),
+                    if rule.acknowledged_at.is_some() { "listed" } else { "never listed" },
+                );
                 self.wrong.push(format!("the rule for {target} was {listed}, and reached {edges} edges"));
             }
             (None, _, Some(_)) => {

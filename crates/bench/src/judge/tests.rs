@@ -20,7 +20,10 @@ const SCENARIO: &str = "
 fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
     let rule_id = format!("rule-{}", seen.rules.len());
     let installed_at = [(0, at), (1, at.plus_ms(7))].into();
-    seen.rules.insert(rule_id.clone(), Rule { target, listed: true, detected_at: Some(at), installed_at });
+    seen.rules.insert(
+        rule_id.clone(),
+        Rule { target, acknowledged_at: Some(at), detected_at: Some(at), installed_at },
+    );
     let (protocols, appeared) = (vec![Protocol::Udp], at.plus_ms(-50)..at.plus_ms(50));
     seen.sightings.push(Sighting {
         rule_id,
@@ -95,7 +98,7 @@ fn a_faultless_cluster_passes_and_is_timed_by_its_slowest_edge() {
 fn a_missed_late_or_half_installed_block_fails() {
     assert_caught("was not blocked", |seen, _| seen.rules.clear());
     assert_caught("reached 1 edges", |seen, _| _ = first_rule(seen).installed_at.remove(&1));
-    assert_caught("never listed", |seen, _| first_rule(seen).listed = false);
+    assert_caught("never listed", |seen, _| first_rule(seen).acknowledged_at = None);
     assert_caught("after 3001 ms", |seen, _| {
         _ = first_rule(seen).installed_at.insert(1, START.plus_ms(10_001))
     });
@@ -120,6 +123,15 @@ fn a_block_of_too_many_addresses_or_protocols_fails() {
 fn a_flattering_install_time_or_an_early_withdrawal_fails() {
     assert_caught("polling", |seen, _| seen.sightings[0].appeared.start = START.plus_ms(7590));
     assert_caught("early", |seen, _| seen.sightings[0].removed_at = Some(START.plus_ms(60_000)));
+}
+
+#[test]
+fn a_filter_that_lapses_unacknowledged_is_a_missed_flood_and_no_withdrawal() {
+    let report = judged(|seen, _| {
+        first_rule(seen).acknowledged_at = None;
+        seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
+    });
+    assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.len()), (1, 0, 1));
 }
 
 #[test]
