@@ -71,6 +71,10 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
         loading.await
     }
 
+    pub(crate) fn clear(&self) {
+        self.slots.lock().unwrap().clear();
+    }
+
     /// When the cache is full, the quarter that was read longest ago goes, so eviction is cheap on average.
     fn slot(&self, key: &K) -> Arc<Mutex<Slot<V>>> {
         let mut slots = self.slots.lock().unwrap();

@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use floodwall_api::routes::cluster::Status;
 use floodwall_config::{Config, Node};
 use floodwall_model::Role;
 use nix::sys::signal::{Signal, kill};
@@ -16,6 +17,7 @@ use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
+use ureq::Agent;
 
 use crate::run::{PARENT, die_with_parent};
 use crate::{client, output};
@@ -84,31 +86,57 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
     }
 }
 
-/// Waits until every node is healthy, and then until every controller can show the latest second.
+/// Waits until every node is healthy, and then until every controller knows that and can show the latest second.
 async fn wait_until_serving(config: &Config, nodes: &[&Node]) -> Result<()> {
     let agent = client::agent(config, client::PROBE_TIMEOUT)?;
-    let mut checks: Vec<_> = nodes.iter().map(|node| (node, "healthz", None)).collect();
-    for node in nodes.iter().filter(|node| node.role == Role::Controller) {
-        checks.push((node, "api/v1/windows/latest?limit=1", Some(config.secrets().read_only_token()?)));
+    for node in nodes {
+        poll(&agent, node, "healthz", None, |_| true).await?;
     }
-    let mut reminded = Instant::now();
-    for (node, path, token) in checks {
-        loop {
-            let mut request = agent.get(format!("{}/{path}", node.member().http));
-            if let Some(token) = &token {
-                request = request.header("Authorization", format!("Bearer {token}"));
-            }
-            if spawn_blocking(|| request.call().is_ok_and(|answer| answer.status().is_success())).await? {
-                break;
-            }
-            if reminded.elapsed() > REMIND_EVERY {
-                output::line(format!("Waiting for /{path} on {}", node.name))?;
-                reminded = Instant::now();
-            }
-            sleep(POLL).await;
-        }
+    let sees_all = |body: &str| {
+        let is_ours = |name: &str| nodes.iter().any(|node| node.name == name);
+        let status = serde_json::from_str::<Status>(body);
+        status.is_ok_and(|status| status.nodes.iter().all(|node| node.ready || !is_ours(&node.name)))
+    };
+    for node in nodes.iter().filter(|node| node.role == Role::Controller) {
+        let token = config.secrets().read_only_token()?;
+        poll(&agent, node, "api/v1/status", Some(&token), sees_all).await?;
+        poll(&agent, node, "api/v1/windows/latest?limit=1", Some(&token), |_| true).await?;
     }
     Ok(())
+}
+
+/// Asks until the answer is a success that `is_good` accepts.
+async fn poll(
+    agent: &Agent,
+    node: &Node,
+    path: &str,
+    token: Option<&str>,
+    is_good: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let mut reminded = Instant::now();
+    loop {
+        let mut request = agent.get(format!("{}/{path}", node.member().http));
+        if let Some(token) = token {
+            request = request.header("Authorization", format!("Bearer {token}"));
+        }
+        let ask = || {
+            request
+                .call()
+                .ok()
+                .filter(|answer| answer.status().is_success())?
+                .body_mut()
+                .read_to_string()
+                .ok()
+        };
+        if spawn_blocking(ask).await?.is_some_and(|body| is_good(&body)) {
+            return Ok(());
+        }
+        if reminded.elapsed() > REMIND_EVERY {
+            output::line(format!("Waiting for /{path} on {}", node.name))?;
+            reminded = Instant::now();
+        }
+        sleep(POLL).await;
+    }
 }
 
 struct Children {

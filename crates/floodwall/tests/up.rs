@@ -60,6 +60,7 @@ fn up_outlasts_a_killed_node_and_stops_even_a_paused_one() {
     for path in ["windows/latest", "rules", "status"] {
         assert_eq!(cluster.get("controller-2", &format!("/api/v1/{path}")).0, 200, "{path}");
     }
+    cluster.succeed(&["status"]);
     kill(up.node("aggregator-0-0"), Signal::SIGKILL).unwrap();
     up.wait_for("aggregator-0-0 ended");
     fs::remove_dir_all(&cluster.node("aggregator-0-0").data_dir).unwrap();

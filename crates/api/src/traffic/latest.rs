@@ -15,8 +15,8 @@ use super::{Aggregators, Approach, FAILURE_LIFE, Loaded, Merit, Period, Traffic}
 use crate::Error;
 use crate::cache::{Cache, Life};
 
-/// A second may stand in for the next while that loads. Its age says so.
-const LIFE: Life = Life::millis(50, 1000);
+/// A second may stand in for the next while that loads, however busy the replicas are. Its age says so.
+const LIFE: Life = Life::millis(50, 4000);
 /// How long after the last request the task goes on.
 const WATCHED_FOR: Duration = Duration::from_secs(3);
 
@@ -33,9 +33,12 @@ impl Default for Latest {
 }
 
 impl Latest {
+    /// A second that is no longer being replaced is forgotten, so that it cannot pass for the latest later.
     fn is_still_watched(&self) -> bool {
         let mut until = self.watched_until.lock().unwrap();
-        until.take_if(|until| *until <= Instant::now());
+        if until.take_if(|until| *until <= Instant::now()).is_some() {
+            self.view.clear();
+        }
         until.is_some()
     }
 }

@@ -267,9 +267,22 @@ async fn a_watcher_of_the_latest_second_never_waits_and_the_fetching_stops_when_
         assert_eq!(traffic.latest().await.unwrap().total_of(0).unwrap().packets, packets);
         assert_eq!(asked.elapsed(), Duration::ZERO);
     }
-    sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_millis(3200)).await;
     script.summarised.lock().unwrap().clear();
     fill(99);
-    sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(1)).await;
     assert!(script.summarised.lock().unwrap().is_empty());
+    assert_eq!(traffic.latest().await.unwrap().total_of(0).unwrap().packets, 99);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_latest_second_is_served_at_once_while_a_shard_stalls_and_refused_once_it_is_given_up() {
+    let (script, traffic) = healthy();
+    traffic.latest().await.unwrap();
+    script.replies.lock().unwrap().retain(|name, _| name.starts_with('0'));
+    sleep(Duration::from_millis(1500)).await;
+    let asked = Instant::now();
+    assert!(traffic.latest().await.is_ok() && asked.elapsed().is_zero());
+    sleep(Duration::from_secs(1)).await;
+    assert!(matches!(traffic.latest().await, Err(Error::Unavailable(_))));
 }
