@@ -1,0 +1,140 @@
+//! Every number in every answer, against the truth.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
+
+use super::{Kind, Report};
+use crate::customers::parse_net;
+use crate::plan::Plan;
+use crate::record::{Answer, Breakdown, By, Period, Query, Record, Status, overlap};
+use crate::truth::{Bounds, Key, Truth, truth};
+use crate::watch::SUMMARY;
+
+const THREADS: usize = 8;
+
+type Finding = (&'static str, String);
+
+pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
+    let mut groups: BTreeMap<(i64, i64, Query), Vec<(&Answer, &Breakdown)>> = BTreeMap::new();
+    let mut revised = BTreeSet::new();
+    for answer in &record.answers {
+        let Ok(body) = &answer.body else { continue };
+        let start = body.epoch - record.origin;
+        let length = if matches!(answer.period, Period::Minute(_)) { 60 } else { 1 };
+        if body.revised && length == 1 {
+            revised.insert(start);
+        }
+        if !during_step(plan, start..start + length) {
+            groups.entry((start, start + length, answer.query)).or_default().push((answer, body));
+        }
+    }
+    let groups: Vec<_> = groups.into_iter().collect();
+    let judge = |part: usize| {
+        let mut found = Vec::new();
+        for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
+            let truth = truth(plan, *start..*end, *query, &record.targets);
+            // A revised window was low until its last record came.
+            let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
+            for (answer, body) in answers {
+                let whole = body.status == Status::Complete && answer.during.start >= settled_from;
+                let place = format!(
+                    "{:?} {query:?} from {} at {:.2}",
+                    answer.period, answer.node, answer.during.start
+                );
+                let findings = numbers(&truth, body, *query, whole).or_else(|| order(record, body, *query));
+                found.extend(
+                    findings.map(|(promise, text)| (promise, format!("{place}, {:?}: {text}", body.status))),
+                );
+            }
+        }
+        found
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|part| scope.spawn(move || judge(part))).collect();
+        for (promise, evidence) in threads.into_iter().flat_map(|thread| thread.join().expect("judging ends"))
+        {
+            report.add(Kind::Wrong, promise, evidence);
+        }
+    });
+    exactly_once(plan, record, report);
+}
+
+/// Whether a router's clock stepped just then. It has five seconds to be followed, as after its first datagram.
+fn during_step(plan: &Plan, seconds: Range<i64>) -> bool {
+    let seconds = seconds.start as f64..seconds.end as f64;
+    plan.routers
+        .iter()
+        .filter_map(|router| router.clock_step)
+        .any(|(at, _)| overlap(&seconds, &(at - 1.0..at + 5.0)))
+}
+
+fn within(count: [u64; 3], bounds: &Bounds, slack: [u64; 3], whole: bool) -> Result<(), &'static str> {
+    if (0..3).any(|unit| count[unit] > bounds.most[unit] + slack[unit]) {
+        Err("P2: no count is over its bound")
+    } else if whole && (0..3).any(|unit| count[unit] < bounds.least[unit]) {
+        Err("P2: no complete count is low")
+    } else {
+        Ok(())
+    }
+}
+
+fn numbers(truth: &Truth, body: &Breakdown, query: Query, whole: bool) -> Option<Finding> {
+    if let Err(promise) = within(body.total.units(), &truth.total, [0; 3], whole) {
+        return Some((promise, format!("total {:?}, truth {:?}", body.total.units(), truth.total)));
+    }
+    let slack = if whole { body.total.units() } else { truth.total.most }.map(|total| total / 1000);
+    for row in &body.rows {
+        let bounds = truth.rows.get(&Key::parse(&row.key)).copied().unwrap_or_default();
+        if let Err(promise) = within(row.count.units(), &bounds, slack, whole) {
+            return Some((promise, format!("{} has {:?}, truth {bounds:?}", row.key, row.count.units())));
+        }
+    }
+    if !whole {
+        return None;
+    }
+    let listed: HashSet<Key> = body.rows.iter().map(|row| Key::parse(&row.key)).collect();
+    let light = if query.by == By::Host { slack[1] } else { 0 };
+    let absent = truth.rows.iter().find(|(key, bounds)| bounds.least[1] > light && !listed.contains(key));
+    absent.map(|(key, bounds)| {
+        ("every row and heavy hitter is listed", format!("{key:?} is absent, truth {bounds:?}"))
+    })
+}
+
+fn order(record: &Record, body: &Breakdown, query: Query) -> Option<Finding> {
+    if query.by == By::Targets {
+        let asked =
+            body.rows.iter().map(|row| parse_net(&row.key)).eq(record.targets.iter().copied().map(Some));
+        return (!asked)
+            .then(|| ("counts has a row for each target, in order", format!("{} rows", body.rows.len())));
+    }
+    let keys: HashSet<&str> = body.rows.iter().map(|row| row.key.as_str()).collect();
+    let sorted = body.rows.is_sorted_by(|a, b| a.count.packets >= b.count.packets);
+    let cidr = matches!(query.by, By::Prefix | By::Subnet);
+    let well_formed = keys.len() == body.rows.len() && keys.iter().all(|key| key.contains('/') == cidr);
+    (!sorted || !well_formed)
+        .then(|| ("rows are distinct, well named and sorted", format!("{:?}", body.rows)))
+}
+
+/// A record near a boundary lands in exactly one window: over a stretch of complete ones, only the two outer
+/// boundaries leave any doubt.
+fn exactly_once(plan: &Plan, record: &Record, report: &mut Report) {
+    let mut totals = BTreeMap::new();
+    for answer in &record.answers {
+        if let (Period::Window(second), Ok(body)) = (answer.period, &answer.body)
+            && body.status == Status::Complete
+            && !during_step(plan, second..second + 1)
+        {
+            totals.insert(second, body.total.units());
+        }
+    }
+    let totals: Vec<_> = totals.into_iter().collect();
+    for stretch in totals.chunk_by(|a, b| a.0 + 1 == b.0) {
+        let seconds = stretch[0].0..stretch[0].0 + stretch.len() as i64;
+        let sum = std::array::from_fn(|unit| stretch.iter().map(|(_, total)| total[unit]).sum());
+        let bounds = truth(plan, seconds.clone(), SUMMARY, &[]).total;
+        if within(sum, &bounds, [0; 3], true).is_err() {
+            let evidence = format!("windows {seconds:?} add up to {sum:?}, truth {bounds:?}");
+            report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
+        }
+    }
+}

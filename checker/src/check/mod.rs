@@ -1,0 +1,69 @@
+//! Holds a run's record against the promises.
+
+mod counts;
+mod periods;
+mod rules;
+
+use std::collections::BTreeMap;
+
+use crate::plan::Plan;
+use crate::record::Record;
+
+/// How many pieces of evidence are printed for each broken promise.
+const SHOWN: usize = 6;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+pub(crate) enum Kind {
+    /// A wrong answer, which no shortage of CPU excuses.
+    Wrong,
+    /// The run saw too little to show anything.
+    Vacuous,
+    /// A missed deadline, or a window that was partial for no reason that the run gave it.
+    Late,
+}
+
+#[derive(Default)]
+pub(crate) struct Report {
+    findings: BTreeMap<(Kind, &'static str), Vec<String>>,
+    figures: Vec<String>,
+}
+
+impl Report {
+    pub(crate) fn add(&mut self, kind: Kind, promise: &'static str, evidence: String) {
+        self.findings.entry((kind, promise)).or_default().push(evidence);
+    }
+
+    pub(crate) fn figure(&mut self, text: String) {
+        self.figures.push(text);
+    }
+
+    pub(crate) fn passes(&self, deadlines: bool) -> bool {
+        self.findings.keys().all(|(kind, _)| *kind == Kind::Late && !deadlines)
+    }
+
+    pub(crate) fn text(&self) -> String {
+        let mut text = self.figures.join("; ");
+        for ((kind, promise), evidence) in &self.findings {
+            text += &format!("\n  {kind:?}: {promise} ({} times)", evidence.len());
+            for line in evidence.iter().take(SHOWN) {
+                text += &format!("\n    {line:.400}");
+            }
+        }
+        text
+    }
+}
+
+pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) {
+    counts::check(plan, record, report);
+    periods::check(plan, record, report);
+    rules::check(plan, record, report);
+    let worst = record.sent.lateness.iter().copied().fold(0.0, f64::max);
+    let rate = record.sent.records as f64 / plan.seconds;
+    report.figure(format!("{rate:.0} records/s, routers at most {:.0} ms late", worst * 1000.0));
+}
+
+/// How late the checker's own routers ran around a time: if they were starved, so was the cluster.
+fn lateness(record: &Record, from: f64, until: f64) -> f64 {
+    let seconds = record.sent.lateness.iter().take(until as usize + 1).skip(from as usize);
+    seconds.copied().fold(0.0, f64::max)
+}

@@ -1,0 +1,224 @@
+//! Each rule and filter that was seen, against the blocks that the plan calls for.
+//!
+//! A deadline counts as missed only when a listing that was asked for after it shows so. A slow checker can
+//! therefore overlook a late block, but cannot invent one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ipnet::IpNet;
+
+use super::{Kind, Report, lateness};
+use crate::plan::{Block, Plan};
+use crate::record::{Clock, Harm, Listings, Record, Sighting, overlap};
+
+/// Sixty quiet seconds, of which the first may be the flood's last, if that holds less than the limit.
+const EARLIEST_WITHDRAWAL: f64 = 59.0;
+/// Sixty-five, from the end of the second in which the flood ended.
+const LATEST_WITHDRAWAL: f64 = 66.0;
+const RECONCILING: f64 = 10.0;
+
+/// What one node showed of one target.
+struct View<'a> {
+    of: &'a Listings,
+    is_edge: bool,
+    sightings: Vec<&'a Sighting>,
+}
+
+impl View<'_> {
+    fn first_seen(&self) -> Option<f64> {
+        self.sightings.first().map(|sighting| self.of.polls[sighting.polls.start].end)
+    }
+
+    /// The listings made wholly within `time` that do, or do not, hold the target.
+    fn polls(&self, time: Range<f64>, holding: bool) -> impl Iterator<Item = &Range<f64>> {
+        let first = self.of.polls.partition_point(|poll| poll.start < time.start);
+        let inside =
+            self.of.polls.iter().enumerate().skip(first).take_while(move |(_, poll)| poll.end <= time.end);
+        let holds = |index: &usize| self.sightings.iter().any(|sighting| sighting.polls.contains(index));
+        inside.filter(move |(index, _)| holds(index) == holding).map(|(_, poll)| poll)
+    }
+
+    /// Whether this is an edge that had one of `harms` in the ten seconds before `poll`.
+    fn recovering(&self, record: &Record, poll: &Range<f64>, harms: &[Harm]) -> bool {
+        let mut faults = record.faults.iter().filter(|f| f.node == self.of.node && harms.contains(&f.harm));
+        self.is_edge && faults.any(|fault| overlap(&fault.during, &(poll.start - RECONCILING..poll.end)))
+    }
+}
+
+const UNREACHABLE: [Harm; 3] = [Harm::Down, Harm::Paused, Harm::Cut];
+
+pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
+    let wanted: BTreeSet<IpNet> = plan.blocks.iter().map(|block| block.target).collect();
+    let mut targets = BTreeMap::new();
+    for listings in record.rules.iter().chain(&record.filters) {
+        for text in &listings.malformed {
+            report.add(
+                Kind::Wrong,
+                "P3: a listing has each target once",
+                format!("{} {text}", listings.node),
+            );
+        }
+        if listings.polls.is_empty() {
+            report.add(Kind::Vacuous, "every node lists its rules", format!("{} never did", listings.node));
+        }
+        for Sighting { rule, polls } in &listings.sightings {
+            let evidence =
+                || format!("{} at {:.2}: {rule:?}", listings.node, listings.polls[polls.start].end);
+            if !wanted.contains(&rule.target) {
+                report.add(Kind::Wrong, "no false or over-wide block", evidence());
+            }
+            if *targets.entry(&rule.id).or_insert(rule.target) != rule.target {
+                report.add(Kind::Wrong, "a rule keeps its target", evidence());
+            }
+        }
+    }
+    let mut times = Vec::new();
+    for block in &plan.blocks {
+        let nodes =
+            record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
+        let views: Vec<View> = nodes
+            .map(|(of, is_edge)| View {
+                of,
+                is_edge,
+                sightings: of.sightings.iter().filter(|s| s.rule.target == block.target).collect(),
+            })
+            .collect();
+        let mut judge = Judge { record, block, views: &views, report };
+        times.extend(judge.installed().filter(|_| block.prompt));
+        judge.matches();
+        judge.kept();
+        judge.withdrawn();
+    }
+    times.sort_by(f64::total_cmp);
+    if let Some(slowest) = times.last() {
+        let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
+        report.figure(format!(
+            "{} floods seen blocked in {median:.2}/{p99:.2}/{slowest:.2} s (p50/p99/max)",
+            times.len()
+        ));
+    }
+}
+
+struct Judge<'a> {
+    record: &'a Record,
+    block: &'a Block,
+    views: &'a [View<'a>],
+    report: &'a mut Report,
+}
+
+impl Judge<'_> {
+    fn say(&mut self, kind: Kind, promise: &'static str, text: String) {
+        let Block { target, during, .. } = self.block;
+        let late = lateness(self.record, during.start, during.start + 3.0) * 1000.0;
+        let evidence = format!("{target}, flooded {during:.2?} (routers {late:.0} ms late): {text}");
+        self.report.add(kind, promise, evidence);
+    }
+
+    fn acknowledged(&self) -> Option<f64> {
+        self.views.iter().filter(|view| !view.is_edge).filter_map(View::first_seen).reduce(f64::min)
+    }
+
+    /// The earliest moment at which the rule may go.
+    fn needed_until(&self) -> f64 {
+        self.block.ended.unwrap_or(self.block.during.end + EARLIEST_WITHDRAWAL)
+    }
+
+    /// Returns the time to block, as seen by polling.
+    fn installed(&mut self) -> Option<f64> {
+        let (record, onset) = (self.record, self.block.during.start);
+        if let Some(first) = self.views.iter().filter_map(View::first_seen).find(|&first| first < onset) {
+            self.say(Kind::Wrong, "no false or over-wide block", format!("blocked at {first:.2}"));
+        }
+        let due = self.block.due?;
+        if self.acknowledged().is_none() {
+            self.say(Kind::Wrong, "P1: no flood is missed", "no controller listed a rule".into());
+            return None;
+        }
+        let mut slowest: f64 = 0.0;
+        for edge in self.views.iter().filter(|view| view.is_edge) {
+            let seen = edge.first_seen().unwrap_or(f64::INFINITY);
+            let lacking = edge.polls(due..seen.min(self.needed_until()), false);
+            if let Some(poll) = lacking.filter(|poll| !edge.recovering(record, poll, &UNREACHABLE)).last() {
+                let text =
+                    format!("due at {due:.2}; {} still had no filter at {:.2}", edge.of.node, poll.start);
+                self.say(
+                    if seen.is_finite() { Kind::Late } else { Kind::Wrong },
+                    "P1: blocked in time",
+                    text,
+                );
+            }
+            if !edge.recovering(record, &(onset..due), &UNREACHABLE) {
+                slowest = slowest.max(seen - onset);
+            }
+        }
+        let calm = !record.faults.iter().any(|fault| overlap(&fault.during, &(onset - RECONCILING..due)));
+        let detected = self.views.iter().find_map(|view| view.sightings.first()?.rule.detected_at);
+        if let Some(detected) = detected.map(|unix_ms| Clock { origin: record.origin }.at_unix_ms(unix_ms)) {
+            if detected < onset {
+                self.say(Kind::Wrong, "detected_at is true", format!("detected at {detected:.2}"));
+            } else if self.block.prompt && calm && detected > onset + 1.0 {
+                self.say(Kind::Late, "P1: detected within 1 s", format!("detected at {detected:.2}"));
+            }
+        }
+        Some(slowest)
+    }
+
+    fn matches(&mut self) {
+        let sightings = || self.views.iter().flat_map(|view| &view.sightings);
+        let ids: BTreeSet<&str> = sightings().map(|sighting| sighting.rule.id.as_str()).collect();
+        if ids.len() > 1 {
+            self.say(Kind::Wrong, "P3: a rule keeps its id", format!("{ids:?}"));
+        }
+        for view in self.views {
+            for (index, Sighting { rule, .. }) in view.sightings.iter().enumerate() {
+                let is_last = index + 1 == view.sightings.len();
+                let needless =
+                    rule.protocols.iter().any(|name| !self.block.protocols.contains(&name.as_str()));
+                let short = is_last && rule.protocols.len() < self.block.protocols.len();
+                if needless || short || IpNet::aggregate(&rule.except) != IpNet::aggregate(&self.block.except)
+                {
+                    let text = format!("{} has {rule:?}", view.of.node);
+                    self.say(
+                        Kind::Wrong,
+                        "a rule matches the flood's protocols and spares others' ranges",
+                        text,
+                    );
+                }
+            }
+        }
+    }
+
+    fn kept(&mut self) {
+        let Some(acknowledged) = self.acknowledged() else { return };
+        for view in self.views {
+            let from = if view.is_edge { view.first_seen().unwrap_or(f64::INFINITY) } else { acknowledged };
+            let mut lacking = view.polls(from.max(acknowledged)..self.needed_until(), false);
+            if let Some(poll) = lacking.find(|poll| !view.recovering(self.record, poll, &[Harm::Down])) {
+                let text =
+                    format!("listed at {acknowledged:.2}, but not by {} at {:.2}", view.of.node, poll.start);
+                self.say(Kind::Wrong, "P3: a rule is neither lost nor withdrawn early", text);
+            }
+        }
+    }
+
+    fn withdrawn(&mut self) {
+        let record = self.record;
+        // A failover may restart the count, and so may a failure that hides the flood's traffic.
+        let faults = record.faults.iter().filter(|fault| !fault.node.starts_with("enforcer"));
+        let ends =
+            faults.map(|fault| &fault.during).chain(&record.outages).map(|time| time.end + RECONCILING);
+        let quiet_from = ends.filter(|end| end.is_finite()).fold(self.block.during.end, f64::max);
+        let due = self.block.ended.map_or(quiet_from + LATEST_WITHDRAWAL, |ended| ended + 3.0);
+        let acknowledged = self.acknowledged();
+        for view in self.views {
+            let orphaned =
+                view.first_seen().filter(|_| acknowledged.is_none()).map(|first| first + RECONCILING);
+            let holding = view.polls(orphaned.unwrap_or(due)..f64::INFINITY, true);
+            if let Some(poll) = holding.filter(|poll| !view.recovering(record, poll, &UNREACHABLE)).last() {
+                let text = format!("{} still had it at {:.2}", view.of.node, poll.start);
+                self.say(Kind::Late, "P3: a rule goes after 65 quiet seconds, and an orphan after 10", text);
+            }
+        }
+    }
+}

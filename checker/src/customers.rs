@@ -1,0 +1,66 @@
+//! The customer file, and the checker's own longest match over it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Write;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+/// The limits that `floodwall init` gives a row, in records a second: each record stands for 1,000 packets.
+pub(crate) const HOST_LIMIT: f64 = 200.0;
+pub(crate) const SUBNET_LIMIT: f64 = 1_000.0;
+pub(crate) const PREFIX_LIMIT: f64 = 20_000.0;
+
+/// Parses a network or a plain address.
+pub(crate) fn parse_net(text: &str) -> Option<IpNet> {
+    text.parse().ok().or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from))
+}
+
+/// A network that a scenario spells out.
+pub(crate) fn net(text: &str) -> IpNet {
+    parse_net(text).unwrap_or_else(|| panic!("{text} is no network"))
+}
+
+/// The network of `length` bits around `address`, if its family has that many.
+pub(crate) fn around(address: IpAddr, length: u8) -> Option<IpNet> {
+    IpNet::new(address, length).ok().map(|net| net.trunc())
+}
+
+pub(crate) struct Row {
+    pub customer: String,
+    pub prefix: IpNet,
+    /// Host, subnet and prefix limits in records a second, where they are not the defaults.
+    pub limits: Option<[f64; 3]>,
+}
+
+#[derive(Default)]
+pub(crate) struct Customers {
+    pub rows: Vec<Row>,
+    by_prefix: HashMap<IpNet, usize>,
+    lengths: BTreeSet<u8>,
+}
+
+impl Customers {
+    pub(crate) fn add(&mut self, customer: &str, prefix: IpNet, limits: Option<[f64; 3]>) {
+        self.by_prefix.insert(prefix, self.rows.len());
+        self.lengths.insert(prefix.prefix_len());
+        self.rows.push(Row { customer: customer.into(), prefix, limits });
+    }
+
+    /// The index of the row that owns `address`.
+    pub(crate) fn owner(&self, address: IpAddr) -> Option<usize> {
+        self.lengths.iter().rev().find_map(|&length| self.by_prefix.get(&around(address, length)?).copied())
+    }
+
+    pub(crate) fn csv(&self) -> String {
+        let mut text =
+            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps\n".to_owned();
+        for row in &self.rows {
+            // 10,000 bits a packet, as in the defaults.
+            let cells = |limit: f64| format!("{0}k,{0}0M", limit.ceil());
+            let limits = row.limits.map_or(",,,,,".into(), |limits| limits.map(cells).join(","));
+            writeln!(text, "{},{},{limits}", row.customer, row.prefix).expect("strings grow");
+        }
+        text
+    }
+}

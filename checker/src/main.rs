@@ -1,0 +1,124 @@
+//! Checks a floodwall binary against its promises, from outside. See `README.md`.
+
+mod api;
+mod check;
+mod cluster;
+mod customers;
+mod encode;
+mod plan;
+mod record;
+mod routers;
+mod run;
+mod scenarios;
+mod truth;
+mod watch;
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+use crate::run::Setting;
+use crate::scenarios::{SCRIPTED, soak};
+
+/// Runs floodwall clusters under load and faults, and checks their answers. Needs root, `ip` and `nft`.
+#[derive(Parser)]
+struct Options {
+    /// The floodwall binary.
+    floodwall: PathBuf,
+    /// Scenarios by name, or `soak`. The default is every scripted one.
+    scenarios: Vec<String>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many scenarios run at once.
+    #[arg(long, default_value_t = 4)]
+    jobs: usize,
+    /// Where each run gets a folder. A failed one keeps its logs, data and record.
+    #[arg(long, default_value = "target/checker")]
+    out: PathBuf,
+    /// Report missed deadlines but fail only on wrong answers, for a busy machine.
+    #[arg(long)]
+    no_deadlines: bool,
+    #[command(flatten)]
+    soak: soak::Options,
+    /// Set for the child that runs one scenario, inside its namespaces.
+    #[arg(long, hide = true)]
+    inside: Option<String>,
+}
+
+impl Options {
+    fn folder(&self, scenario: &str) -> Result<PathBuf> {
+        Ok(std::path::absolute(self.out.join(format!("{scenario}-{}", self.seed)))?)
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    let options = Options::parse();
+    let passed = match &options.inside {
+        Some(name) => one(&options, name)?,
+        None => suite(&options)?,
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn one(options: &Options, name: &str) -> Result<bool> {
+    let (binary, folder) = (options.floodwall.canonicalize()?, options.folder(name)?);
+    let report = scenarios::find(name)?(&Setting { binary, folder, seed: options.seed, soak: options.soak })?;
+    eprintln!("{}", report.text());
+    Ok(report.passes(!options.no_deadlines))
+}
+
+fn suite(options: &Options) -> Result<bool> {
+    ensure!(options.floodwall.is_file(), "{} is no file", options.floodwall.display());
+    let mut names: Vec<&str> = options.scenarios.iter().map(String::as_str).collect();
+    if names.is_empty() {
+        names.extend(SCRIPTED.iter().map(|(name, _)| name));
+    }
+    for name in &names {
+        scenarios::find(name)?;
+    }
+    let (queue, passes) = (Mutex::new(names.iter()), AtomicUsize::new(0));
+    let next = || queue.lock().ok()?.next();
+    std::thread::scope(|scope| {
+        for _ in 0..options.jobs {
+            scope.spawn(|| {
+                while let Some(name) = next() {
+                    match isolated(options, name) {
+                        Ok(passed) => _ = passes.fetch_add(usize::from(passed), Ordering::Relaxed),
+                        Err(error) => println!("FAIL {name}: {error:#}"),
+                    }
+                }
+            });
+        }
+    });
+    let passes = passes.into_inner();
+    println!("{passes} of {} passed", names.len());
+    Ok(passes == names.len())
+}
+
+/// Runs a scenario in namespaces of its own, so that nothing it starts, mounts or cuts outlives it.
+fn isolated(options: &Options, name: &str) -> Result<bool> {
+    let folder = options.folder(name)?;
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(&folder)?;
+    let mut command = Command::new("unshare");
+    command.args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]).arg(std::env::current_exe()?);
+    command.args(["--inside", name]).args(std::env::args_os().skip(1));
+    let output =
+        command.stdout(File::create(folder.join("timeline.txt"))?).output().context("cannot run unshare")?;
+    let (report, seed) = (String::from_utf8_lossy(&output.stderr), options.seed);
+    if output.status.success() {
+        print!("PASS {name}, seed {seed}: {report}");
+        fs::remove_dir_all(&folder)?;
+    } else {
+        println!("FAIL {name}, seed {seed}: {report}  kept in {}", folder.display());
+        fs::write(folder.join("report.txt"), &*report)?;
+    }
+    Ok(output.status.success())
+}

@@ -1,0 +1,193 @@
+//! Everything that a run saw: what was sent, what was answered, and when each fault happened.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// Seconds from the start of the run, on this machine's clock, which is true time.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    /// The Unix second at which the run starts.
+    pub origin: i64,
+}
+
+impl Clock {
+    pub(crate) fn starting_soon() -> Self {
+        Self { origin: Self { origin: 0 }.now() as i64 + 2 }
+    }
+
+    pub(crate) fn now(self) -> f64 {
+        self.at_unix_ms(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() * 1000.0)
+    }
+
+    pub(crate) fn at_unix_ms(self, unix_ms: f64) -> f64 {
+        unix_ms / 1000.0 - self.origin as f64
+    }
+
+    pub(crate) fn sleep_until(self, time: f64) {
+        std::thread::sleep(Duration::from_secs_f64((time - self.now()).max(0.0)));
+    }
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct Sent {
+    pub records: u64,
+    /// When a datagram was left out on purpose.
+    pub lost: Vec<f64>,
+    /// For each second, how far the routers fell behind the plan at worst.
+    pub lateness: Vec<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Debug, Serialize)]
+pub(crate) enum Harm {
+    Down,
+    Paused,
+    Cut,
+    FullDisk,
+}
+
+/// A fault lasts until the node is started, resumed or reconnected.
+#[derive(Debug, Serialize)]
+pub(crate) struct Fault {
+    pub node: String,
+    pub harm: Harm,
+    pub during: Range<f64>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Debug, Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub records: u64,
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+impl Count {
+    pub(crate) fn units(self) -> [u64; 3] {
+        [self.records, self.packets, self.bytes]
+    }
+}
+
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub key: String,
+    #[serde(flatten)]
+    pub count: Count,
+}
+
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub(crate) struct Missing {
+    pub kind: String,
+    pub name: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Status {
+    Open,
+    Complete,
+    Partial,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Breakdown {
+    pub epoch: i64,
+    pub status: Status,
+    pub missing: Vec<Missing>,
+    pub stale: bool,
+    pub age_ms: i64,
+    #[serde(default)]
+    pub revised: bool,
+    #[serde(default)]
+    pub saved: bool,
+    pub total: Count,
+    pub rows: Vec<Row>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+pub(crate) enum By {
+    Protocol,
+    Customer,
+    Prefix,
+    Subnet,
+    Host,
+    /// `POST …/counts`, for `Record::targets`.
+    Targets,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+pub(crate) struct Query {
+    pub by: By,
+    pub protocol: Option<&'static str>,
+}
+
+/// A period, by its first second.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+pub(crate) enum Period {
+    Latest,
+    Window(i64),
+    Minute(i64),
+}
+
+/// One request for a breakdown that got an HTTP answer.
+#[derive(Serialize)]
+pub(crate) struct Answer {
+    pub node: String,
+    pub during: Range<f64>,
+    pub period: Period,
+    pub query: Query,
+    pub code: u16,
+    /// The breakdown, or the text that came in its place.
+    pub body: Result<Breakdown, String>,
+}
+
+/// A controller's rule or an enforcer's filter.
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+pub(crate) struct Rule {
+    #[serde(alias = "rule_id")]
+    pub id: String,
+    pub target: IpNet,
+    pub protocols: Vec<String>,
+    pub except: Vec<IpNet>,
+    pub detected_at: Option<f64>,
+}
+
+/// An unbroken run of listings that held a rule unchanged.
+#[derive(Debug, Serialize)]
+pub(crate) struct Sighting {
+    pub rule: Rule,
+    /// Indexes into `Listings::polls`.
+    pub polls: Range<usize>,
+}
+
+/// What one node listed over time.
+#[derive(Default, Serialize)]
+pub(crate) struct Listings {
+    pub node: String,
+    /// When each successful listing was asked for and answered.
+    pub polls: Vec<Range<f64>>,
+    pub sightings: Vec<Sighting>,
+    /// Listings that could not be read, or had a target or an id twice.
+    pub malformed: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct Record {
+    pub origin: i64,
+    pub sent: Sent,
+    pub faults: Vec<Fault>,
+    /// Times in which the scenario gives windows a reason to be partial, beside collectors' faults.
+    pub disturbed: Vec<Range<f64>>,
+    /// Times in which a shard or the controllers lacked a majority.
+    pub outages: Vec<Range<f64>>,
+    pub targets: Vec<IpNet>,
+    pub answers: Vec<Answer>,
+    pub rules: Vec<Listings>,
+    pub filters: Vec<Listings>,
+}
+
+pub(crate) fn overlap(a: &Range<f64>, b: &Range<f64>) -> bool {
+    a.start <= b.end && b.start <= a.end
+}

@@ -1,0 +1,120 @@
+//! Odd corners of the interface.
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::api::Api;
+use crate::check::Report;
+use crate::customers::{HOST_LIMIT, net};
+use crate::plan::{Format, Plan, TCP, UDP};
+use crate::run::{Run, Setting};
+
+/// A few records a second, where 0.1% is less than one record. One of the collectors has no exporter.
+pub(super) fn tiny_load(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 26.0, 2, 3);
+    plan.routers[0].format = Format::V5;
+    plan.routers[1].format = Format::Sflow;
+    plan.routers[0].clock_error_ms = -4_321;
+    plan.traffic(net("172.16.0.0/22"), TCP, 7.0, 0.0..26.0).inner = true;
+    plan.host_flood(14.0, 17.0);
+    Run::start(setting, plan)?.finish()
+}
+
+/// One IPFIX exporter, with too few datagrams to place its whole-second clock. Its floods are still blocked.
+pub(super) fn coarse_exporter(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 30.0, 1, 1);
+    (plan.shards, plan.margin) = (1, 105);
+    plan.routers[0].clock_error_ms = 12_620;
+    plan.traffic(net("172.16.0.0/22"), TCP, 2.0, 0.0..30.0);
+    let (victim, innocent) = (plan.victim(), plan.victim());
+    // Ten records a second each, of many packets.
+    plan.flood(victim, 10.0, 14.3..30.0).prompt = true;
+    plan.last_stream().weight = (HOST_LIMIT * 0.21) as u64;
+    plan.traffic(innocent, UDP, 10.0, 0.0..30.0).weight = (HOST_LIMIT * 0.08) as u64;
+    Run::start(setting, plan)?.finish()
+}
+
+/// With no exporter at all, windows are complete and empty.
+pub(super) fn no_exporter(setting: &Setting) -> Result<Report> {
+    Run::start(setting, Plan::silent(setting.seed, 18.0, 0, 2))?.finish()
+}
+
+/// Tokens, status codes and the shapes of answers.
+pub(super) fn api(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 20.0);
+    plan.host_flood(7.0, 20.0);
+    let mut run = Run::start(setting, plan)?;
+    let origin = run.at(13.0).clock.origin;
+    for node in run.cluster.nodes.clone() {
+        let guarded = match node.role.as_str() {
+            "controller" => vec![("/api/v1/rules", 401), ("/api/v1/windows/latest", 401), ("/", 200)],
+            "enforcer" => vec![("/api/v1/filters", 401)],
+            _ => Vec::new(),
+        };
+        for (path, wanted) in guarded.into_iter().chain([("/healthz", 200)]) {
+            let (code, _) = Api::new("wrong").send("GET", &format!("{}{path}", node.http), None)?;
+            run.expect(
+                code == wanted,
+                "the token guards the API alone",
+                format!("{} {path}: {code}", node.name),
+            );
+        }
+        let (code, metrics) = run.get(&node.name, "/metrics");
+        let is_prometheus = code == 200 && metrics.as_str().is_some_and(|text| text.contains("# TYPE"));
+        run.expect(is_prometheus, "every node serves metrics", &node.name);
+    }
+    let minute = origin / 60 * 60;
+    let codes = [
+        (format!("windows/{}", origin - 600), 404),
+        (format!("windows/{}", origin + 600), 404),
+        ("windows/0".into(), 404),
+        (format!("minutes/{}", minute - 600), 404),
+        (format!("minutes/{}", minute + 600), 404),
+        (format!("minutes/{}", minute + 1), 400),
+        ("windows/latest?by=colour".into(), 400),
+        ("windows/latest?by=host&protocol=ipx".into(), 400),
+        ("lookup/203.0.113.1".into(), 404),
+        ("lookup/2001:db8:1::5".into(), 200),
+    ];
+    for name in run.cluster.names("controller") {
+        for (path, wanted) in &codes {
+            let (code, body) = run.get(&name, &format!("/api/v1/{path}"));
+            run.expect(code == *wanted, "status codes are as documented", format!("{path}: {code} {body}"));
+        }
+        shapes(&mut run, &name);
+    }
+    run.finish()
+}
+
+fn shapes(run: &mut Run, name: &str) {
+    let window = format!("/api/v1/windows/{}", run.clock.origin + 8);
+    let (_, three) = run.get(name, &format!("{window}?by=customer&limit=3"));
+    run.expect(three["rows"].as_array().is_some_and(|rows| rows.len() == 3), "limit cuts the rows", &three);
+    for (count, served) in [(0, true), (10_000, true), (10_001, false)] {
+        let targets: Vec<String> =
+            (0..count).map(|index| format!("10.0.{}.{}", index / 256, index % 256)).collect();
+        let (code, body) =
+            run.call(name, "POST", &format!("{window}/counts"), Some(json!({ "targets": targets })));
+        let rows = body["rows"].as_array().map(Vec::len);
+        let holds = if served { rows == Some(count) } else { (400..500).contains(&code) };
+        run.expect(
+            holds,
+            "counts takes up to 10,000 targets",
+            format!("{count} targets: {code}, {rows:?} rows"),
+        );
+    }
+    let (_, status) = run.get(name, "/api/v1/status");
+    let up = status["nodes"].as_array().into_iter().flatten().filter(|node| node["up"] == true).count();
+    run.expect(
+        status["leader"].is_string() && up == run.cluster.nodes.len(),
+        "status shows every node",
+        &status,
+    );
+    let (_, found) = run.get(name, "/api/v1/lookup/172.16.3.9");
+    let replicas = found["replicas"].as_array().map(Vec::len);
+    run.expect(
+        found["customer"] == "victim-3" && replicas == Some(3),
+        "lookup names owner and replicas",
+        &found,
+    );
+}

@@ -1,0 +1,107 @@
+//! How long rules stay: P3, and the operator's own rules.
+
+use anyhow::{Context, Result};
+use ipnet::IpNet;
+use serde_json::{Value, json};
+
+use crate::check::Report;
+use crate::customers::{HOST_LIMIT, net};
+use crate::plan::{PROTOCOLS, Plan, UDP};
+use crate::run::{Run, Setting};
+
+/// Rules go on time after a flood, a pulse, traffic under the limit, and floods seen only as the edges' drops.
+pub(super) fn withdrawal(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 104.0);
+    for until in [11.0, 12.3, 13.8] {
+        plan.host_flood(7.0, until);
+    }
+    let [pulsed, busy, dropped, both, manual] = [(); 5].map(|()| plan.victim());
+    plan.flood(pulsed, HOST_LIMIT * 2.05, 8.0..11.0).during.end = 31.0;
+    plan.traffic(pulsed, UDP, HOST_LIMIT * 2.05, 30.0..31.0);
+    plan.flood(busy, HOST_LIMIT * 2.05, 8.0..12.0);
+    plan.traffic(busy, UDP, HOST_LIMIT * 0.8, 12.0..104.0);
+    plan.flood(dropped, HOST_LIMIT * 2.05, 8.0..11.0).during.end = 30.0;
+    // 0.7 times the limit, both exported and dropped, is quiet.
+    plan.flood(both, HOST_LIMIT * 2.05, 8.0..12.0);
+    plan.traffic(both, UDP, HOST_LIMIT * 0.7, 12.0..104.0);
+    plan.block(manual, 8.0..f64::INFINITY).protocols = PROTOCOLS.to_vec();
+    let mut run = Run::start(setting, plan)?;
+    run.at(8.0).call("controller-0", "POST", "/api/v1/rules", Some(json!({ "target": manual })));
+    for quarter in 12 * 4..103 * 4 {
+        let now = f64::from(quarter) / 4.0;
+        // Each edge alone drops less than the limit.
+        let share = |target: IpNet, times: f64| {
+            let packets = (HOST_LIMIT * 1000.0 * times / 8.0) as u64;
+            json!({ "target": target, "packets": packets, "bytes": packets * 400 })
+        };
+        let mut drops = vec![share(both, 0.7), share(net("203.0.113.1"), 9.0)];
+        drops.extend((now <= 30.0).then(|| share(dropped, 1.6)));
+        for edge in ["enforcer-0", "enforcer-1"] {
+            let (code, body) =
+                run.at(now).call(edge, "POST", "/api/v1/drops", Some(json!({ "drops": drops })));
+            run.expect((200..300).contains(&code), "an edge takes reports of drops", body);
+        }
+    }
+    run.finish()
+}
+
+/// A dead collector holds the rule of the flood that it carried, and no other.
+pub(super) fn dead_collector(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 92.0);
+    for (routers, until) in [(vec![0, 1], 92.0), (vec![2, 3, 4], 18.0)] {
+        plan.host_flood(7.0, until);
+        plan.last_stream().routers = routers;
+    }
+    let mut run = Run::start(setting, plan)?;
+    run.at(15.0).kill("collector-0")?;
+    run.finish()
+}
+
+/// Rules go although 0.1% of the datagrams are lost.
+pub(super) fn lossy_withdrawal(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 88.0);
+    plan.routers.iter_mut().for_each(|router| router.loss = 0.001);
+    plan.host_flood(8.0, 14.0);
+    let victim = plan.victim();
+    plan.flood(victim, HOST_LIMIT * 20.0, 8.0..15.0);
+    Run::start(setting, plan)?.finish()
+}
+
+fn listed(run: &Run, target: IpNet) -> Option<Value> {
+    let (_, listing) = run.get("controller-0", "/api/v1/rules");
+    listing["rules"].as_array()?.iter().find(|rule| rule["target"] == target.to_string()).cloned()
+}
+
+/// An operator adds a rule twice, takes over an automatic one, and ends another while its flood goes on.
+pub(super) fn operator(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 32.0);
+    let [ended, taken, own] = [(); 3].map(|()| plan.victim());
+    plan.flood(ended, HOST_LIMIT * 2.05, 7.0..32.0).ended = Some(16.0);
+    plan.flood(taken, HOST_LIMIT * 2.05, 7.0..32.0).protocols = PROTOCOLS.to_vec();
+    plan.block(own, 12.0..32.0).protocols = PROTOCOLS.to_vec();
+    let mut run = Run::start(setting, plan)?;
+    for (name, target) in
+        [("controller-0", own.addr()), ("controller-1", own.addr()), ("controller-2", taken.addr())]
+    {
+        let (code, body) =
+            run.at(12.0).call(name, "POST", "/api/v1/rules", Some(json!({ "target": target })));
+        run.expect((200..300).contains(&code), "any controller takes an operator's rule", body);
+        run.expect(listed(&run, target.into()).is_some(), "an acknowledged rule is listed", target);
+    }
+    let rule = listed(run.at(15.5), ended).context("the flood has no rule")?;
+    let times = ["detected_at", "acknowledged_at", "installed_at"].map(|field| rule[field].as_u64());
+    run.expect(
+        rule["state"] == "installed" && times.iter().all(Option::is_some),
+        "a rule has its times",
+        &rule,
+    );
+    let path = format!("/api/v1/rules/{}", rule["id"].as_str().unwrap_or_default());
+    let (code, body) = run.at(16.0).call("controller-1", "DELETE", &path, None);
+    run.expect((200..300).contains(&code), "an operator ends a rule", body);
+    let (code, body) = run.call("controller-1", "DELETE", "/api/v1/rules/r0000000000000000", None);
+    run.expect(code == 404, "an unknown rule is a 404", body);
+    // The suppression outlives the leader.
+    let [leader, ..] = run.at(21.0).controllers()?;
+    run.kill(&leader)?;
+    run.finish()
+}

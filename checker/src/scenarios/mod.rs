@@ -1,0 +1,59 @@
+//! The scenarios. Each makes a plan, does its harm on time, and leaves most of the judging to `check`.
+
+mod collectors;
+mod controllers;
+mod detection;
+mod interface;
+mod lifecycle;
+mod shards;
+pub(crate) mod soak;
+
+use anyhow::{Context, Result};
+
+use crate::check::Report;
+use crate::run::Setting;
+
+type Scenario = fn(&Setting) -> Result<Report>;
+
+/// The longest come first, so that a parallel run ends early.
+pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
+    ("full-disks", shards::full_disks),
+    ("saved-minutes", shards::saved_minutes),
+    ("long-flows", detection::long_flows),
+    ("withdrawal", lifecycle::withdrawal),
+    ("dead-collector", lifecycle::dead_collector),
+    ("lossy-withdrawal", lifecycle::lossy_withdrawal),
+    ("leader-faults", controllers::leader_faults),
+    ("collector-restarts", collectors::restarts),
+    ("replica-faults", shards::replica_faults),
+    ("shard-outage", shards::outage),
+    ("coming-back", controllers::coming_back),
+    ("edges", controllers::edges),
+    ("power-cut", controllers::power_cut),
+    ("collector-cut", collectors::cut_off),
+    ("clock-steps", collectors::clock_steps),
+    ("exporters-come-and-go", collectors::come_and_go),
+    ("bad-datagrams", collectors::bad_datagrams),
+    ("socket-drops", collectors::socket_drops),
+    ("operator", lifecycle::operator),
+    ("hot-victim", detection::hot_victim),
+    ("skewed-bursts", detection::skewed_bursts),
+    ("late-bursts", detection::late_bursts),
+    ("stalled-exporter", detection::stalled_exporter),
+    ("thresholds", detection::thresholds),
+    ("carpets", detection::carpets),
+    ("nesting", detection::nesting),
+    ("protocols", detection::protocols),
+    ("cold-start", detection::cold_start),
+    ("tiny-load", interface::tiny_load),
+    ("coarse-exporter", interface::coarse_exporter),
+    ("no-exporter", interface::no_exporter),
+    ("api", interface::api),
+];
+
+pub(crate) fn find(name: &str) -> Result<Scenario> {
+    let all = || SCRIPTED.iter().copied().chain([("soak", soak::soak as Scenario)]);
+    let names = || all().map(|(name, _)| name).collect::<Vec<_>>().join(", ");
+    let found = all().find(|(known, _)| *known == name).map(|(_, scenario)| scenario);
+    found.with_context(|| format!("no scenario is called {name}; there are {}", names()))
+}
