@@ -26,3 +26,13 @@ until the last enforcer has it, over 20 rules.
 | nftables | 100 | 0.01 cores | 34 ms, 61 ms |
 | nftables | 1,000 | 0.06 cores | 43 ms, 59 ms |
 | 400 simulated | 1,000 | 0.43 cores in all | 32 ms, 62 ms |
+
+## A provisional filter that lapsed too soon
+
+With every node stopped for 85% of the time, the benchmark saw two filters vanish about 9.4 s after onset and
+return a second later. That fits a provisional filter lapsing, then at 8 to 9 s, just before the commit reached
+the edge; the run was not traced further. They now wait 9 s, which leaves one of the 10 allowed for a real edge to
+remove them; 9.5 s was tried and failed the existing test of that limit. Reading that code showed a
+second way to the same gap: an enforcer that wakes from a pause runs its timers before it reads the commit in
+its socket. The last half second therefore counts from when the filter is found overdue. A commit that takes
+over 9 s to arrive still leaves a gap.

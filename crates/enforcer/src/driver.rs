@@ -155,7 +155,10 @@ impl Driver {
         let next_second =
             instant + Duration::from_millis(Time::start_of(now.epoch() + 1).ms_since(now) as u64);
         let news_due = (has_news && instant < news_due).then_some(news_due);
-        [news_due, self.save_at].into_iter().flatten().fold(next_second, Instant::min)
+        [news_due, self.save_at, self.wanted.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .fold(next_second, Instant::min)
     }
 
     fn report(&mut self, instant: Instant, now: Time) {

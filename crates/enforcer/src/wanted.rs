@@ -17,8 +17,10 @@ use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
 
-/// How long a provisional filter waits for its commit. With the tick and the removal, under ten seconds.
-const PROVISIONAL_FOR: Duration = Duration::from_secs(8);
+/// How long a provisional filter waits for its commit. With the grace and the removal, under ten seconds.
+const PROVISIONAL_FOR: Duration = Duration::from_millis(8500);
+/// How much longer it waits once it is found overdue. After a pause, its commit may be waiting unread.
+const GRACE: Duration = Duration::from_millis(500);
 /// For how long a target whose provisional filter lapsed gets no other.
 const LAPSED_FOR: Duration = Duration::from_secs(600);
 
@@ -46,13 +48,20 @@ pub(crate) struct Order {
     pub(crate) authority: Authority,
 }
 
+/// A provisional filter that waits for its commit.
+#[derive(Debug)]
+struct Awaiting {
+    filter: Filter,
+    until: Instant,
+    is_overdue: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Wanted {
     plan: Arc<Plan>,
     committed: Option<Arc<RuleSet>>,
     authority: Authority,
-    /// Each provisional filter, and when it lapses.
-    provisional: BTreeMap<IpNet, (Filter, Instant)>,
+    provisional: BTreeMap<IpNet, Awaiting>,
     /// The targets whose provisional filters lapsed, and until when that counts.
     lapsed: BTreeMap<IpNet, Instant>,
     filters: Arc<Filters>,
@@ -78,7 +87,7 @@ impl Wanted {
 
     pub(crate) fn handle_plan(&mut self, plan: Arc<Plan>) {
         self.plan = plan;
-        let provisional: Vec<_> = self.provisional.values().map(|(filter, _)| filter.clone()).collect();
+        let provisional: Vec<_> = self.provisional.values().map(|awaiting| awaiting.filter.clone()).collect();
         let committed = self.committed.clone();
         for filter in provisional.iter().chain(committed.iter().flat_map(|set| set.filters.values())) {
             self.admit(filter);
@@ -126,20 +135,30 @@ impl Wanted {
             let has_room = self.filters.len() < self.plan.policy.budget as usize;
             if is_new && has_room && policy::permit(&self.plan, target).is_ok() {
                 self.admit(&filter);
-                self.provisional.insert(target, (filter, instant + PROVISIONAL_FOR));
+                self.provisional
+                    .insert(target, Awaiting { filter, until: instant + PROVISIONAL_FOR, is_overdue: false });
             }
         }
     }
 
     pub(crate) fn handle_tick(&mut self, instant: Instant) {
         self.lapsed.retain(|_, until| *until > instant);
-        let lapsed: Vec<_> = self.provisional.extract_if(.., |_, (_, lapses)| *lapses <= instant).collect();
+        for awaiting in self.provisional.values_mut().filter(|it| it.until <= instant && !it.is_overdue) {
+            (awaiting.until, awaiting.is_overdue) = (instant + GRACE, true);
+        }
+        let lapsed: Vec<_> =
+            self.provisional.extract_if(.., |_, awaiting| awaiting.until <= instant).collect();
         for (target, _) in lapsed {
             self.remove(target);
             if self.lapsed.len() < self.plan.policy.budget as usize {
                 self.lapsed.insert(target, instant + LAPSED_FOR);
             }
         }
+    }
+
+    /// When `handle_tick` next has something to do.
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.provisional.values().map(|awaiting| awaiting.until).min()
     }
 
     /// What the edge should hold, if that has changed. An enforcer that knows no set gives no order.

@@ -1,7 +1,9 @@
 //! What the enforcer decides to hold, whatever its edge.
 
+use std::time::Duration;
+
 use floodwall_model::{Class, Volume};
-use floodwall_node::memory::DiskImage;
+use floodwall_node::memory::{Conditions, DiskImage};
 
 use crate::rig::*;
 
@@ -132,4 +134,20 @@ async fn every_second_is_reported_once_with_its_drops() {
     let drops: Vec<_> =
         seconds.iter().flat_map(|second| &second.filters).map(|it| (it.target, it.rate, it.added)).collect();
     assert_eq!(drops, [(net(A), dropped, dropped)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_is_not_lifted_for_a_slow_commit_or_one_that_waits_unread_after_a_pause() {
+    for (commit_after_ms, pause_ms) in [(100, 20_000), (8800, 0)] {
+        let rig = holding(1, &[]).await;
+        rig.world.set_conditions(Conditions { delay: Duration::from_millis(20), ..Conditions::default() });
+        rig.push(1, 0, filter(A, &[]));
+        wait_ms(50).await;
+        let ahead = rig.handle.filters();
+        wait_ms(commit_after_ms).await;
+        rig.commit(2, &[filter(A, &[])]);
+        tokio::time::advance(Duration::from_millis(pause_ms)).await;
+        wait_ms(2000).await;
+        assert_eq!((ahead.len(), rig.handle.filters()), (1, ahead), "paused for {pause_ms} ms");
+    }
 }
