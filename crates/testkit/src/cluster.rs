@@ -126,7 +126,8 @@ impl Cluster {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    /// Kills a node if it runs, and starts it. It does not wait for the node to serve.
+    /// Kills a node if it runs, and starts it, without waiting for it to serve. The kernel ends the node
+    /// when the calling thread ends, so that no test leaves one behind.
     pub fn restart(&mut self, name: &str) {
         self.kill(name);
         let log = OpenOptions::new().create(true).append(true).open(self.log(name)).unwrap();

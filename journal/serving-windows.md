@@ -1,0 +1,65 @@
+# Serving windows without slowing detection
+
+## The problem
+
+A controller answers a breakdown by fetching each shard's summary from a replica and adding them up. The aims
+were a 99th percentile under 50 ms with 50,000 prefixes, fifty dashboards for about the cost of one, and no
+waiting on a paused replica.
+
+## How it was measured
+
+`experiments/dashboard_load.py` against one controller of a cluster with 2 shards and 6 collectors, under
+`floodwall sim --customers 22000 --addresses 2000000 --rate 3000000 --routers 60 --formats ipfix --floods 100`,
+which makes 49,522 prefixes. All of it ran on one 32-core AMD EPYC machine that had other work, with a load
+average between 25 and 40, so the tails are pessimistic and differ from run to run. Each design was built from
+the tree of its time, so the aggregators differ a little between rows too. Each row is a single run.
+
+Latency of `windows/latest?by=customer&limit=20`, the first request of each dashboard's second:
+
+| design | commit | dashboards | seconds | p50 | p99 | max |
+| --- | --- | --- | --- | --- | --- | --- |
+| A: hedged fetch, cache on demand | 4ccbc3f | 1 | 12 | 266 ms | | 558 ms |
+| | | 50 | 12 | 0.8 ms | 246 ms | 324 ms |
+| B: standing first, loaded ahead, a second stands in for 1 s | 2dbc024 | 1 | 12 | 1.1 ms | | 34 ms |
+| | | 50 | 12 | 0.9 ms | 1,987 ms | 2,073 ms |
+| | | 50 | 62 | 0.9 ms | 178 ms | 504 ms |
+| C: as B, but it stands in until the load ends | 7ff5e19 | 50 | 60 | 0.9 ms | 4.0 ms | 29 ms |
+
+Under B the controller used 2% of a core with no dashboard, 15% with one and 21% with fifty. Under A it was
+4%, 14% and 30%. C does the same work as B.
+
+## What was wrong with A
+
+A asked one replica for the summary, and the other two if it took over 30 ms. The guess behind that was that a
+slow answer means a sick replica. But a lone dashboard waited 266 ms at the median, far past the hedge, and the
+code showed why: an open window is summarised on the thread that detects floods. So the hedge always fired, and
+one dashboard took all three replicas of a shard away from detection at the same moment, which defeats the
+reason for having three. The unit tests had missed it because their replicas answered in 1 ms. They now take
+80 ms, and one test counts who is asked. The effect on time to block was not measured.
+
+B splits the question. All three replicas give the window's status and total, which costs nothing, and that
+settles who is alive and whose answer is best. Only one is then asked for the summary, and every controller
+picks the same one. If the total is that of the summary already held, nothing is fetched, so watching a complete
+window for revisions is free. Preferring the quickest replica, as A did, was dropped: the one that is busy
+summarising for one controller looks slow to the next, which then disturbs another.
+
+## What was wrong with B
+
+Its tail was no better. Probing each aggregator's `/healthz` every 30 ms during the 62 s run showed about
+ninety pauses of over 250 ms, reaching 600 ms, on all six replicas, those never asked for a summary included.
+Loading a second could then take longer than the one second for which the previous could stand in, and every
+reader waited. Waiting bought nothing, as no newer answer existed. In C the previous second is served, with its
+true age, until the load succeeds or fails. It is forgotten when nobody has watched for three seconds, or a
+later visitor would take it for the latest.
+
+## A silent shard is a 503, and not a partial window
+
+Adding up the other shards would keep a dashboard alive. But the window may already have been shown as
+complete, and the silent shard's customers would read as zero. A shard that has only lost its majority still
+answers, and marks its own part as partial.
+
+## Still slow
+
+A window that is not cached took 65 to 206 ms at this size, and a first series of 30 seconds took 1.5 to 1.7 s
+(31 ms when asked again), because each point decodes a whole window. A request that lets a replica send only
+the cells of one customer or network would cure that. The controller held about 470 MB during these runs.
