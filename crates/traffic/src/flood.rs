@@ -43,6 +43,11 @@ pub(crate) fn address_in(net: IpNet, offset: u128) -> IpAddr {
 }
 
 impl Flood {
+    /// The routers that carry it, in equal shares.
+    pub fn routers(&self) -> &[u32] {
+        &self.routers
+    }
+
     /// The sampled packets in each record.
     pub(crate) fn samples_per_record(&self) -> u32 {
         (self.samples_per_ms * self.flow_ms as f64 / self.routers.len() as f64).round().max(1.0) as u32

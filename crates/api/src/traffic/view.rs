@@ -12,6 +12,7 @@ use floodwall_wire::query::{Part, Status};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
@@ -285,8 +286,12 @@ pub(super) fn as_json(rows: impl Iterator<Item = (String, Count)>) -> Arc<RawVal
     to_raw_value(&rows.map(Row::from).collect::<Vec<_>>()).expect("rows have a JSON form").into()
 }
 
-/// Runs work that is too long for an async thread.
+/// Runs work that is too long for an async thread. A runtime of one thread is a simulation's, whose seed
+/// would not replay with a second.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
     tokio::task::spawn_blocking(work)
         .await
         .expect("the work does not panic, and the runtime outlives its tasks")

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 
+use super::Processor;
 use crate::disk::{Job, Storage};
 
 const PAGE: usize = 4096;
@@ -37,6 +38,7 @@ pub(super) struct Drive {
 pub(super) struct Mount {
     pub(super) drive: Arc<Mutex<Drive>>,
     pub(super) boot: u64,
+    pub(super) processor: Processor,
 }
 
 impl Storage for Mount {
@@ -57,14 +59,14 @@ impl Storage for Mount {
     fn run(&self, job: Job) {
         let mount = self.clone();
         let latency = mount.drive.lock().unwrap().latency;
-        tokio::spawn(async move {
+        tokio::spawn(self.processor.run(async move {
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;
             }
             if mount.drive.lock().unwrap().boot == mount.boot {
                 job();
             }
-        });
+        }));
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod drive;
 mod pipe;
+mod processor;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,11 +20,12 @@ use tokio::time::Instant;
 
 pub use drive::DiskImage;
 pub use pipe::Conditions;
+pub use processor::Processor;
 
 use self::drive::{Drive, Mount};
 use self::pipe::{Medium, Pipe};
 use crate::clock::Oscillator;
-use crate::net::{Dial, Dialling, Mesh, Stream};
+use crate::net::{Dial, Dialling, Mesh, Stream, Task};
 use crate::{Clock, Disk, Env, Monitor, Peer};
 
 /// How long a dial into a cut takes to fail.
@@ -59,6 +61,7 @@ struct Machine {
     member: Member,
     quartz: Arc<Quartz>,
     drive: Arc<Mutex<Drive>>,
+    processor: Processor,
     running: Option<Arc<Mesh>>,
 }
 
@@ -82,7 +85,8 @@ impl World {
     /// Adds a machine. Nodes that start later have it in their configuration.
     pub fn add(&self, member: Member) {
         let quartz = Arc::new(Quartz { origin: self.0.origin, errors: Mutex::default() });
-        let machine = Machine { member, quartz, drive: Arc::default(), running: None };
+        let (drive, processor) = Default::default();
+        let machine = Machine { member, quartz, drive, processor, running: None };
         self.0.machines.lock().unwrap().insert(machine.member.name.clone(), machine);
     }
 
@@ -102,8 +106,9 @@ impl World {
             let me = machine.member.clone();
             let clock = Clock::new(machine.quartz.clone());
             let monitor = Monitor::new(&clock);
-            let mount = Mount { drive: machine.drive.clone(), boot: machine.drive.lock().unwrap().boot };
-            let dial = Box::new(Dialler { world: self.clone(), me: Peer::from(&me) });
+            let (processor, boot) = (machine.processor.clone(), machine.drive.lock().unwrap().boot);
+            let mount = Mount { drive: machine.drive.clone(), boot, processor: processor.clone() };
+            let dial = Box::new(Dialler { world: self.clone(), me: Peer::from(&me), processor });
             let (mesh, net, inbox) = Mesh::start(me.clone(), members, dial, &monitor);
             machine.running = Some(mesh);
             Env { me, controllers, net, inbox, clock, disk: Disk::new(Arc::new(mount)), rng, monitor }
@@ -117,6 +122,11 @@ impl World {
         if let Some(mesh) = self.machine(name, |machine| machine.running.take()) {
             mesh.stop();
         }
+    }
+
+    /// What a machine's connections and disk jobs run on. To pause its role with them, run that on it too.
+    pub fn processor(&self, name: &str) -> Processor {
+        self.machine(name, |machine| machine.processor.clone())
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
@@ -186,9 +196,14 @@ impl World {
 struct Dialler {
     world: World,
     me: Peer,
+    processor: Processor,
 }
 
 impl Dial for Dialler {
+    fn host(&self, task: Task) -> Task {
+        Box::pin(self.processor.run(task))
+    }
+
     fn dial<'a>(&'a self, peer: &'a Peer, _address: &'a str) -> Dialling<'a> {
         Box::pin(async move {
             let (world, from, to) = (&self.world.0, &self.me.name, &peer.name);

@@ -35,10 +35,17 @@ impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub(crate) type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
 
+pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
 /// The network seam, with [`Mesh::accept`] as its other end.
 pub(crate) trait Dial: Send + Sync {
     /// Connects to `address`, and fails unless it is `peer` that answers.
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a>;
+
+    /// Wraps a peer's task before it is spawned, so that a simulated machine can pause it.
+    fn host(&self, task: Task) -> Task {
+        task
+    }
 }
 
 /// The longest message that a role may send, and the most that it queues in a lane for one peer.
@@ -171,7 +178,7 @@ impl Mesh {
             links.entry((*name).clone()).or_insert_with(|| {
                 let (accepted, incoming) = mpsc::channel(2);
                 let link = Arc::new(Link { member: watch::Sender::new(None), accepted, outbox: None.into() });
-                tasks.spawn(self.clone().tend(link.clone(), incoming));
+                tasks.spawn(self.dial.host(Box::pin(self.clone().tend(link.clone(), incoming))));
                 link
             });
         }

@@ -1,0 +1,92 @@
+//! The promises, each judged from the record of a finished run.
+//!
+//! What must never happen is checked always. What must happen in time is checked whenever the record shows
+//! that the nodes it needs were reachable, and for all of them after the faults are healed.
+
+mod p1_blocks;
+mod p2_counts;
+mod p3_rules;
+mod p4_minutes;
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
+
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::Outcome;
+use crate::fault::Fault;
+use crate::record::{Record, Span, seconds};
+use crate::script::Script;
+
+/// Every node is ready this soon after the last fault is healed.
+const RECOVERY_MS: i64 = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub check: &'static str,
+    pub detail: String,
+}
+
+/// How often each check applied and each fault was inflicted.
+pub type Counters = BTreeMap<&'static str, u64>;
+
+impl Outcome {
+    /// Counts one application of a check. Only its first failure is kept.
+    fn require(&mut self, check: &'static str, holds: bool, detail: impl FnOnce() -> String) {
+        self.count(check);
+        if !holds && self.violations.iter().all(|violation| violation.check != check) {
+            self.violations.push(Violation { check, detail: detail() });
+        }
+    }
+
+    fn count(&mut self, name: &'static str) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+}
+
+pub(crate) fn all(script: &Script, record: &Record) -> Outcome {
+    let mut outcome = Outcome { fingerprint: fingerprint(record), ..Outcome::default() };
+    record.faults.iter().for_each(|(_, fault)| outcome.count(fault.name()));
+    outcome.counters.insert("simulated seconds", (record.end.ms_since(script.boot) / 1000) as u64);
+    nodes_recover(script, record, &mut outcome);
+    p1_blocks::check(script, record, &mut outcome);
+    p2_counts::check(script, record, &mut outcome);
+    p3_rules::check(script, record, &mut outcome);
+    p4_minutes::check(script, record, &mut outcome);
+    outcome
+}
+
+/// Without this, a node that never came back would excuse every later check.
+fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
+    for (name, gaps) in &record.unready {
+        let late = gaps.iter().find(|gap| gap.to.ms_since(script.calm) > RECOVERY_MS);
+        outcome.require("every node is ready soon after healing", late.is_none(), || {
+            format!("{name} was not ready from {}", late.expect("it was late"))
+        });
+    }
+    for (at, name, why) in &record.exits {
+        let is_full = |fault: &Fault| matches!(fault, Fault::FullDisk(full) if full == name);
+        let excused = record.faults_in(Span::at(*at).widened(2000, 0)).any(is_full);
+        outcome.require("only a full disk stops a node", excused, || {
+            format!("{name} at {}: {why}", seconds(*at))
+        });
+    }
+}
+
+fn fingerprint(record: &Record) -> u64 {
+    struct Hash(Xxh3);
+    impl Write for Hash {
+        fn write_str(&mut self, text: &str) -> fmt::Result {
+            self.0.update(text.as_bytes());
+            Ok(())
+        }
+    }
+    let mut hash = Hash(Xxh3::new());
+    let listed: Vec<_> = record.rules().map(|(span, rules)| (span, rules.len())).collect();
+    let shown = record.windows.iter().chain(&record.minutes).map(|call| {
+        (call.span, call.answer.1.as_ref().map(|shown| (shown.status, shown.total, shown.rows.len())))
+    });
+    let seen = (&record.faults, &record.unready, &record.edges, listed, shown.collect::<Vec<_>>());
+    write!(hash, "{seen:?}").expect("hashing cannot fail");
+    hash.0.digest()
+}

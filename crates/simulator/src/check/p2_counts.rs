@@ -1,0 +1,161 @@
+//! P2: a complete window keeps the bound, nothing counts twice (F4), and what is missing is said to be.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
+
+use floodwall_api::Error;
+use floodwall_model::{Count, Epoch, MissingKind, Role, Time, subnet_of};
+use floodwall_sketch::By;
+use floodwall_traffic::Bounds;
+use floodwall_wire::query::Status;
+
+use crate::Outcome;
+use crate::fault::Fault;
+use crate::record::{Period, Record, Shown, Span, seconds};
+use crate::script::Script;
+
+/// No count is above the truth by more than the total divided by this.
+const BOUND: u64 = 1000;
+const SETTLE_MS: i64 = 4000;
+/// A collector that has lost its templates waits five seconds for them, and five more to trust a clock.
+const LEARNING_MS: i64 = 11_000;
+
+pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
+    let totals = record.truth.totals();
+    let mut complete_at = BTreeMap::<Epoch, Time>::new();
+    for call in &record.windows {
+        let (epoch, answer) = &call.answer;
+        let about = |what: String| format!("{}: {what}", describe("window", call));
+        if is_undisturbed(script, record, call) {
+            let is_complete = answer.as_ref().is_ok_and(|shown| shown.status == Status::Complete);
+            outcome.require("P2: an undisturbed window is complete within 4 s", is_complete, || {
+                about(state(answer))
+            });
+        }
+        let Ok(shown) = answer else { continue };
+        let truth = totals.get(epoch).copied().unwrap_or_default();
+        let totals =
+            || about(format!("the total is {:?} and the truth {truth:?}; {}", shown.total, state(answer)));
+        if shown.status == Status::Complete {
+            let is_exact = truth.low.within(shown.total) && shown.total.within(truth.high);
+            outcome.require("P2: a complete window's total is exact", is_exact, totals);
+            let wrong = wrong_count(script, record, shown, *epoch..epoch + 1);
+            outcome.require("P2: a complete window's counts keep the bound", wrong.is_none(), || {
+                about(wrong.unwrap_or_default())
+            });
+            complete_at.entry(*epoch).or_insert(call.span.to);
+        } else if shown.missing.iter().all(|missing| missing.kind != MissingKind::Exporter)
+            && is_placed(script, record, *epoch)
+        {
+            outcome.require(
+                "P2: no other window counts anything twice",
+                shown.total.within(truth.high),
+                totals,
+            );
+        }
+        if shown.status == Status::Partial {
+            outcome.require("P2: a partial window names what it lacks", !shown.missing.is_empty(), totals);
+            if !truth.low.within(shown.total) {
+                outcome.count("P2: windows that were low, and said so");
+            }
+        }
+        if let Some(since) = complete_at.get(epoch).filter(|since| **since < call.span.from)
+            && record.has_every_shard(Span { from: *since, to: call.span.to })
+            && record.is_reachable(&call.controller, call.span)
+        {
+            outcome
+                .require("P2: complete is final", shown.status == Status::Complete, || about(state(answer)));
+        }
+    }
+}
+
+pub(super) fn describe(period: &str, call: &Period) -> String {
+    format!("{period} {} from {} at {}", seconds(Time::start_of(call.answer.0)), call.controller, call.span)
+}
+
+pub(super) fn state(answer: &Result<Shown, Error>) -> String {
+    match answer {
+        Ok(shown) => {
+            let missing: Vec<_> =
+                shown.missing.iter().map(|lack| format!("{} {}", lack.name, lack.reason)).collect();
+            format!("{:?}{} {missing:?}", shown.status, if shown.saved { ", saved" } else { "" })
+        }
+        Err(error) => error.to_string(),
+    }
+}
+
+/// Whether every collector had had the time to learn its routers' clocks. Before that, a record may be put in
+/// the wrong window, which is then partial.
+fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
+    let span = Span::at(Time::start_of(epoch)).widened(LEARNING_MS, 2000);
+    let restarts = |fault: &Fault| {
+        matches!(fault, Fault::Crash { .. })
+            && record.with_role(Role::Collector).any(|m| fault.disables(&m.name))
+    };
+    span.from > script.routers_start && !record.faults_in(span).any(restarts)
+}
+
+/// Whether all of a window reached running collectors, and every shard has had a majority ever since.
+fn is_undisturbed(script: &Script, record: &Record, call: &Period) -> bool {
+    let start = Time::start_of(call.answer.0);
+    let counting = Span::at(start).widened(LEARNING_MS, 1000 + SETTLE_MS);
+    let loses = |fault: &Fault| matches!(fault, Fault::Datagrams(faults) if faults.loss > 0.0);
+    call.span.from >= counting.to
+        && counting.from > script.routers_start
+        && script.traffic.scenario().routers.loss_share == 0.0
+        && !script.stalls().any(|stall| stall.from < counting.to)
+        && !record.faults_in(counting).any(loses)
+        && record.with_role(Role::Collector).all(|member| record.is_reachable(&member.name, counting))
+        && record.has_every_shard(Span { from: start, to: call.span.to })
+        && record.is_reachable(&call.controller, call.span)
+}
+
+/// The first row or count of these seconds that is out of bounds, or heavy hitter that is not listed.
+pub(super) fn wrong_count(
+    script: &Script,
+    record: &Record,
+    shown: &Shown,
+    epochs: Range<Epoch>,
+) -> Option<String> {
+    let (mut hosts, mut rows) = (BTreeMap::<IpAddr, Bounds>::new(), BTreeMap::<String, Bounds>::new());
+    for epoch in epochs {
+        let tally = record.truth.tally(&script.traffic, epoch, shown.protocol);
+        tally.hosts.into_iter().for_each(|(host, truth)| *hosts.entry(host).or_default() += truth);
+        for (protocol, truth) in tally.protocols.into_iter().filter(|_| shown.by == By::Protocol) {
+            *rows.entry(protocol.to_string()).or_default() += truth;
+        }
+    }
+    let customers = &script.plan.customers;
+    for (host, truth) in &hosts {
+        let row = customers.row(customers.owner(*host).expect("routers send only to customers"));
+        let key = match shown.by {
+            By::Host => host.to_string(),
+            By::Subnet => subnet_of(*host).to_string(),
+            By::Prefix => row.prefix.to_string(),
+            By::Customer => row.customer.clone(),
+            By::Protocol => continue,
+        };
+        *rows.entry(key).or_default() += *truth;
+    }
+    let slack = shown.total.map(|amount| amount / BOUND);
+    let judge = |key: &str, count: Count, truth: Bounds| {
+        let holds = truth.low.within(count) && count.within(truth.high + slack);
+        (!holds).then(|| format!("{key} has {count:?}, and the truth is {truth:?}"))
+    };
+    let by_name = shown.counts.iter().find_map(|(target, count)| {
+        let mut truth = Bounds::default();
+        hosts.range(target.network()..=target.broadcast()).for_each(|(_, host)| truth += *host);
+        judge(&target.to_string(), *count, truth)
+    });
+    // A spray's light subnets are shown as one row, under the spray's own prefix.
+    let is_spray = |key: &str| shown.by == By::Subnet && key.contains(':') && !key.ends_with("/48");
+    let listed = shown.rows.iter().filter(|row| !is_spray(&row.key)).find_map(|row| {
+        let count = Count { records: row.records, packets: row.packets, bytes: row.bytes };
+        judge(&row.key, count, rows.remove(&row.key).unwrap_or_default())
+    });
+    let has_spray = shown.rows.iter().any(|row| is_spray(&row.key));
+    let unlisted_may_have = if shown.by == By::Host || has_spray { slack.packets } else { 0 };
+    let unlisted = rows.iter().find(|(_, truth)| truth.low.packets > unlisted_may_have);
+    by_name.or(listed).or(unlisted.map(|(key, truth)| format!("{key} is not listed, and has {truth:?}")))
+}

@@ -1,0 +1,180 @@
+//! P3: one rule for a target, never lost, renamed or withdrawn early, and no orphans at the edges (F5).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::{RuleId, Time};
+use floodwall_rules::Rule;
+use ipnet::IpNet;
+
+use crate::Outcome;
+use crate::record::{Record, Span, seconds};
+use crate::script::Script;
+
+const HOLD_MS: i64 = 60_000;
+/// A flood's last, broken second may be quiet.
+const LAST_SECOND_MS: i64 = 1000;
+/// Sixty-five quiet seconds, after the last broken one and the routers' lag.
+const LONGEST_HOLD_MS: i64 = 67_000;
+const RECONCILE_MS: i64 = 10_000;
+
+/// An acknowledged rule.
+struct Life {
+    target: IpNet,
+    known_at: Time,
+    /// It must be in force until then.
+    safe_until: Time,
+    /// When a listing was first answered without it.
+    gone_at: Option<Time>,
+}
+
+pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
+    let lives = lives(script, record);
+    listings_keep_rules(record, &lives, outcome);
+    rules_end(script, record, &lives, outcome);
+    edges_keep_filters(record, &lives, outcome);
+    edges_match_listings(record, outcome);
+}
+
+fn flood_on(script: &Script, target: IpNet) -> Option<Span> {
+    script.attacks().find(|(_, flood)| flood.target == target).map(|(_, flood)| script.span_of(flood))
+}
+
+fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
+    let listed = record.rules().flat_map(|(span, rules)| rules.iter().map(move |rule| (span.to, rule)));
+    let mut lives = BTreeMap::new();
+    for (known_at, rule) in record.blocks.iter().map(|call| (call.span.to, &call.answer)).chain(listed) {
+        lives.entry(rule.id().clone()).or_insert_with(|| {
+            let safe_until = match flood_on(script, rule.target()) {
+                Some(flood) => flood.to.plus_ms(HOLD_MS - LAST_SECOND_MS),
+                None => record.withdrawals_asked.get(rule.id()).copied().unwrap_or(Time(i64::MAX)),
+            };
+            let mut later = record.rules().filter(|(span, _)| span.from > known_at);
+            let gone = later.find(|(_, rules)| rules.iter().all(|other| other.id() != rule.id()));
+            Life { target: rule.target(), known_at, safe_until, gone_at: gone.map(|(span, _)| span.to) }
+        });
+    }
+    lives
+}
+
+fn listings_keep_rules(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
+    for call in &record.listings {
+        if record.has_controllers(call.span)
+            && record.is_reachable(&call.controller, call.span)
+            && record.has_every_shard(call.span)
+        {
+            outcome.require("P3: a majority of controllers lists the rules", call.answer.is_some(), || {
+                format!("{} failed at {}", call.controller, call.span)
+            });
+        }
+    }
+    for (span, rules) in record.rules() {
+        let targets: BTreeSet<_> = rules.iter().map(|rule| rule.target()).collect();
+        outcome.require("P3: a target has one rule", targets.len() == rules.len(), || format!("at {span}"));
+        for rule in rules {
+            let (id, life) = (rule.id(), &lives[rule.id()]);
+            let mut withdrawals = record.withdrawals.iter().filter(|call| call.answer == *id);
+            let ended_at = withdrawals.next().map(|call| call.span.to).or(life.gone_at);
+            let holds = life.target == rule.target() && ended_at.is_none_or(|at| at >= span.from);
+            outcome.require("P3: a rule keeps its target, and never comes back", holds, || {
+                format!("{id} for {} is listed at {span}", rule.target())
+            });
+        }
+    }
+    for (id, life) in lives {
+        let check = "P3: an acknowledged rule stays for 60 quiet seconds, or until an operator ends it";
+        outcome.require(check, life.gone_at.is_none_or(|at| at >= life.safe_until), || {
+            let (gone_at, safe_until) = (life.gone_at.map(seconds), seconds(life.safe_until));
+            format!("{id} for {} was gone at {gone_at:?}, before {safe_until}", life.target)
+        });
+    }
+}
+
+fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
+    for (id, life) in lives {
+        let Some(flood) = flood_on(script, life.target) else { continue };
+        let about = || {
+            format!("{id} for {}, flooded from {flood}, went at {:?}", life.target, life.gone_at.map(seconds))
+        };
+        outcome.require("P3: every automatic rule ends after healing", life.gone_at.is_some(), about);
+        let quiet = Span::at(flood.to.max(life.known_at)).widened(0, LONGEST_HOLD_MS);
+        let around = quiet.widened(RECONCILE_MS, 0);
+        if record.faults_in(around).count() == 0 && !script.stalls().any(|stall| stall.overlaps(around)) {
+            let is_listed = |rules: &[std::sync::Arc<Rule>]| rules.iter().any(|rule| rule.id() == id);
+            let overdue = record.rules().any(|(span, rules)| span.from > quiet.to && is_listed(rules));
+            outcome.require("P3: with no fault, a rule ends within 65 quiet seconds", !overdue, about);
+        }
+    }
+}
+
+/// A running enforcer lets go only of a rule that has ended, or of a provisional filter that lapses.
+fn edges_keep_filters(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
+    for (enforcer, changes) in &record.edges {
+        let mut since = BTreeMap::<&RuleId, Time>::new();
+        for (at, filters) in changes {
+            let Some(filters) = filters else {
+                since.clear();
+                continue;
+            };
+            let removed = since.extract_if(.., |id, _| filters.values().all(|held| held != *id));
+            for (id, from) in removed {
+                let held = Span { from, to: *at };
+                let is_due = lives.get(id).is_none_or(|life| *at >= life.safe_until);
+                let never_heard = !record.is_reachable(enforcer, held)
+                    || !record.has_controllers(held)
+                    || !record.has_every_shard(held);
+                let was_paused =
+                    record.faults_in(Span::at(*at).widened(100, 0)).any(|fault| fault.disables(enforcer));
+                let lapsed = never_heard && (at.ms_since(from) <= RECONCILE_MS || was_paused);
+                outcome.require(
+                    "P3: an edge keeps a filter while its rule must stand",
+                    is_due || lapsed,
+                    || format!("{enforcer} held {id} only from {held}"),
+                );
+            }
+            filters.values().for_each(|id| _ = since.entry(id).or_insert(*at));
+        }
+    }
+}
+
+/// Over any ten seconds in reach, an edge has what was listed throughout, and nothing that never was.
+fn edges_match_listings(record: &Record, outcome: &mut Outcome) {
+    let listings: Vec<_> = record.rules().collect();
+    for (index, (last, _)) in listings.iter().enumerate().step_by(4) {
+        let Some(first) = listings[..index].iter().rposition(|(span, _)| last.from.ms_since(span.to) >= 7000)
+        else {
+            continue;
+        };
+        // `is_reachable` adds the other three seconds.
+        let span = Span { from: listings[first].0.from, to: last.to };
+        if !record.has_controllers(span) {
+            continue;
+        }
+        let times_listed = |id: &RuleId| {
+            listings[first..=index]
+                .iter()
+                .filter(|(_, rules)| rules.iter().any(|rule| rule.id() == id))
+                .count()
+        };
+        for (enforcer, changes) in record.edges.iter().filter(|(name, _)| record.is_reachable(name, span)) {
+            let held_at = |time: Time| {
+                let change = changes.iter().rfind(|(at, _)| *at <= time);
+                change
+                    .and_then(|(_, filters)| filters.as_ref())
+                    .into_iter()
+                    .flat_map(BTreeMap::values)
+                    .collect::<Vec<_>>()
+            };
+            let (before, held) = (held_at(span.to.plus_ms(-RECONCILE_MS)), held_at(last.from.plus_ms(-1)));
+            let orphan = held.iter().find(|id| before.contains(id) && times_listed(id) == 0);
+            outcome.require("P3: orphans go within 10 s", orphan.is_none(), || {
+                format!("{enforcer} held {orphan:?} from {span}")
+            });
+            let mut throughout =
+                listings[index].1.iter().map(|rule| rule.id()).filter(|id| times_listed(id) > index - first);
+            let lacking = throughout.find(|id| !held.contains(id));
+            outcome.require("P3: missing filters come back within 10 s", lacking.is_none(), || {
+                format!("{enforcer} lacked {lacking:?}, listed from {span}")
+            });
+        }
+    }
+}

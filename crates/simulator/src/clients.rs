@@ -1,0 +1,190 @@
+//! Dashboards and operators, who put their questions to any controller.
+
+use std::sync::Arc;
+
+use floodwall_api::Error;
+use floodwall_api::traffic::{Breakdown, Period, View};
+use floodwall_model::{ClassSet, Epoch, NodeName, Protocol, Role, Time};
+use floodwall_rules::{Block, Command, Withdrawal};
+use floodwall_sketch::{By, Scope};
+use ipnet::IpNet;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::cluster::{Api, Cluster};
+use crate::record::{Call, Record, Shown, Span};
+use crate::script::{Script, pick};
+
+const ROUND_MS: i64 = 500;
+/// The least time after the calm in which everything is seen to converge.
+const AFTERMATH_MS: i64 = 30_000;
+/// By then every automatic rule must have gone: its hold, and time for the last node to come back.
+pub(crate) const LAST_RULE_MS: i64 = 80_000;
+
+pub(crate) struct Clients {
+    rng: StdRng,
+    next_round: Time,
+    rounds: u64,
+    first_minute: Epoch,
+    calm: Time,
+    /// The floods' targets and some ordinary hosts.
+    targets: Arc<[IpNet]>,
+    /// What operators block.
+    spare_targets: Vec<IpNet>,
+}
+
+impl Clients {
+    pub(crate) fn new(script: &Script, rng: StdRng) -> Self {
+        let floods = script.traffic.floods().iter().map(|flood| flood.target);
+        Self {
+            rng,
+            next_round: script.routers_start,
+            rounds: 0,
+            first_minute: script.boot.epoch() / 60,
+            calm: script.calm,
+            targets: floods.chain(script.traffic.sample_hosts(8).into_iter().map(IpNet::from)).collect(),
+            spare_targets: spare_targets(script),
+        }
+    }
+
+    /// Whether the cluster has converged, or has had all its time to.
+    pub(crate) fn are_done(&self, cluster: &Cluster) -> bool {
+        let calm_ms = cluster.world.now().ms_since(self.calm);
+        let record = cluster.log.lock();
+        let mut recent = record.rules().rev().take(4).flat_map(|(_, rules)| rules);
+        calm_ms > LAST_RULE_MS || (calm_ms > AFTERMATH_MS && recent.all(|rule| rule.hold_seconds.is_none()))
+    }
+
+    pub(crate) fn step(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        if now < self.next_round {
+            return;
+        }
+        self.next_round = now.plus_ms(self.rng.random_range(ROUND_MS - 100..ROUND_MS + 100));
+        self.rounds += 1;
+        self.ask(
+            cluster,
+            |record| &mut record.listings,
+            |api| async move {
+                Some(api.controller.read(|_, context| context.ledger.rules().cloned().collect()).await.ok())
+            },
+        );
+        // The newest that must have settled, or any other that must still exist.
+        let any_age = self.rng.random_range(0..115);
+        let epoch = now.epoch() - pick(&mut self.rng, &[5, 5, any_age % 10, any_age]);
+        self.ask_about(cluster, Period::Window(epoch));
+        if now.epoch() / 60 > self.first_minute && (now.epoch() % 60 < 12 || self.rounds.is_multiple_of(4)) {
+            let any = self.rng.random_range(self.first_minute..now.epoch() / 60);
+            let minute = pick(&mut self.rng, &[any, now.epoch() / 60 - 1]);
+            self.ask_about(cluster, Period::Minute(minute * 60));
+        }
+        if self.rounds.is_multiple_of(3) {
+            self.ask(
+                cluster,
+                |record| &mut record.latest,
+                |api| async move {
+                    let view = async { caught_up(&api).and(api.traffic.latest().await) }.await;
+                    Some(show(&api, view, By::Protocol, None, &[]).await)
+                },
+            );
+        }
+        if now < self.calm && self.rng.random_bool(0.05) {
+            self.operate(cluster);
+        }
+    }
+
+    fn ask_about(&mut self, cluster: &mut Cluster, period: Period) {
+        let targets = self.targets.clone();
+        let by = pick(&mut self.rng, &[By::Host, By::Prefix, By::Subnet, By::Protocol]);
+        let protocol = pick(&mut self.rng, &[None, None, Some(Protocol::Udp)]);
+        let is_minute = matches!(period, Period::Minute(_));
+        let list: fn(&mut Record) -> &mut Vec<_> =
+            if is_minute { |record| &mut record.minutes } else { |record| &mut record.windows };
+        self.ask(cluster, list, move |api| async move {
+            let view = match caught_up(&api) {
+                Err(error) if !is_minute => Err(error),
+                _ => api.traffic.view(period).await,
+            };
+            Some((period.epoch(), show(&api, view, by, protocol, &targets).await))
+        });
+    }
+
+    /// Blocks a spare target, or withdraws such a block.
+    fn operate(&mut self, cluster: &mut Cluster) {
+        let (by, comment) = ("operator".to_owned(), String::new());
+        let blocked = cluster.log.lock().blocks.last().map(|call| call.answer.id().clone());
+        if let Some(id) = blocked.filter(|_| self.rng.random()) {
+            cluster.log.lock().withdrawals_asked.entry(id.clone()).or_insert(cluster.world.now());
+            let withdrawal =
+                Command::Withdraw(Withdrawal { id: id.clone(), suppress_seconds: 10, by, comment });
+            self.ask(
+                cluster,
+                |record| &mut record.withdrawals,
+                |api| async move { api.controller.command(withdrawal).await.ok().map(|_| id) },
+            );
+        } else if let Some(target) = self.spare_targets.pop() {
+            let block = Command::Block(Block { target, classes: ClassSet::ALL, action: None, by, comment });
+            self.ask(
+                cluster,
+                |record| &mut record.blocks,
+                |api| async move { api.controller.command(block).await.ok()? },
+            );
+        }
+    }
+
+    /// Puts a question to some controller, and adds the answer, if there is one, to a list of the record.
+    fn ask<T: 'static, F>(
+        &mut self,
+        cluster: &mut Cluster,
+        list: fn(&mut Record) -> &mut Vec<Call<T>>,
+        question: impl FnOnce(Api) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Option<T>> + Send + 'static,
+    {
+        let name: NodeName = pick(&mut self.rng, &cluster.names(|member| member.role == Role::Controller));
+        let (world, log, controller) = (cluster.world.clone(), cluster.log.clone(), name.clone());
+        let from = world.now();
+        cluster.request(&name, |api| async move {
+            if let Some(answer) = question(api).await {
+                list(&mut log.lock()).push(Call { controller, span: Span { from, to: world.now() }, answer });
+            }
+        });
+    }
+}
+
+/// The first address of each customer's IPv4 prefix, to which nothing is ever sent.
+pub(crate) fn spare_targets(script: &Script) -> Vec<IpNet> {
+    let rows = script.plan.customers.rows().iter().filter(|row| row.customer.starts_with("customer"));
+    let prefixes = rows.map(|row| row.prefix).filter(|prefix| prefix.prefix_len() < 32);
+    prefixes.map(|prefix| prefix.addr().into()).collect()
+}
+
+/// The handlers of windows begin with this.
+fn caught_up(api: &Api) -> Result<(), Error> {
+    api.controller.plans().map(drop).ok_or_else(|| Error::Unavailable("catching up".into()))
+}
+
+async fn show(
+    api: &Api,
+    view: Result<Arc<View>, Error>,
+    by: By,
+    protocol: Option<Protocol>,
+    targets: &[IpNet],
+) -> Result<Shown, Error> {
+    let view = view?;
+    let rows = view.rows(&Breakdown { by, protocol, scope: Scope::All, limit: usize::MAX }).await;
+    let report = view.report(rows.json.clone(), api.traffic.now());
+    let counts = targets.iter().map(|target| Ok((*target, view.count(*target, protocol)?)));
+    Ok(Shown {
+        epoch: report.epoch,
+        status: report.status,
+        missing: report.missing,
+        saved: report.saved == Some(true),
+        stale: report.stale,
+        total: report.total,
+        by,
+        protocol,
+        rows: serde_json::from_str(report.rows.get()).expect("the API's rows are JSON"),
+        counts: counts.collect::<Result<_, Error>>()?,
+    })
+}

@@ -1,0 +1,177 @@
+//! The nodes: starting them as `floodwall run` does, killing them, and looking at them from outside.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use floodwall_api::traffic::Traffic;
+use floodwall_collector::memory::MemorySocket;
+use floodwall_controller::{Files, Handle};
+use floodwall_model::{Member, NodeName, Role, Time};
+use floodwall_node::memory::World;
+use floodwall_node::{Env, Monitor};
+use tokio::task::JoinSet;
+use tracing::Instrument;
+
+use crate::STEP_MS;
+use crate::record::{Log, Span};
+use crate::script::Script;
+
+/// Small enough that a pause of some seconds overflows it.
+const SOCKET_BYTES: u32 = 128 << 10;
+/// How long a node that stopped by itself stays down, as under systemd.
+const RESTART_MS: i64 = 1000;
+
+/// What a controller's HTTP handlers call.
+#[derive(Clone)]
+pub(crate) struct Api {
+    pub(crate) controller: Handle,
+    pub(crate) traffic: Arc<Traffic<Handle>>,
+}
+
+/// What a running node offers to the outside.
+enum Port {
+    Flows(MemorySocket),
+    Api(Api),
+    Edge(floodwall_enforcer::Handle),
+}
+
+struct Process {
+    monitor: Monitor,
+    port: Arc<OnceLock<Port>>,
+    exited_at: Arc<OnceLock<Time>>,
+    /// The role, and the requests that it is serving. They end when this is dropped.
+    tasks: JoinSet<()>,
+}
+
+pub(crate) struct Cluster {
+    pub(crate) world: World,
+    pub(crate) log: Log,
+    pub(crate) members: Vec<Member>,
+    files: Files,
+    running: BTreeMap<NodeName, Process>,
+}
+
+impl Cluster {
+    /// No node runs yet.
+    pub(crate) fn new(world: World, script: &Script) -> Self {
+        let files = Files { plan: script.plan.clone(), written_at: script.boot.plus_ms(-86_400_000) };
+        let (log, members, running) = Default::default();
+        let mut cluster = Self { world, log, members, files, running };
+        script.plan.members.iter().for_each(|member| cluster.add(member.clone()));
+        cluster
+    }
+
+    pub(crate) fn add(&mut self, member: Member) {
+        self.world.add(member.clone());
+        self.log.lock().members.push((member.clone(), self.world.now()));
+        self.members.push(member);
+    }
+
+    pub(crate) fn names(&self, wanted: impl Fn(&Member) -> bool) -> Vec<NodeName> {
+        self.members.iter().filter(|member| wanted(member)).map(|member| member.name.clone()).collect()
+    }
+
+    pub(crate) fn set_running(&mut self, name: &NodeName, running: bool) {
+        match (self.running.contains_key(name), running) {
+            (false, true) => self.start(name),
+            (true, false) => {
+                self.world.crash(name);
+                self.running.remove(name);
+            }
+            _ => {}
+        }
+    }
+
+    fn start(&mut self, name: &NodeName) {
+        let _node = tracing::error_span!("node", %name).entered();
+        let env = self.world.env(name);
+        let (port, exited_at, tasks) = Default::default();
+        let mut process = Process { monitor: env.monitor.clone(), port, exited_at, tasks };
+        let role = serve(env, self.files.clone(), process.port.clone());
+        let (world, log, exited_at) = (self.world.clone(), self.log.clone(), process.exited_at.clone());
+        let node = name.clone();
+        let supervised = async move {
+            let why = role.await.err().unwrap_or_default();
+            log.lock().exits.push((*exited_at.get_or_init(|| world.now()), node.clone(), why));
+            world.crash(&node);
+        };
+        process.tasks.spawn(self.world.processor(name).run(supervised).in_current_span());
+        self.running.insert(name.clone(), process);
+    }
+
+    fn port(&self, name: &str) -> Option<&Port> {
+        self.running.get(name).filter(|process| process.exited_at.get().is_none())?.port.get()
+    }
+
+    pub(crate) fn socket(&self, collector: &str) -> Option<&MemorySocket> {
+        if let Port::Flows(socket) = self.port(collector)? { Some(socket) } else { None }
+    }
+
+    pub(crate) fn edge(&self, enforcer: &str) -> Option<&floodwall_enforcer::Handle> {
+        if let Port::Edge(edge) = self.port(enforcer)? { Some(edge) } else { None }
+    }
+
+    fn api(&self, controller: &str) -> Option<&Api> {
+        if let Port::Api(api) = self.port(controller)? { Some(api) } else { None }
+    }
+
+    pub(crate) fn leader(&self) -> Option<NodeName> {
+        self.running.keys().find_map(|name| self.api(name)?.controller.leader())
+    }
+
+    /// Has a controller serve a request, which pauses and dies with it.
+    pub(crate) fn request<F>(&mut self, controller: &str, handler: impl FnOnce(Api) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if let Some(api) = self.api(controller).cloned()
+            && let Some(process) = self.running.get_mut(controller)
+        {
+            while process.tasks.try_join_next().is_some() {}
+            process.tasks.spawn(self.world.processor(controller).run(handler(api)));
+        }
+    }
+
+    /// Notes which nodes are not ready, and restarts those that stopped by themselves.
+    pub(crate) fn observe(&mut self) {
+        let now = self.world.now();
+        let is_due =
+            |process: &Process| process.exited_at.get().is_some_and(|at| now.ms_since(*at) > RESTART_MS);
+        for name in self.names(|member| self.running.get(&member.name).is_some_and(is_due)) {
+            self.start(&name);
+        }
+        let is_ready = |process: &Process| process.monitor.is_ready() && process.exited_at.get().is_none();
+        for name in self.names(|member| !self.running.get(&member.name).is_some_and(is_ready)) {
+            let mut record = self.log.lock();
+            let gaps = record.unready.entry(name).or_default();
+            match gaps.last_mut().filter(|gap| now.ms_since(gap.to) <= STEP_MS) {
+                Some(gap) => gap.to = now,
+                None => gaps.push(Span::at(now)),
+            }
+        }
+    }
+}
+
+async fn serve(env: Env, files: Files, port: Arc<OnceLock<Port>>) -> Result<(), String> {
+    match env.me.role {
+        Role::Collector => {
+            let socket = MemorySocket::new(env.clock.clone(), SOCKET_BYTES);
+            port.get_or_init(|| Port::Flows(socket.clone()));
+            floodwall_collector::run(env, socket).await;
+        }
+        Role::Aggregator => floodwall_aggregator::run(env).await,
+        Role::Controller => {
+            let started = floodwall_controller::start(env, files).await;
+            let (controller, run) = started.map_err(|error| format!("{error:?}"))?;
+            port.get_or_init(|| Port::Api(Api { traffic: Traffic::new(controller.clone()), controller }));
+            return Err(run.await.to_string());
+        }
+        Role::Enforcer => {
+            let started = floodwall_enforcer::start(env, Default::default()).await;
+            let (edge, run) = started.map_err(|error| format!("{error:?}"))?;
+            port.get_or_init(|| Port::Edge(edge));
+            match run.await {}
+        }
+    }
+    Ok(())
+}

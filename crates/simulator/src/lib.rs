@@ -1,0 +1,77 @@
+//! A whole cluster on one thread, under faults that a seed decides.
+//!
+//! The nodes are the real ones, Raft and redb included. Only sockets, files and oscillators are replaced,
+//! and time jumps to the next timer. A seed draws a `script` (cluster, routers, floods). While the `routers`
+//! export, the `nemesis` breaks things and `clients` ask questions, and all of it goes into a `record`. Then
+//! everything is healed, and once the cluster has had time to converge, `check` judges the record against
+//! what the routers really sent.
+
+mod batch;
+mod check;
+mod clients;
+mod cluster;
+mod fault;
+mod nemesis;
+mod record;
+mod routers;
+mod script;
+
+use std::time::Duration;
+
+use floodwall_node::memory::{World, seeded_runtime};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+pub use self::batch::{Batch, run_many};
+pub use self::check::{Counters, Violation};
+use self::clients::Clients;
+use self::cluster::Cluster;
+use self::nemesis::Nemesis;
+use self::record::Record;
+use self::routers::Routers;
+use self::script::Script;
+
+/// How often routers export and faults may begin or end. The nodes' own timers fire in between.
+const STEP_MS: i64 = 10;
+
+/// What one seed showed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    pub violations: Vec<Violation>,
+    pub counters: Counters,
+    /// A hash of everything that was observed, and when. It is the same on every replay.
+    pub fingerprint: u64,
+}
+
+/// Plays one seed and judges it. A panic in any node is passed on.
+pub fn run(seed: u64) -> Outcome {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let script = Script::draw(&mut rng);
+    let mut runtime = seeded_runtime(seed);
+    #[cfg(tokio_unstable)]
+    runtime.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
+    let runtime = runtime.start_paused(true).build().expect("a runtime without I/O needs no resources");
+    check::all(&script, &runtime.block_on(play(&script, rng)))
+}
+
+async fn play(script: &Script, mut rng: StdRng) -> Record {
+    let world = World::new(rng.random(), script.plan.members.clone());
+    tracing::info!("{script}");
+    sleep(Duration::from_millis(script.boot.ms_since(world.now()) as u64)).await;
+
+    let mut cluster = Cluster::new(world.clone(), script);
+    let mut nemesis = Nemesis::new(script, &mut cluster, StdRng::from_rng(&mut rng));
+    let mut routers = Routers::new(script, StdRng::from_rng(&mut rng));
+    let mut clients = Clients::new(script, StdRng::from_rng(&mut rng));
+    while !clients.are_done(&cluster) {
+        nemesis.step(&mut cluster);
+        routers.step(&cluster, nemesis.datagram_faults());
+        cluster.observe();
+        clients.step(&mut cluster);
+        sleep(Duration::from_millis(STEP_MS as u64)).await;
+    }
+    let mut record = std::mem::take(&mut *cluster.log.lock());
+    (record.truth, record.end) = (routers.into_truth(), world.now());
+    record
+}

@@ -1,0 +1,159 @@
+//! Everything that was done to the cluster and seen of it. All times are the simulation's own.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use floodwall_api::Error;
+use floodwall_api::traffic::Row;
+use floodwall_model::{Count, Epoch, Member, Missing, NodeName, Protocol, Role, RuleId, ShardId, Time};
+use floodwall_node::memory::World;
+use floodwall_rules::Rule;
+use floodwall_sketch::By;
+use floodwall_traffic::Truth;
+use floodwall_wire::query::Status;
+use ipnet::IpNet;
+
+use crate::fault::Fault;
+
+/// How long a node that says it is ready is given to find its peers again after a fault.
+const RECONNECT_MS: i64 = 3000;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Span {
+    pub(crate) from: Time,
+    pub(crate) to: Time,
+}
+
+impl Span {
+    pub(crate) fn at(time: Time) -> Self {
+        Self { from: time, to: time }
+    }
+
+    pub(crate) fn widened(self, before_ms: i64, after_ms: i64) -> Self {
+        Self { from: self.from.plus_ms(-before_ms), to: self.to.plus_ms(after_ms) }
+    }
+
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        self.from <= other.to && other.from <= self.to
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} to {}", seconds(self.from), seconds(self.to))
+    }
+}
+
+/// A time as messages and logs show it.
+pub(crate) fn seconds(time: Time) -> f64 {
+    time.ms_since(World::START) as f64 / 1000.0
+}
+
+/// A question to a controller, from asking to the answer.
+#[derive(Debug)]
+pub(crate) struct Call<T> {
+    pub(crate) controller: NodeName,
+    pub(crate) span: Span,
+    pub(crate) answer: T,
+}
+
+/// A window or a minute, as the API shows it.
+#[derive(Debug)]
+pub(crate) struct Shown {
+    pub(crate) epoch: Epoch,
+    pub(crate) status: Status,
+    pub(crate) missing: Vec<Missing>,
+    pub(crate) saved: bool,
+    pub(crate) stale: bool,
+    pub(crate) total: Count,
+    pub(crate) by: By,
+    pub(crate) protocol: Option<Protocol>,
+    pub(crate) rows: Vec<Row>,
+    /// The counts of some targets that were asked for by name.
+    pub(crate) counts: Vec<(IpNet, Count)>,
+}
+
+pub(crate) type Period = Call<(Epoch, Result<Shown, Error>)>;
+/// What an edge holds, or `None` while its enforcer is down.
+pub(crate) type Filters = Option<BTreeMap<IpNet, RuleId>>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Record {
+    /// Every node, and when it joined.
+    pub(crate) members: Vec<(Member, Time)>,
+    pub(crate) faults: Vec<(Span, Fault)>,
+    /// When each node's `/healthz` did not answer 200.
+    pub(crate) unready: BTreeMap<NodeName, Vec<Span>>,
+    /// Nodes that stopped by themselves, and why.
+    pub(crate) exits: Vec<(Time, NodeName, String)>,
+    /// Each change at each edge.
+    pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
+    /// The rules in force, in the order of the answers. An operator's new rule is in `blocks` first.
+    pub(crate) listings: Vec<Call<Option<Vec<Arc<Rule>>>>>,
+    pub(crate) blocks: Vec<Call<Arc<Rule>>>,
+    /// Withdrawals are noted when they are asked for, since one that fails may still take effect.
+    pub(crate) withdrawals_asked: BTreeMap<RuleId, Time>,
+    pub(crate) withdrawals: Vec<Call<RuleId>>,
+    pub(crate) windows: Vec<Period>,
+    pub(crate) minutes: Vec<Period>,
+    pub(crate) latest: Vec<Call<Result<Shown, Error>>>,
+    pub(crate) truth: Truth,
+    pub(crate) end: Time,
+}
+
+impl Record {
+    pub(crate) fn faults_in(&self, span: Span) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |(during, _)| during.overlaps(span)).map(|(_, fault)| fault)
+    }
+
+    pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members.iter().map(|(member, _)| member).filter(move |member| member.role == role)
+    }
+
+    /// Whether a node ran, served and could reach the other such nodes throughout. Wrong clocks are no
+    /// excuse, and a bad disk is one only for a controller.
+    pub(crate) fn is_reachable(&self, node: &NodeName, span: Span) -> bool {
+        let span = span.widened(RECONNECT_MS, 0);
+        let needs_disk = self.with_role(Role::Controller).any(|member| member.name == *node);
+        let hinders = |fault: &Fault| fault.disables(node) || (needs_disk && fault.hinders_disk_of(node));
+        !self.faults_in(span).any(hinders) && !self.unready[node].iter().any(|gap| gap.overlaps(span))
+    }
+
+    pub(crate) fn has_controllers(&self, span: Span) -> bool {
+        let reachable =
+            self.with_role(Role::Controller).filter(|member| self.is_reachable(&member.name, span));
+        2 * reachable.count() > self.with_role(Role::Controller).count()
+    }
+
+    /// The shards that had joined by then.
+    pub(crate) fn shards(&self, by: Time) -> ShardId {
+        let joined = self.members.iter().filter(|(_, joined)| *joined <= by);
+        joined.filter_map(|(member, _)| member.shard).max().map_or(0, |last| last + 1)
+    }
+
+    /// Whether two of a shard's replicas are `well`.
+    pub(crate) fn has_majority(&self, shard: ShardId, well: impl Fn(&NodeName) -> bool) -> bool {
+        let replicas = self.with_role(Role::Aggregator).filter(|member| member.shard == Some(shard));
+        replicas.filter(|member| well(&member.name)).count() >= 2
+    }
+
+    pub(crate) fn has_every_shard(&self, span: Span) -> bool {
+        (0..self.shards(span.to)).all(|shard| self.has_majority(shard, |name| self.is_reachable(name, span)))
+    }
+
+    /// The listings that were answered.
+    pub(crate) fn rules(&self) -> impl DoubleEndedIterator<Item = (Span, &[Arc<Rule>])> + Clone {
+        self.listings.iter().filter_map(|call| Some((call.span, call.answer.as_deref()?)))
+    }
+}
+
+/// The record while it is being written.
+#[derive(Clone, Default)]
+pub(crate) struct Log(Arc<Mutex<Record>>);
+
+impl Log {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Record> {
+        self.0.lock().expect("a panic ends the run")
+    }
+}

@@ -1,0 +1,132 @@
+//! The routers: their export to the collectors, and the edges that filter in front of them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use floodwall_enforcer::InstalledFilter;
+use floodwall_model::{NodeName, Role, Time};
+use floodwall_traffic::{Block, Generator, Truth, World};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::cluster::Cluster;
+use crate::fault::DatagramFaults;
+use crate::record::Filters;
+use crate::script::Script;
+
+/// The longest that a reordered datagram is held back.
+const HELD_MS: i64 = 200;
+
+/// One enforcer, and the routers that obey it. They keep their filters while it is down.
+struct Edge {
+    enforcer: NodeName,
+    generator: Generator,
+    blocks: Vec<Block>,
+    truth: Truth,
+}
+
+pub(crate) struct Routers {
+    rng: StdRng,
+    traffic: Arc<World>,
+    collectors: Vec<NodeName>,
+    edges: Vec<Edge>,
+    /// By time of arrival: the collector, the source and the payload.
+    in_flight: BTreeMap<Time, Vec<(usize, SocketAddr, Vec<u8>)>>,
+}
+
+impl Routers {
+    pub(crate) fn new(script: &Script, rng: StdRng) -> Self {
+        let names = |role| script.plan.with_role(role).map(|member| member.name.clone()).collect::<Vec<_>>();
+        let (traffic, enforcers) = (script.traffic.clone(), names(Role::Enforcer));
+        let edges = enforcers.iter().zip(0..).map(|(enforcer, first)| {
+            let routers = (first..traffic.scenario().routers.count).step_by(enforcers.len());
+            let generator = Generator::new(traffic.clone(), script.routers_start, routers);
+            Edge { enforcer: enforcer.clone(), generator, blocks: Vec::new(), truth: Truth::default() }
+        });
+        let (edges, collectors) = (edges.collect(), names(Role::Collector));
+        Self { rng, traffic, collectors, edges, in_flight: BTreeMap::new() }
+    }
+
+    pub(crate) fn step(&mut self, cluster: &Cluster, faults: DatagramFaults) {
+        let (now, rng) = (cluster.world.now(), &mut self.rng);
+        for edge in &mut self.edges {
+            edge.follow_enforcer(cluster);
+            edge.generator.tick(now, |datagram| {
+                for collector in self.traffic.collectors_of(datagram.router, self.collectors.len()) {
+                    let copies = u8::from(!rng.random_bool(faults.loss))
+                        << u8::from(rng.random_bool(faults.duplication));
+                    for _ in 0..copies {
+                        let held =
+                            if rng.random_bool(faults.reordering) { rng.random_range(1..HELD_MS) } else { 0 };
+                        let arrival = (collector, (datagram.source, 50_000).into(), datagram.bytes.to_vec());
+                        self.in_flight.entry(now.plus_ms(held)).or_default().push(arrival);
+                    }
+                }
+            });
+            if now.0 % 1000 < crate::STEP_MS {
+                edge.truth.join(edge.generator.take_truth());
+            }
+        }
+        for (collector, source, payload) in
+            self.in_flight.extract_if(..=now, |_, _| true).flat_map(|due| due.1)
+        {
+            if let Some(socket) = cluster.socket(&self.collectors[collector]) {
+                socket.deliver(source, &payload);
+            }
+        }
+    }
+
+    pub(crate) fn into_truth(self) -> Truth {
+        let mut truth = Truth::default();
+        for mut edge in self.edges {
+            truth.join(edge.truth);
+            truth.join(edge.generator.take_truth());
+        }
+        truth
+    }
+}
+
+impl Edge {
+    /// Reports what was dropped, and takes over the enforcer's filters.
+    fn follow_enforcer(&mut self, cluster: &Cluster) {
+        let (now, handle) = (cluster.world.now(), cluster.edge(&self.enforcer));
+        if handle.is_some() && cluster.world.processor(&self.enforcer).is_paused() {
+            return;
+        }
+        let drops = self.generator.take_drops();
+        let installed = handle.map(|handle| {
+            handle.add_drops(drops);
+            handle.filters()
+        });
+        if let Some(installed) = &installed {
+            self.install(installed, now);
+        }
+        let named = |held: InstalledFilter| (held.filter.target, held.filter.rule_id.clone());
+        let filters: Filters = installed.map(|installed| installed.into_iter().map(named).collect());
+        let mut record = cluster.log.lock();
+        let changes = record.edges.entry(self.enforcer.clone()).or_default();
+        if changes.last().is_none_or(|(_, last)| *last != filters) {
+            tracing::info!("{} holds {filters:?}", self.enforcer);
+            changes.push((now, filters));
+        }
+    }
+
+    fn install(&mut self, installed: &[InstalledFilter], now: Time) {
+        let block = |InstalledFilter { filter, .. }: &InstalledFilter| {
+            let old = self.blocks.iter().find(|old| old.target == filter.target);
+            let installed_at = old.map_or(now, |old| old.installed_at);
+            Block {
+                target: filter.target,
+                classes: filter.classes,
+                except: filter.except.clone(),
+                installed_at,
+            }
+        };
+        let blocks: Vec<_> = installed.iter().map(block).collect();
+        if blocks != self.blocks {
+            self.generator.set_blocks(Arc::new(blocks.iter().cloned().collect()));
+            self.blocks = blocks;
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What a seed decides before the run: the cluster's size, its network, the routers and the floods.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::{Class, Member, Plan, Policy, Role, ShardId, Time};
+use floodwall_node::memory::{self, Conditions, member};
+use floodwall_traffic::{
+    Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, World,
+};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::record::Span;
+
+/// The routers start this long after the nodes.
+const ROUTERS_START_MS: i64 = 2000;
+/// Longer than any run.
+const EXPORT_SECONDS: u32 = 1000;
+/// Traffic that must never be blocked, as a multiple of its limit.
+const INNOCENT: f64 = 0.8;
+
+pub(crate) struct Script {
+    pub(crate) plan: Plan,
+    /// The network between faults.
+    pub(crate) network: Conditions,
+    pub(crate) traffic: Arc<World>,
+    pub(crate) boot: Time,
+    pub(crate) routers_start: Time,
+    /// Every flood is over by then, and every fault healed.
+    pub(crate) calm: Time,
+}
+
+impl Script {
+    pub(crate) fn draw(rng: &mut StdRng) -> Self {
+        let (shards, collectors) = (pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 2, 3]));
+        let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
+        let members = named(Role::Controller, pick(rng, &[3, 3, 3, 3, 3, 3, 3, 5]))
+            .chain((0..shards).flat_map(replicas))
+            .chain(named(Role::Collector, collectors))
+            .chain(named(Role::Enforcer, pick(rng, &[1, 2])))
+            .collect();
+        let stormy_seconds = rng.random_range(45..100);
+        let scenario = scenario(rng, collectors, f64::from(stormy_seconds));
+        let traffic = Arc::new(World::new(scenario).expect("every drawn scenario is valid"));
+        let (customers, policy) = (traffic.customers().clone(), Policy::default());
+        let (delay, jitter, loss) = pick(rng, &[(0, 0, 0.0), (1, 2, 0.0), (1, 2, 0.0), (40, 10, 0.001)]);
+        let [delay, jitter] = [delay, jitter].map(Duration::from_millis);
+        let boot = memory::World::START.plus_ms(rng.random_range(0..60_000));
+        let routers_start = boot.plus_ms(ROUTERS_START_MS);
+        Self {
+            plan: Plan { version: 0, from: 0, customers, shards, members, policy },
+            network: Conditions { delay, jitter, loss },
+            traffic,
+            boot,
+            routers_start,
+            calm: routers_start.plus_ms(i64::from(stormy_seconds) * 1000),
+        }
+    }
+
+    /// When a flood is on the wire, whether or not an edge drops it.
+    pub(crate) fn span_of(&self, flood: &Flood) -> Span {
+        let from = self.routers_start.plus_ms(flood.start_ms);
+        Span { from, to: from.plus_ms(flood.duration_ms) }
+    }
+
+    /// The floods that are over their limits, with their numbers.
+    pub(crate) fn attacks(&self) -> impl Iterator<Item = (usize, &Flood)> {
+        self.traffic.floods().iter().enumerate().filter(|(_, flood)| flood.times_limit > INNOCENT)
+    }
+
+    /// When some routers export nothing, or are catching up.
+    pub(crate) fn stalls(&self) -> impl Iterator<Item = Span> {
+        self.traffic.scenario().stalls.iter().map(|stall| {
+            let from = self.routers_start.plus_ms((stall.start * 1000.0) as i64);
+            Span { from, to: from.plus_ms((stall.seconds * 1500.0) as i64) }
+        })
+    }
+}
+
+impl fmt::Display for Script {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.plan.members.iter().map(|member| &*member.name).collect();
+        writeln!(f, "{}\n{:?}\n{:?}", names.join(" "), self.network, self.traffic.scenario().routers)?;
+        for flood in self.traffic.floods() {
+            let Flood { target, times_limit, limit_pps, vectors, .. } = flood;
+            writeln!(f, "{}: {target} at {times_limit} x {limit_pps}, {vectors:?}", self.span_of(flood))?;
+        }
+        self.stalls().try_for_each(|span| writeln!(f, "{span}: routers stall and catch up"))
+    }
+}
+
+pub(crate) fn replicas(shard: ShardId) -> [Member; 3] {
+    [0, 1, 2].map(|n| member(&format!("aggregator-{shard}-{n}"), Role::Aggregator, Some(shard)))
+}
+
+pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
+    choices.choose(rng).expect("there is a choice").clone()
+}
+
+fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario {
+    // The first router carries anything, so that every flood has one.
+    let mut formats = vec![Format::Ipfix, Format::V9, Format::Sflow, Format::V5];
+    formats[..2].shuffle(rng);
+    formats[1..].shuffle(rng);
+    let count = collectors + rng.random_range(0..2);
+    let routers = RouterSpec {
+        count,
+        records_per_second: u64::from(count) * 150,
+        formats,
+        clock_error_ms: pick(rng, &[0, 300, 300, 3_600_000]),
+        export_lag_ms: pick(rng, &[0, 0, 700]),
+        loss_share: pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.001]),
+        dual_export: rng.random_bool(0.1),
+        export_dropped: rng.random_bool(0.3),
+        ..RouterSpec::default()
+    };
+    let start = rng.random_range(10.0..stormy_seconds - 5.0);
+    let stall = Stall { start, seconds: 3.0, routers: rng.random_range(1..=count) };
+    Scenario {
+        seed: rng.random(),
+        seconds: EXPORT_SECONDS,
+        audit_every: pick(rng, &[1, 5]),
+        network: NetworkSpec { customers: 12, addresses: 600, ..NetworkSpec::default() },
+        routers,
+        floods: (0..rng.random_range(3..9)).map(|_| flood(rng, stormy_seconds)).collect(),
+        stalls: rng.random_bool(0.2).then_some(stall).into_iter().collect(),
+    }
+}
+
+fn flood(rng: &mut StdRng, stormy_seconds: f64) -> FloodSpec {
+    let (shape, times_limit, seconds): (_, _, f64) = match rng.random_range(0..40) {
+        0..8 => (Shape::Host, 1.5, 1.0),
+        8..14 => (Shape::Host, INNOCENT, 25.0),
+        14..16 => (Shape::Subnet, INNOCENT, 10.0),
+        // It outlasts the hold, so its rule must be kept by more than a timer.
+        16..22 => (Shape::Host, pick(rng, &[2.0, 4.0]), stormy_seconds),
+        22..26 => (Shape::Subnet, 2.0, 3.0),
+        26 => (pick(rng, &[Shape::Carpet, Shape::Spray]), 2.0, 2.0),
+        _ => (Shape::Host, pick(rng, &[2.0, 2.0, 6.0]), rng.random_range(2.0..20.0)),
+    };
+    let start = rng.random_range(7.0..(stormy_seconds - seconds).max(15.0));
+    let seconds = seconds.min(stormy_seconds - start);
+    let vectors = pick(rng, &[&[Class::Udp][..], &[Class::Syn], &[Class::Ntp, Class::Icmp]]);
+    FloodSpec {
+        shape,
+        times_limit,
+        start,
+        seconds,
+        pacing: if times_limit > 2.0 { Pacing::Random } else { Pacing::Even },
+        vectors: vectors.to_vec(),
+        routers: rng.random_bool(0.25).then_some(1),
+        ..FloodSpec::default()
+    }
+}
