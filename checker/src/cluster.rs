@@ -69,22 +69,20 @@ impl Cluster {
         let sizes = [("collectors", plan.collectors), ("shards", plan.shards), ("enforcers", plan.enforcers)];
         let sizes = sizes.map(|(role, count)| format!("--{role}={count}"));
         output(Command::new(binary).arg("init").arg(&dir).arg("--customers").arg(customers).args(sizes))?;
-        let mut settings = fs::read_to_string(dir.join("floodwall.toml"))?;
-        for (old, new) in &plan.settings {
-            ensure!(settings.contains(old), "floodwall.toml has no `{old}`");
-            settings = settings.replacen(old, new, 1);
-        }
-        fs::write(dir.join("floodwall.toml"), &settings)?;
-        let ports = toml::from_str::<Settings>(&settings)?.node.into_iter();
-        let cluster = Self {
+        let mut cluster = Self {
             binary: binary.into(),
             folder: folder.into(),
-            nodes: serde_json::from_str(&output(Command::new(binary).arg("nodes").arg(&dir).arg("--json"))?)?,
-            token: output(Command::new(binary).arg("token").arg(&dir))?.trim().into(),
-            peer_ports: ports.filter_map(|node| Some((node.name, node.peer_port?))).collect(),
+            nodes: Vec::new(),
+            token: String::new(),
+            peer_ports: BTreeMap::new(),
             running: BTreeMap::new(),
             cuts: BTreeSet::new(),
         };
+        cluster.token = output(&mut cluster.command("token"))?.trim().into();
+        cluster.read_nodes()?;
+        for (old, new) in &plan.settings {
+            cluster.edit_settings(old, new)?;
+        }
         for name in &plan.small_disks {
             let disk = &cluster.node(name).data_dir;
             fs::create_dir_all(disk)?;
@@ -93,8 +91,30 @@ impl Cluster {
         for (name, error_ms) in &plan.skews {
             cluster.skew(name, *error_ms)?;
         }
-        cluster.filter_packets()?;
         Ok(cluster)
+    }
+
+    /// `floodwall VERB DIR`.
+    pub(crate) fn command(&self, verb: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(verb).arg(self.folder.join("cluster")).stdin(Stdio::null());
+        command
+    }
+
+    pub(crate) fn edit_settings(&self, old: &str, new: &str) -> Result<()> {
+        let path = self.folder.join("cluster/floodwall.toml");
+        let settings = fs::read_to_string(&path)?;
+        ensure!(settings.contains(old), "floodwall.toml has no `{old}`");
+        Ok(fs::write(path, settings.replacen(old, new, 1))?)
+    }
+
+    pub(crate) fn read_nodes(&mut self) -> Result<()> {
+        self.nodes = serde_json::from_str(&output(self.command("nodes").arg("--json"))?)?;
+        let settings: Settings =
+            toml::from_str(&fs::read_to_string(self.folder.join("cluster/floodwall.toml"))?)?;
+        self.peer_ports =
+            settings.node.into_iter().filter_map(|node| Some((node.name, node.peer_port?))).collect();
+        self.filter_packets()
     }
 
     pub(crate) fn node(&self, name: &str) -> &Node {
@@ -113,10 +133,10 @@ impl Cluster {
     pub(crate) fn start(&mut self, name: &str) -> Result<()> {
         let log =
             File::options().create(true).append(true).open(self.folder.join(format!("logs/{name}.log")))?;
-        let mut command = Command::new(&self.binary);
-        command.arg("run").arg(self.folder.join("cluster")).arg(name).gid(self.group(name));
+        let mut command = self.command("run");
+        command.arg(name).gid(self.group(name));
         command.env("FLOODWALL_CLOCK_SKEW_DIR", self.folder.join("skew"));
-        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
         self.running.insert(name.into(), child);
         Ok(())
     }
@@ -156,9 +176,10 @@ impl Cluster {
 
     pub(crate) fn wipe(&self, name: &str) -> Result<()> {
         let data = &self.node(name).data_dir;
-        Ok(if data.exists() {
-            fs::remove_dir_all(data)?
-        })
+        if data.exists() {
+            fs::remove_dir_all(data)?;
+        }
+        Ok(())
     }
 
     /// Copies a running node's data folder as a snapshot would, by holding the node still meanwhile.

@@ -51,7 +51,8 @@ pub(crate) enum Format {
 #[derive(Clone)]
 pub(crate) struct Router {
     pub format: Format,
-    pub collector: usize,
+    /// Each gets every datagram.
+    pub collectors: Vec<usize>,
     /// Divides `SCALE`. A flow record's counters are multiplied to match.
     pub sampling: u32,
     pub clock_error_ms: i64,
@@ -65,7 +66,8 @@ pub(crate) struct Router {
     pub stall: Range<f64>,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
-    pub templates_until: f64,
+    /// When it sends templates and options, once a second.
+    pub announcing: Range<f64>,
     pub duplicate: f64,
     /// The share of its datagrams that is lost during `lossy`.
     pub loss: f64,
@@ -135,6 +137,8 @@ pub(crate) struct Plan {
     pub routers: Vec<Router>,
     pub streams: Vec<Stream>,
     pub blocks: Vec<Block>,
+    /// A network whose rules the scenario judges by itself.
+    pub exempt: Option<IpNet>,
     /// Replacements in `floodwall.toml`.
     pub settings: Vec<(&'static str, &'static str)>,
     /// Nodes' clock errors at the start, in milliseconds.
@@ -176,6 +180,7 @@ impl Plan {
             routers,
             streams: Vec::new(),
             blocks: Vec::new(),
+            exempt: None,
             settings: Vec::new(),
             skews: Vec::new(),
             small_disks: Vec::new(),
@@ -293,7 +298,7 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
     let format = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow][index % 4];
     Router {
         format,
-        collector,
+        collectors: vec![collector],
         sampling: if format == Format::Sflow || index % 8 < 4 { 1000 } else { 500 },
         clock_error_ms: 0,
         clock_step: None,
@@ -302,7 +307,7 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         lag: 0.0,
         stall: 0.0..0.0,
         timeout: None,
-        templates_until: f64::INFINITY,
+        announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,
         loss: 0.0,
         lossy: 0.0..f64::INFINITY,

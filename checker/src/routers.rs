@@ -20,7 +20,7 @@ pub(crate) fn address(router: usize) -> Ipv4Addr {
 struct Exporter<'a> {
     router: &'a Router,
     socket: UdpSocket,
-    collector: SocketAddr,
+    collectors: Vec<SocketAddr>,
     encoder: Encoder,
     random: StdRng,
     waiting: VecDeque<Flow>,
@@ -40,7 +40,7 @@ pub(crate) fn play(
         exporters.push(Exporter {
             router,
             socket: UdpSocket::bind((address(index), 0))?,
-            collector: collectors[router.collector],
+            collectors: router.collectors.iter().map(|&collector| collectors[collector]).collect(),
             encoder: Encoder::new(router, address(index), clock.origin * 1000),
             random: StdRng::seed_from_u64(plan.random.clone().random::<u64>() ^ index as u64),
             waiting: VecDeque::new(),
@@ -85,7 +85,7 @@ impl Exporter<'_> {
         let sflow = self.router.format == Format::Sflow;
         let batches = self.waiting.make_contiguous()[..ripe].chunk_by(|a, b| !sflow || a.end_ms == b.end_ms);
         for flows in batches.flat_map(|batch| batch.chunks(capacity)) {
-            let templates = due >= self.templates_due && due < self.router.templates_until;
+            let templates = due >= self.templates_due && self.router.announcing.contains(&due);
             if templates {
                 self.templates_due = due + 1.0;
             }
@@ -96,7 +96,9 @@ impl Exporter<'_> {
                 continue;
             }
             for _ in 0..=u8::from(self.random.random_bool(self.router.duplicate)) {
-                self.socket.send_to(datagram, self.collector)?;
+                for collector in &self.collectors {
+                    self.socket.send_to(datagram, collector)?;
+                }
             }
         }
         self.waiting.drain(..ripe);

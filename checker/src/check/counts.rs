@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::{Kind, Report};
 use crate::customers::parse_net;
 use crate::plan::Plan;
-use crate::record::{Answer, Breakdown, By, Period, Query, Record, Status, overlap};
+use crate::record::{Breakdown, By, Period, Query, Record, Status, overlap};
 use crate::truth::{Bounds, Key, Truth, truth};
 use crate::watch::SUMMARY;
 
@@ -15,7 +15,7 @@ const THREADS: usize = 8;
 type Finding = (&'static str, String);
 
 pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
-    let mut groups: BTreeMap<(i64, i64, Query), Vec<(&Answer, &Breakdown)>> = BTreeMap::new();
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let mut revised = BTreeSet::new();
     for answer in &record.answers {
         let Ok(body) = &answer.body else { continue };

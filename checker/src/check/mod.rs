@@ -3,6 +3,8 @@
 mod counts;
 mod periods;
 mod rules;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

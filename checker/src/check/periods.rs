@@ -124,8 +124,9 @@ fn window(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
     let lost = record.outages.iter().any(|outage| outage.end > start - WARM_UP);
     if let Some(first) = first_complete {
         let undone =
-            find(&|answer, body| answer.during.start > first.during.end && body.status != Status::Complete);
-        say(Kind::Wrong, "complete is final", undone);
+            |after: f64| find(&|answer, body| answer.during.start > after && body.status != Status::Complete);
+        say(Kind::Wrong, "complete is final", undone(first.during.end + 1.0));
+        say(Kind::Wrong, "complete is final, on every controller at once", undone(first.during.end));
     }
     if !plan.slow_exporters {
         let open = find(&|answer, body| body.status == Status::Open && answer.during.start > end + SETTLING);
@@ -173,6 +174,9 @@ fn minute(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
                         format!("{} {:?}; was {} {:?}", place(answer), body.total, place(first), saved.total);
                     report.add(Kind::Wrong, "P4: a saved minute never changes", evidence);
                 }
+            }
+            _ if answer.during.start < first.during.end + 1.0 => {
+                report.add(Kind::Wrong, "P4: a minute is saved on every controller at once", place(answer));
             }
             _ => report.add(Kind::Wrong, "P4: a saved minute is never lost", place(answer)),
         }

@@ -65,7 +65,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         for Sighting { rule, polls } in &listings.sightings {
             let evidence =
                 || format!("{} at {:.2}: {rule:?}", listings.node, listings.polls[polls.start].end);
-            if !wanted.contains(&rule.target) {
+            if !wanted.contains(&rule.target) && !plan.exempt.is_some_and(|net| net.contains(&rule.target)) {
                 report.add(Kind::Wrong, "no false or over-wide block", evidence());
             }
             if *targets.entry(&rule.id).or_insert(rule.target) != rule.target {

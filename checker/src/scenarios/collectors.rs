@@ -17,8 +17,8 @@ fn names(body: &Breakdown, name: &str) -> bool {
 pub(super) fn restarts(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 84.0);
     // Collector 0's routers never repeat their templates or sampling rates.
-    plan.routers[0].templates_until = 3.0;
-    plan.routers[1].templates_until = 3.0;
+    plan.routers[0].announcing = 0.0..3.0;
+    plan.routers[1].announcing = 0.0..3.0;
     for router in 0..8 {
         let innocent = plan.victim();
         plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..84.0).routers = vec![router];
@@ -146,5 +146,43 @@ pub(super) fn come_and_go(setting: &Setting) -> Result<Report> {
     run.record.disturbed.extend([9.0..16.0, 20.0..38.0]);
     let name = address(1).to_string();
     run.at(31.5).expect_windows(24..27, "a silent exporter makes windows partial", |body| names(body, &name));
+    run.finish()
+}
+
+/// Every router exports to two collectors, and each of those fails in turn. Nothing may count twice.
+pub(super) fn dual_export(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 62.0);
+    plan.collectors = 2;
+    for router in 0..8 {
+        plan.routers[router].collectors = vec![router / 4, 1 - router / 4];
+        let innocent = plan.victim();
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..62.0).routers = vec![router];
+    }
+    for from in [8.0, 15.0, 30.0, 44.0] {
+        plan.host_flood(from, 62.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    run.at(15.5).kill("collector-0")?;
+    run.at(19.0).restart("collector-0", Disk::Own)?;
+    run.at(30.5).isolate("collector-1")?;
+    run.at(35.0).heal("collector-1")?;
+    run.at(44.5).pause("collector-0")?;
+    run.at(47.5).resume("collector-0")?;
+    run.finish()
+}
+
+/// Two routers send data for 20 s before their templates and sampling rates.
+pub(super) fn late_templates(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 38.0);
+    for router in 0..2 {
+        plan.routers[router].announcing.start = 20.0;
+        let innocent = plan.victim();
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..38.0).routers = vec![router];
+    }
+    plan.host_flood(10.0, 38.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(0.0..25.0);
+    let both = |body: &Breakdown| (0..2).all(|router| names(body, &address(router).to_string()));
+    run.at(19.0).expect_windows(7..15, "an unknown template names its exporter", both);
     run.finish()
 }

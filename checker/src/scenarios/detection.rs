@@ -99,8 +99,8 @@ pub(super) fn thresholds(setting: &Setting) -> Result<Report> {
     plan.flood(over, 100.0, 9.3..10.3).due = Some(13.3);
     plan.last_stream().table[0].size = 3250;
     plan.traffic(under, UDP, 100.0, 9.3..26.0).table[0].size = 2200;
-    // Thirty samples against a limit of ten: once is no proof, but two spans in a row are.
-    plan.traffic(net("198.19.0.1"), UDP, 300.0, 12.4..12.5).routers = vec![3];
+    // Thirty samples against a limit of ten: all in one instant is no proof, but two spans in a row are.
+    plan.traffic(net("198.19.0.1"), UDP, 3000.0, 12.4..12.41).routers = vec![3];
     plan.flood(net("198.19.0.2"), 30.0, 12.4..16.4).due = Some(17.4);
     plan.last_stream().routers = vec![3];
     Run::start(setting, plan)?.finish()
@@ -225,6 +225,15 @@ pub(super) fn cold_start(setting: &Setting) -> Result<Report> {
         plan.flood(victim, HOST_LIMIT * 2.05, 0.0..20.0);
         plan.last_stream().routers = vec![router];
         plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..20.0).routers = vec![router];
+    }
+    Run::start(setting, plan)?.finish()
+}
+
+/// A thousand floods start within one second.
+pub(super) fn thousand_floods(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 22.0);
+    for _ in 0..1000 {
+        plan.host_flood(8.0, 14.0);
     }
     Run::start(setting, plan)?.finish()
 }

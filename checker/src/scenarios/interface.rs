@@ -55,7 +55,7 @@ pub(super) fn api(setting: &Setting) -> Result<Report> {
             let (code, _) = Api::new("wrong").send("GET", &format!("{}{path}", node.http), None)?;
             run.expect(
                 code == wanted,
-                "the token guards the API alone",
+                "the API needs the token; health and the dashboard do not",
                 format!("{} {path}: {code}", node.name),
             );
         }

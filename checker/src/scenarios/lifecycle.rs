@@ -5,6 +5,7 @@ use ipnet::IpNet;
 use serde_json::{Value, json};
 
 use crate::check::Report;
+use crate::cluster::output;
 use crate::customers::{HOST_LIMIT, net};
 use crate::plan::{PROTOCOLS, Plan, UDP};
 use crate::run::{Run, Setting};
@@ -103,5 +104,54 @@ pub(super) fn operator(setting: &Setting) -> Result<Report> {
     // The suppression outlives the leader.
     let [leader, ..] = run.at(21.0).controllers()?;
     run.kill(&leader)?;
+    run.finish()
+}
+
+/// A flood only alerts while blocking is paused, and a reload of the never-block list ends a rule.
+pub(super) fn policy(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 34.0);
+    let [waiting, spared] = [(); 2].map(|()| plan.victim());
+    // A reload takes effect 3 to 4 s after it is given.
+    plan.flood(spared, HOST_LIMIT * 2.05, 7.0..34.0).ended = Some(27.0);
+    plan.traffic(waiting, UDP, HOST_LIMIT * 2.05, 12.0..34.0);
+    plan.block(waiting, 17.0..34.0);
+    let mut run = Run::start(setting, plan)?;
+    output(run.at(11.0).cluster.command("rules").arg("pause"))?;
+    let (_, alerts) = run.at(16.0).get("controller-1", "/api/v1/alerts");
+    run.expect(
+        alerts.to_string().contains(&waiting.to_string()),
+        "a flood that is not blocked alerts",
+        alerts,
+    );
+    output(run.at(17.0).cluster.command("rules").arg("resume"))?;
+    run.cluster.edit_settings("never_block = []", &format!("never_block = [\"{spared}\"]"))?;
+    output(&mut run.at(24.0).cluster.command("reload"))?;
+    run.finish()
+}
+
+/// Twelve floods in one /24 against a budget of four rules: all are covered, and none by more than the /24.
+pub(super) fn budget(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 26.0);
+    plan.settings.push(("budget = 3000", "budget = 4"));
+    plan.customers.add("crowded", net("198.18.0.0/16"), None);
+    plan.exempt = Some(net("198.18.4.0/24"));
+    let victims: Vec<IpNet> =
+        (0..12).map(|index| net(&format!("198.18.4.{}", 1 + index * 77 % 250))).collect();
+    for (index, &victim) in victims.iter().enumerate() {
+        plan.traffic(victim, UDP, HOST_LIMIT * 2.05, 7.0 + index as f64..26.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    for (index, time) in (10..22).enumerate() {
+        let (_, listing) = run.at(time.into()).get("enforcer-0", "/api/v1/filters");
+        let filters = listing["filters"].as_array().into_iter().flatten();
+        let targets: Vec<IpNet> = filters.filter_map(|filter| filter["target"].as_str()).map(net).collect();
+        let covered =
+            victims[..=index].iter().all(|victim| targets.iter().any(|target| target.contains(victim)));
+        run.expect(
+            covered && targets.len() <= 4,
+            "covers keep every flood blocked within the budget",
+            format!("{targets:?}"),
+        );
+    }
     run.finish()
 }

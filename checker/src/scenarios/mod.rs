@@ -1,6 +1,7 @@
 //! The scenarios. Each makes a plan, does its harm on time, and leaves most of the judging to `check`.
 
 mod collectors;
+mod commands;
 mod controllers;
 mod detection;
 mod interface;
@@ -35,6 +36,12 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("exporters-come-and-go", collectors::come_and_go),
     ("bad-datagrams", collectors::bad_datagrams),
     ("socket-drops", collectors::socket_drops),
+    ("dual-export", collectors::dual_export),
+    ("late-templates", collectors::late_templates),
+    ("growth", commands::growth),
+    ("policy", lifecycle::policy),
+    ("budget", lifecycle::budget),
+    ("thousand-floods", detection::thousand_floods),
     ("operator", lifecycle::operator),
     ("hot-victim", detection::hot_victim),
     ("skewed-bursts", detection::skewed_bursts),
@@ -48,6 +55,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("tiny-load", interface::tiny_load),
     ("coarse-exporter", interface::coarse_exporter),
     ("no-exporter", interface::no_exporter),
+    ("commands", commands::commands),
     ("api", interface::api),
 ];
 

@@ -1,0 +1,132 @@
+//! The checks can fail: each test spoils one thing in a faultless record.
+
+use std::ops::Range;
+
+use super::{Report, all};
+use crate::plan::Plan;
+use crate::record::{Answer, Breakdown, Count, Listings, Period, Record, Row, Rule, Sighting, Status};
+use crate::truth::{Key, truth};
+use crate::watch::SUMMARY;
+
+/// Everyday traffic, and a flood from second 2 to second 4.
+fn plan() -> Plan {
+    let mut plan = Plan::silent(1, 90.0, 4, 1);
+    plan.background(100.0, 2);
+    let victim = plan.victim();
+    plan.flood(victim, 400.0, 2.0..4.0);
+    plan
+}
+
+fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
+    let count = |[records, packets, bytes]: [u64; 3]| Count { records, packets, bytes };
+    let truth = truth(plan, seconds.clone(), SUMMARY, &[]);
+    let mut rows = Vec::new();
+    for (key, bounds) in &truth.rows {
+        let Key::Name(key) = key else { panic!("protocols have names") };
+        rows.push(Row { key: (*key).into(), count: count(bounds.least) });
+    }
+    rows.sort_by_key(|row| std::cmp::Reverse(row.count.packets));
+    let (epoch, total, missing) = (seconds.start, count(truth.total.least), Vec::new());
+    let status = Status::Complete;
+    let body = Breakdown {
+        epoch,
+        status,
+        missing,
+        stale: false,
+        age_ms: 0,
+        revised: false,
+        saved: true,
+        total,
+        rows,
+    };
+    let asked = seconds.end as f64 + 3.0;
+    Answer {
+        node: "controller".into(),
+        during: asked..asked,
+        period,
+        query: SUMMARY,
+        code: 200,
+        body: Ok(body),
+    }
+}
+
+/// A listing each second, with the flood's rule in those of `polls`.
+fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
+    let (target, protocols) = (plan.blocks[0].target, vec!["udp".into()]);
+    let rule = Rule { id: "r".into(), target, protocols, except: Vec::new(), detected_at: None };
+    let sightings = vec![Sighting { rule, polls }];
+    let polls = (0..90).map(|second| f64::from(second)..f64::from(second)).collect();
+    vec![Listings { polls, sightings, ..Listings::default() }]
+}
+
+fn broken_by(spoil: impl FnOnce(&Plan, &mut Record)) -> Vec<&'static str> {
+    let plan = plan();
+    let mut answers: Vec<_> = (10..14).map(|at| answer(&plan, Period::Window(at), at..at + 1)).collect();
+    answers.push(answer(&plan, Period::Minute(10), 10..70));
+    let mut record = Record {
+        answers,
+        rules: listings(&plan, 3..67),
+        filters: listings(&plan, 3..67),
+        ..Record::default()
+    };
+    spoil(&plan, &mut record);
+    let mut report = Report::default();
+    all(&plan, &record, &mut report);
+    report.findings.into_keys().map(|(_, promise)| promise).collect()
+}
+
+fn first(record: &mut Record) -> &mut Breakdown {
+    record.answers[0].body.as_mut().unwrap()
+}
+
+#[test]
+fn a_faultless_record_passes() {
+    assert!(broken_by(|_, _| ()).is_empty());
+}
+
+#[test]
+fn one_record_counted_twice_is_caught() {
+    assert!(
+        broken_by(|_, record| first(record).total.records += 1).contains(&"P2: no count is over its bound")
+    );
+}
+
+#[test]
+fn a_complete_row_that_is_one_byte_low_is_caught() {
+    assert_eq!(
+        broken_by(|_, record| first(record).rows[0].count.bytes -= 1),
+        ["P2: no complete count is low"]
+    );
+}
+
+#[test]
+fn an_early_withdrawal_is_caught() {
+    let broken = broken_by(|plan, record| record.filters = listings(plan, 3..62));
+    assert_eq!(broken, ["P3: a rule is neither lost nor withdrawn early"]);
+}
+
+#[test]
+fn a_late_block_is_caught() {
+    assert_eq!(broken_by(|plan, record| record.filters = listings(plan, 6..67)), ["P1: blocked in time"]);
+}
+
+#[test]
+fn a_rule_on_another_target_is_caught() {
+    let broken =
+        broken_by(|_, record| record.filters[0].sightings[0].rule.target = "172.16.0.0/12".parse().unwrap());
+    assert!(broken.contains(&"no false or over-wide block"));
+}
+
+#[test]
+fn a_saved_minute_that_vanishes_is_caught() {
+    let broken = broken_by(|plan, record| {
+        let saved = answer(plan, Period::Minute(10), 10..70);
+        record.answers.push(Answer { during: 80.0..80.0, code: 404, body: Err(String::new()), ..saved });
+    });
+    assert_eq!(broken, ["P4: a saved minute is never lost"]);
+}
+
+#[test]
+fn a_run_with_no_complete_window_does_not_pass() {
+    assert_eq!(broken_by(|_, record| record.answers.clear()), ["some windows are complete"]);
+}
