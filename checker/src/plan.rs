@@ -116,6 +116,8 @@ pub(crate) struct Block {
     pub target: IpNet,
     /// From the first record to the last second that is not quiet.
     pub during: Range<f64>,
+    /// The earliest that it may be seen.
+    pub not_before: f64,
     /// When every reachable edge must have it, or `None` if the traffic allows a rule and demands none.
     pub due: Option<f64>,
     /// Whether it is twice the limit and promptly exported, so that detection is due within a second.
@@ -271,7 +273,16 @@ impl Plan {
     pub(crate) fn block(&mut self, target: IpNet, during: Range<f64>) -> &mut Block {
         let due = Some(during.start + 3.0);
         let (protocols, except) = (vec!["udp"], Vec::new());
-        self.blocks.push(Block { target, during, due, prompt: false, protocols, except, ended: None });
+        self.blocks.push(Block {
+            target,
+            not_before: during.start,
+            during,
+            due,
+            prompt: false,
+            protocols,
+            except,
+            ended: None,
+        });
         self.blocks.last_mut().expect("just added")
     }
 

@@ -127,7 +127,9 @@ impl Judge<'_> {
     /// Returns the time to block, as seen by polling.
     fn installed(&mut self) -> Option<f64> {
         let (record, onset) = (self.record, self.block.during.start);
-        if let Some(first) = self.views.iter().filter_map(View::first_seen).find(|&first| first < onset) {
+        if let Some(first) =
+            self.views.iter().filter_map(View::first_seen).find(|&first| first < self.block.not_before)
+        {
             self.say(Kind::Wrong, "no false or over-wide block", format!("blocked at {first:.2}"));
         }
         let due = self.block.due?;

@@ -111,10 +111,9 @@ pub(super) fn operator(setting: &Setting) -> Result<Report> {
 pub(super) fn policy(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 34.0);
     let [waiting, spared] = [(); 2].map(|()| plan.victim());
-    // A reload takes effect 3 to 4 s after it is given.
-    plan.flood(spared, HOST_LIMIT * 2.05, 7.0..34.0).ended = Some(27.0);
-    plan.traffic(waiting, UDP, HOST_LIMIT * 2.05, 12.0..34.0);
-    plan.block(waiting, 17.0..34.0);
+    plan.flood(spared, HOST_LIMIT * 2.05, 7.0..34.0).ended = Some(24.0);
+    let block = plan.flood(waiting, HOST_LIMIT * 2.05, 12.0..34.0);
+    (block.not_before, block.due) = (17.0, Some(20.0));
     let mut run = Run::start(setting, plan)?;
     output(run.at(11.0).cluster.command("rules").arg("pause"))?;
     let (_, alerts) = run.at(16.0).get("controller-1", "/api/v1/alerts");

@@ -26,6 +26,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("lossy-withdrawal", lifecycle::lossy_withdrawal),
     ("leader-faults", controllers::leader_faults),
     ("collector-restarts", collectors::restarts),
+    ("busy-minutes", shards::busy_minutes),
     ("replica-faults", shards::replica_faults),
     ("shard-outage", shards::outage),
     ("coming-back", controllers::coming_back),

@@ -150,3 +150,15 @@ pub(super) fn full_disks(setting: &Setting) -> Result<Report> {
     expect_saved(&mut run, minute, 20.0, "saving resumes once there is room");
     run.finish()
 }
+
+/// Floods start every half second while clients ask for minutes of 10,000 rows that have only just ended.
+pub(super) fn busy_minutes(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 85.0, 8, 4);
+    plan.background(100_000.0, 5000);
+    plan.shards = 1;
+    for index in 0..140 {
+        let from = 8.0 + f64::from(index) / 2.0;
+        plan.host_flood(from, from + 4.0);
+    }
+    Run::start(setting, plan)?.finish()
+}
