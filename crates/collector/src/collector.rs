@@ -23,8 +23,8 @@ use crate::trusted::Trusted;
 /// A delta tells when its newest datagram arrived, and old evidence must not pass for new. So when a backlog
 /// is read, as after a pause, no delta covers more than this much of it.
 const LONGEST_DELTA: Duration = Duration::from_millis(250);
-/// The sketcher may hold light traffic back for windows newer than this many seconds.
-const HELD_SECONDS: Epoch = 2;
+/// The sketcher may hold light traffic back until this long after the end of its window.
+const HELD_MS: i64 = 100;
 
 /// One moment by both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -195,7 +195,7 @@ impl Collector {
         self.streams.begin(read_at.epoch(), &self.plans);
         self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.counter.count(flow, through));
 
-        self.released_through = self.released_through.max(read_at.epoch() - HELD_SECONDS);
+        self.released_through = self.released_through.max(read_at.plus_ms(-HELD_MS).epoch() - 1);
         while let Some(mut verdict) = self.exporters.poll_verdict() {
             verdict.gaps.extend(self.absent.gaps(verdict.epoch, &self.plans.newest().policy.exporters));
             self.released_through = self.released_through.max(verdict.epoch);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::Instant;
+use floodwall_model::{Instant, SLICE_MS};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
 use rand::Rng;
@@ -13,8 +13,11 @@ use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
 
-/// The time between deltas.
-pub(crate) const TICK: Duration = Duration::from_millis(20);
+/// The time between deltas. Ticks fall at the same true time on every collector, so that an aggregator wakes
+/// once for all of them.
+pub(crate) const TICK: Duration = Duration::from_millis(SLICE_MS as u64 / 2);
+/// How long after a slice ends its tick comes, for the datagrams that are on their way.
+const TICK_DELAY_MS: i64 = 1;
 /// The longest that reading may keep the node from its connections and timers.
 const LONGEST_READ: Duration = Duration::from_millis(5);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
@@ -65,9 +68,7 @@ impl<S: Socket> Driver<S> {
             let emptied = self.read(&clock);
             let now = moment(&clock);
             if now.instant >= self.next_tick {
-                // The next tick keeps the beat, unless this one was a whole tick late.
-                let on_beat = self.next_tick + TICK;
-                self.next_tick = if on_beat > now.instant { on_beat } else { now.instant + TICK };
+                self.next_tick = tick_after(now);
                 self.tick(now);
             }
             self.send_deltas(now.instant);
@@ -175,6 +176,11 @@ impl<S: Socket> Driver<S> {
             self.outbox.keep(id, frame, now);
         }
     }
+}
+
+fn tick_after(now: Moment) -> Instant {
+    let past_ms = (now.time.0 - TICK_DELAY_MS).rem_euclid(TICK.as_millis() as i64);
+    now.instant + (TICK - Duration::from_millis(past_ms as u64))
 }
 
 fn moment(clock: &Clock) -> Moment {
