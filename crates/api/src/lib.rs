@@ -39,6 +39,7 @@ pub struct Api {
     traffic: Arc<Traffic<Handle>>,
     /// The files that this controller started from.
     config: Arc<Config>,
+    live: Arc<routes::live::Live>,
 }
 
 #[derive(OpenApi)]
@@ -51,7 +52,12 @@ struct Document;
 
 impl Api {
     pub fn new(controller: Handle, config: Config) -> Self {
-        Self { traffic: Traffic::new(controller.clone()), controller, config: config.into() }
+        Self {
+            traffic: Traffic::new(controller.clone()),
+            controller,
+            config: config.into(),
+            live: Arc::default(),
+        }
     }
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.

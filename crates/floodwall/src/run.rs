@@ -60,7 +60,10 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         Role::Controller => {
             let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
             let api = floodwall_api::Api::new(controller, config.clone());
-            serve_http(api.router(&config.secrets().tokens()?, &monitor)).await?;
+            serve_http(
+                api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router()),
+            )
+            .await?;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
         }

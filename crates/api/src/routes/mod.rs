@@ -3,6 +3,7 @@
 pub mod cluster;
 pub mod customers;
 pub mod explain;
+pub(crate) mod live;
 pub mod rule;
 pub mod rules;
 pub mod traffic;
@@ -10,6 +11,7 @@ pub mod traffic;
 use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
 use floodwall_config::parse_network;
+use floodwall_sketch::Scope;
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 use utoipa_axum::router::OpenApiRouter;
@@ -43,6 +45,7 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(explain::explain))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::exporters))
+        .routes(routes!(live::watch))
 }
 
 /// Reads a JSON body whatever its content type says, as `curl -d` does not say JSON.
@@ -52,6 +55,15 @@ fn json<T: DeserializeOwned>(body: &Bytes) -> Result<T, Error> {
 
 fn network(text: &str) -> Result<IpNet, Error> {
     parse_network(text).map_err(Error::Invalid)
+}
+
+fn scope(customer: Option<String>, within: Option<&str>) -> Result<Scope, Error> {
+    match (customer, within) {
+        (None, None) => Ok(Scope::All),
+        (Some(customer), None) => Ok(Scope::Customer(customer)),
+        (None, Some(within)) => Ok(Scope::Network(network(within)?)),
+        (Some(_), Some(_)) => Err(Error::Invalid("give `customer` or `within`, not both".into())),
+    }
 }
 
 /// The most rows to give for a request's `limit`, where zero means all.

@@ -189,6 +189,9 @@ pub(super) fn rate_limit(action: Action) -> Option<u64> {
 pub struct Story {
     #[serde(flatten)]
     pub rule: Rule,
+    /// The end of the one-second span that proved the flood.
+    #[schema(value_type = Option<i64>)]
+    pub span_end: Option<Time>,
     pub timeline: Vec<Step>,
     /// Each enforcer's `name`, `state`, `installed_at`, `trouble`, `dropped` and `peak`.
     #[schema(value_type = Vec<Object>)]
@@ -227,6 +230,7 @@ impl Story {
             traffic.map(|(class, volume)| (format!("{class:?}").to_lowercase(), *volume)).collect();
         Self {
             rule: view.map_or_else(|| Rule::recorded(record), Rule::from),
+            span_end: record.evidence.as_ref().map(|crossing| crossing.span_end),
             timeline: record
                 .timeline
                 .iter()

@@ -7,13 +7,13 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use floodwall_model::{Epoch, Protocol, Volume};
-use floodwall_sketch::{By, Scope};
+use floodwall_sketch::By;
 use floodwall_wire::query::{MAX_MINUTES, Subject};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{json, most, network};
+use super::{json, most, network, scope};
 use crate::traffic::{Breakdown, Period, Report, Series, View};
 use crate::{Api, Error, schema};
 
@@ -41,12 +41,7 @@ pub(super) struct Filters {
 
 impl Filters {
     fn breakdown(self) -> Result<Breakdown, Error> {
-        let scope = match (self.customer, self.within) {
-            (None, None) => Scope::All,
-            (Some(customer), None) => Scope::Customer(customer),
-            (None, Some(within)) => Scope::Network(network(&within)?),
-            (Some(_), Some(_)) => return Err(Error::Invalid("give `customer` or `within`, not both".into())),
-        };
+        let scope = scope(self.customer, self.within.as_deref())?;
         Ok(Breakdown {
             by: self.by.unwrap_or(By::Customer),
             protocol: self.protocol,

@@ -1,0 +1,70 @@
+//! The cluster's health, in full and in the few figures that every page shows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use floodwall_model::{ExporterState, NodeName, Role};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::attacks::{self, Tally};
+use crate::Api;
+use crate::cache::Life;
+use crate::routes::cluster::{self, Exporter, Exporters, Status};
+
+/// Collectors report about once a second, and their reports are long.
+const EXPORTERS_LIFE: Life = Life::millis(1500, 2500);
+/// The pulse says that there is no leader, so it cannot wait for one.
+const TALLY_PATIENCE: Duration = Duration::from_millis(500);
+
+async fn exporters(api: &Api) -> Arc<Exporters> {
+    let load = |_| {
+        let api = api.clone();
+        async move { (Arc::new(cluster::exporters(State(api)).await.0), EXPORTERS_LIFE) }
+    };
+    api.live.exporters.get(&(), load).await
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Health {
+    #[serde(flatten)]
+    status: Status,
+    #[serde(flatten)]
+    exporters: Arc<Exporters>,
+}
+
+pub(super) async fn health(api: &Api) -> Health {
+    Health { exporters: exporters(api).await, status: cluster::status(State(api.clone())).await.0 }
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Pulse {
+    controller: NodeName,
+    leader: Option<NodeName>,
+    /// Each controller's name and URL, for when this one fails.
+    controllers: Vec<(NodeName, String)>,
+    nodes: usize,
+    nodes_ready: usize,
+    exporters: usize,
+    exporters_live: usize,
+    /// Null while the rules cannot be read.
+    tally: Option<Tally>,
+}
+
+pub(super) async fn pulse(api: &Api) -> Pulse {
+    let tally = timeout(TALLY_PATIENCE, attacks::tally(api)).await.ok().and_then(Result::ok);
+    let Health { status, exporters } = health(api).await;
+    let controllers = status.nodes.iter().filter(|node| node.role == Role::Controller);
+    let is_live = |exporter: &&Exporter| exporter.health.state == ExporterState::Live;
+    Pulse {
+        controllers: controllers.map(|node| (node.name.clone(), node.http.clone())).collect(),
+        nodes: status.nodes.len(),
+        nodes_ready: status.nodes.iter().filter(|node| node.ready).count(),
+        exporters: exporters.exporters.len(),
+        exporters_live: exporters.exporters.iter().filter(is_live).count(),
+        controller: status.controller,
+        leader: status.leader,
+        tally,
+    }
+}

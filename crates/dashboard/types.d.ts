@@ -1,0 +1,162 @@
+// The JSON that the page reads. /api/v1/openapi.json describes each field.
+
+type Volume = { packets: number; bytes: number };
+type Count = Volume & { records: number };
+type Share = Volume & { key: string };
+type Row = Count & { key: string };
+type Rate = { pps: number | null; bps: number | null };
+type Status = "open" | "complete" | "partial";
+type Missing = { kind: string; name: string; reason: string };
+
+/** A second or a minute. Where nothing is known, status, count and rows are null. */
+type Point = {
+  epoch: number;
+  status: Status | null;
+  missing: Missing[];
+  count: Count | null;
+  rows: Row[] | null;
+};
+type WindowReport = { epoch: number; status: Status; missing: Missing[]; rows: Row[]; saved?: boolean };
+
+type Prefix = {
+  customer: string;
+  prefix: string;
+  limits: Record<string, number | null>;
+  rate_limit_bps: number | null;
+  alert_only: boolean;
+  blackhole: boolean;
+  shard: number;
+};
+type Prefixes = { rows: Prefix[]; more: boolean };
+type Explanation = { blocked: boolean; verdict: string };
+
+type Rule = {
+  id: string;
+  target: string;
+  customer: string;
+  protocols: string[];
+  signatures: string[];
+  except: string[];
+  rate_limit_bps: number | null;
+  state: "pending" | "installed" | "withdrawing" | "alert" | "ended";
+  origin: "automatic" | "cover" | "operator" | "alert";
+  reason: string | null;
+  level: string | null;
+  crossed: Rate | null;
+  measured: Volume | null;
+  detected_at: number;
+  acknowledged_at: number;
+  installed_at: number | null;
+  ended_at: number | null;
+  ended_because: string | null;
+  live: null | {
+    limit: Rate | null;
+    seen: Volume;
+    dropping: Volume;
+    dropped: Volume;
+    quiet_seconds: number;
+    hold_seconds: number | null;
+    held: string | null;
+    edges_installed: number;
+    edges_total: number;
+  };
+};
+type Edge = {
+  name: string;
+  state: string;
+  installed_at: number | null;
+  trouble: string | null;
+  dropped: Volume;
+  peak: Volume;
+};
+type Story = Rule & {
+  span_end: number | null;
+  timeline: { at: number; what: string }[];
+  edges: Edge[];
+  classes: Share[];
+  exporters: Share[];
+  source_ports: Share[];
+  destination_ports: Share[];
+  source_networks: Share[];
+  drops: [number, Volume][];
+};
+type Tally = {
+  rules: number;
+  pending: number;
+  alerts: number;
+  dropping: Volume;
+  budget: number;
+  paused: boolean;
+};
+type RulePage = {
+  tally: Tally;
+  page: number;
+  pages: number;
+  rules: Rule[];
+  suppressions: { target: string; until: number }[];
+};
+
+type Member = {
+  name: string;
+  role: string;
+  shard: number | null;
+  up: boolean;
+  ready: boolean;
+  since: number | null;
+  plan: number | null;
+  clock_error_ms: number | null;
+  detail: null | {
+    filters?: number;
+    trouble?: string | null;
+    silent_collectors?: number;
+    archive?: { saved_minutes: number; unsaved_minutes: number; failure: string | null };
+  };
+};
+type Exporter = {
+  address: string;
+  collector: string;
+  state: "warming_up" | "live" | "silent" | "gone";
+  formats: string[];
+  last_heard_ms_ago: number;
+  records_per_second: number;
+  sampling_rates: number[];
+  clock_error_ms: number | null;
+  export_lag_ms: number;
+  loss_known: boolean;
+  lost: number;
+  warnings: string[];
+};
+type Health = {
+  leader: string | null;
+  controller: string;
+  plan: number | null;
+  nodes: Member[];
+  exporters: Exporter[];
+  unheard: string[];
+};
+type Pulse = {
+  controller: string;
+  leader: string | null;
+  controllers: [string, string][];
+  nodes: number;
+  nodes_ready: number;
+  exporters: number;
+  exporters_live: number;
+  tally: Tally | null;
+};
+
+type Query = Record<string, string | number | null | undefined>;
+type Child = Node | string | number | false | null | undefined | Child[];
+type Unit = "packets" | "bytes";
+
+/** One page of the dashboard. */
+type View = {
+  title: string;
+  element: HTMLElement;
+  /** What it needs pushed, besides the pulse, and the parameters of those topics. */
+  topics: string[];
+  query: Query;
+  /** Called whenever there is news, and at least once a second. */
+  draw(): void;
+  close?(): void;
+};

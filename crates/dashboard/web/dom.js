@@ -1,0 +1,69 @@
+// Builds and updates elements. Strings only ever become text nodes, so nobody's name can become markup.
+
+/** @typedef {Record<string, string | number | boolean | null | undefined | (() => void)>} Attributes */
+
+/**
+ * An element, such as `h("a.chip.bad", { href }, "text")`.
+ * @param {string} selector
+ * @param {Attributes | null} [attributes]
+ * @param {Child[]} children
+ */
+export function h(selector, attributes, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const element = document.createElement(tag || "div");
+  element.classList.add(...classes.filter(Boolean));
+  for (const [name, value] of Object.entries(attributes ?? {})) {
+    if (typeof value === "function") element.onclick = value;
+    else if (value != null && value !== false) setAttribute(element, name, value === true ? "" : `${value}`);
+  }
+  element.append(...nodes(children));
+  return element;
+}
+
+/** @param {string} id */
+export function byId(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * Makes `parent` hold `children`, changing only what differs. Focus, selection and a click in progress all
+ * survive the redraw of each second.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function patch(parent, ...children) {
+  const wanted = nodes(children);
+  wanted.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(node);
+    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    else if (old instanceof HTMLElement && node instanceof HTMLElement) imitate(old, node);
+    else if (old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+}
+
+/** @param {HTMLElement} old @param {HTMLElement} model */
+function imitate(old, model) {
+  for (const name of old.getAttributeNames()) if (!model.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of model.attributes)
+    if (old.getAttribute(name) !== value) setAttribute(old, name, value);
+  old.onclick = model.onclick;
+  patch(old, [...model.childNodes]);
+}
+
+/** @param {HTMLElement} element @param {string} name @param {string} value */
+function setAttribute(element, name, value) {
+  // The content security policy refuses the attribute, but not the object model.
+  if (name === "style") element.style.cssText = value;
+  else element.setAttribute(name, value);
+}
+
+/** @param {Child[]} children @returns {Node[]} */
+function nodes(children) {
+  return children.flatMap((child) => {
+    if (Array.isArray(child)) return nodes(child);
+    if (child == null || child === false) return [];
+    return child instanceof Node ? child : document.createTextNode(`${child}`);
+  });
+}

@@ -1,0 +1,86 @@
+// Signs in, opens the view that the address names, and redraws it when there is news.
+
+import { token } from "./api.js";
+import { byId } from "./dom.js";
+import { live } from "./live.js";
+import { current, takeToken } from "./route.js";
+import { askToBlock } from "./ui/actions.js";
+import { drawFrame, startThemes } from "./ui/frame.js";
+import { startSearch } from "./ui/search.js";
+import { attackView } from "./views/attack.js";
+import { attacksView } from "./views/attacks.js";
+import { healthView } from "./views/health.js";
+import { trafficView } from "./views/traffic.js";
+
+/** How often the page checks its data's age, news or no news. */
+const CHECK_MS = 200;
+/** A second's events come a few milliseconds apart, and are drawn together. */
+const GATHER_MS = 40;
+
+const VIEWS = new Map([
+  ["attacks", attacksView],
+  ["attack", attackView],
+  ["health", healthView],
+]);
+
+/** @type {View | undefined} */
+let view;
+let [drawnAt, isDrawDue] = [0, false];
+
+function open() {
+  const given = takeToken();
+  if (given) token.set(given);
+  const { path, query } = current();
+  view?.close?.();
+  view = token.get() ? (VIEWS.get(path) ?? trafficView)(query) : undefined;
+  byId("bar").hidden = byId("banners").hidden = byId("view").hidden = !view;
+  byId("sign-in").hidden = !!view;
+  byId("view").replaceChildren(view?.element ?? "");
+  connect();
+  draw();
+}
+
+/** A browser allows six connections to a server, so a tab that is out of sight gives up its own. */
+function connect() {
+  if (view && !document.hidden) live.watch(view.topics, view.query);
+  else live.stop();
+}
+
+function draw() {
+  [drawnAt, isDrawDue] = [performance.now(), false];
+  if (!view) return;
+  drawFrame(view.title);
+  view.draw();
+}
+
+/** @param {string} why */
+function signOut(why) {
+  token.forget();
+  byId("refusal").textContent = why;
+  open();
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  token.set(form.token.value.trim());
+  form.reset();
+  open();
+};
+byId("sign-out").onclick = () => signOut("");
+byId("block").onclick = () => askToBlock(current().query.within ?? "");
+addEventListener("unauthorized", () => view && signOut("The controller did not accept the token."));
+addEventListener("hashchange", open);
+document.addEventListener("visibilitychange", connect);
+addEventListener("news", () => {
+  if (!isDrawDue) setTimeout(draw, GATHER_MS);
+  isDrawDue = true;
+});
+setInterval(() => {
+  if (performance.now() - drawnAt > 1000) draw();
+  else if (view) drawFrame(view.title);
+}, CHECK_MS);
+
+startThemes(open);
+startSearch();
+open();

@@ -1,0 +1,92 @@
+// Where a view stands on the way from the carrier down to one address.
+
+import { Answer, call } from "./api.js";
+import { target } from "./format.js";
+
+/** @typedef {"carrier" | "customer" | "prefix" | "subnet" | "host"} Level */
+
+/** The breakdowns that make sense at each level. The first is the usual next step down. */
+const BREAKDOWNS = {
+  carrier: ["customer", "prefix", "subnet", "host", "protocol"],
+  customer: ["prefix", "subnet", "host", "protocol"],
+  prefix: ["subnet", "host", "prefix", "protocol"],
+  subnet: ["host", "protocol"],
+  host: ["protocol"],
+};
+const ROWS_LIFE_MS = 30_000;
+
+/** @param {string} network */
+function length(network) {
+  return Number(network.split("/")[1] ?? (network.includes(":") ? 128 : 32));
+}
+
+/** The /24 or /48 that holds an address. @param {string} address */
+export function subnetOf(address) {
+  if (!address.includes(":")) return `${address.split(".").slice(0, 3).join(".")}.0/24`;
+  const [head, tail] = address.split("::").map((half) => half.split(":").filter(Boolean));
+  const groups = tail
+    ? [...head, ...Array(Math.max(0, 8 - head.length - tail.length)).fill("0"), ...tail]
+    : head;
+  return `${groups
+    .slice(0, 3)
+    .join(":")
+    .replace(/(:0)+$/, "")}::/48`;
+}
+
+export class Scope {
+  /** @param {{ customer?: string, within?: string }} query */
+  constructor({ customer, within }) {
+    this.within = within && target(within);
+    this.customer = within ? undefined : customer;
+    this.name = this.within || this.customer || "All customers";
+    /** @type {Level} */
+    this.level = this.customer ? "customer" : "carrier";
+    if (this.within) {
+      const isWide = length(this.within) < (this.within.includes(":") ? 48 : 24);
+      this.level = isWide ? "prefix" : this.within.includes("/") ? "subnet" : "host";
+    }
+    this.breakdowns = BREAKDOWNS[this.level];
+    this.query = { customer: this.customer, within: this.within };
+    /** The rows of the customer file that overlap it. @type {Answer<Prefixes>} */
+    this.rows = new Answer(
+      () => call("GET", "customers", { customer: this.customer, q: this.within }),
+      ROWS_LIFE_MS,
+    );
+  }
+
+  /** The narrowest row that holds all of a network. */
+  get owner() {
+    const { within } = this;
+    if (!within) return undefined;
+    const holding = this.rows.value?.rows.filter((row) => length(row.prefix) <= length(within));
+    return holding?.sort((a, b) => length(b.prefix) - length(a.prefix))[0];
+  }
+
+  /** The limit that applies to exactly this network, if one does. @returns {Rate | undefined} */
+  get limit() {
+    const { owner, within = "" } = this;
+    if (!owner) return undefined;
+    const isSubnet = length(within) === (within.includes(":") ? 48 : 24);
+    const level =
+      this.level === "host"
+        ? "host"
+        : isSubnet
+          ? "subnet"
+          : length(within) === length(owner.prefix) && "prefix";
+    return level ? { pps: owner.limits[`${level}_pps`], bps: owner.limits[`${level}_bps`] } : undefined;
+  }
+
+  /** The wider scopes around it, the widest first. @returns {[string, Query][]} */
+  get ancestors() {
+    const { owner, within } = this;
+    /** @type {[string, Query][]} */
+    const steps = this.level === "carrier" ? [] : [["All customers", {}]];
+    if (!owner || !within) return steps;
+    steps.push([owner.customer, { customer: owner.customer }]);
+    if (length(owner.prefix) < length(within)) steps.push([owner.prefix, { within: owner.prefix }]);
+    const subnet = subnetOf(within.split("/")[0]);
+    if (length(owner.prefix) < length(subnet) && length(subnet) < length(within))
+      steps.push([subnet, { within: subnet }]);
+    return steps;
+  }
+}

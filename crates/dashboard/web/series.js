@@ -1,0 +1,119 @@
+// From points to what a chart draws. Nothing here turns the unknown into zero.
+
+export const PROTOCOLS = ["tcp", "udp", "icmp", "gre", "esp", "other"];
+export const COLORS = PROTOCOLS.map((_, index) => `var(--series-${index})`);
+export const REST_COLOR = "var(--series-rest)";
+/** An undisturbed second settles within this many more. */
+const SETTLING_SECONDS = 3;
+
+/**
+ * A run of seconds or minutes. `points[i]` starts at `from + i * step`, and is undefined in a gap.
+ * @typedef {{ from: number, step: number, points: (Point | undefined)[] }} Span
+ */
+/** One band of a chart. @typedef {{ label: string, color: string, volumes: (Volume | undefined)[] }} Layer */
+
+/** @param {Map<number, Point>} points @param {number} from @param {number} to @param {number} step @returns {Span} */
+export function span(points, from, to, step) {
+  return {
+    from,
+    step,
+    points: Array.from({ length: (to - from) / step }, (_, index) => points.get(from + index * step)),
+  };
+}
+
+/**
+ * The point that figures and tables describe. An open second is still filling, and would read low, so a
+ * recent settled one is better.
+ * @param {Span} span
+ */
+export function current({ points }) {
+  const newest = points.findLastIndex(Boolean);
+  const recent = points.slice(Math.max(0, newest + 1 - SETTLING_SECONDS), newest + 1);
+  return recent.findLast((point) => point && point.status !== "open") ?? recent.find(Boolean);
+}
+
+/** Gives the heaviest keys a colour each, and lets each keep it for as long as it stays among them. */
+export class Palette {
+  /** By colour. @type {(string | undefined)[]} */
+  #keys;
+  #isFixed;
+
+  /** @param {string[]} [fixed] */
+  constructor(fixed) {
+    this.#keys = fixed ?? COLORS.map(() => undefined);
+    this.#isFixed = !!fixed;
+  }
+
+  /** @param {string} key */
+  color(key) {
+    return COLORS[this.#keys.indexOf(key)] ?? REST_COLOR;
+  }
+
+  /**
+   * A layer for each coloured key with traffic. A key that a point does not list has no volume there: it is
+   * somewhere in the rest.
+   * @param {Span} span @returns {Layer[]}
+   */
+  layers({ points }) {
+    const weights = weigh(points);
+    if (!this.#isFixed) this.#choose(weights);
+    return this.#keys
+      .filter((key) => key !== undefined)
+      .filter((key) => weights.has(key))
+      .map((key) => ({
+        label: key,
+        color: this.color(key),
+        volumes: points.map((point) => point?.rows?.find((row) => row.key === key)),
+      }));
+  }
+
+  /** @param {Map<string, number>} weights */
+  #choose(weights) {
+    // A newcomer must be clearly heavier, or two near equals would swap places every second.
+    const weight = (/** @type {string} */ key) =>
+      (weights.get(key) ?? 0) * (this.#keys.includes(key) ? 1.2 : 1);
+    const heaviest = [...weights.keys()].sort((a, b) => weight(b) - weight(a)).slice(0, COLORS.length);
+    const newcomers = heaviest.filter((key) => !this.#keys.includes(key));
+    this.#keys = this.#keys.map((key) =>
+      key !== undefined && heaviest.includes(key) ? key : newcomers.shift(),
+    );
+  }
+}
+
+/** Each key's busiest point, so that a short flood gets a colour at once. @param {Span["points"]} points */
+function weigh(points) {
+  const weights = /** @type {Map<string, number>} */ (new Map());
+  for (const { key, packets } of points.flatMap((point) => point?.rows ?? [])) {
+    weights.set(key, Math.max(weights.get(key) ?? 0, packets));
+  }
+  return weights;
+}
+
+/** What is left of each point's count after `layers`. @param {Span} span @param {Layer[]} layers @returns {Layer} */
+export function rest({ points }, layers) {
+  const volumes = points.map((point, index) => {
+    if (!point?.count) return undefined;
+    const { count } = point;
+    /** Rows are upper ends, so they can add up to a little more than the count. @param {Unit} unit */
+    const left = (unit) =>
+      Math.max(
+        0,
+        layers.reduce((sum, layer) => sum - (layer.volumes[index]?.[unit] ?? 0), count[unit]),
+      );
+    return { packets: left("packets"), bytes: left("bytes") };
+  });
+  return { label: "all others", color: REST_COLOR, volumes };
+}
+
+/** What a status means, and what is missing. @param {Pick<Point, "status" | "missing"> | undefined} point @returns {string[]} */
+export function explain(point) {
+  const missing = point?.missing.map(({ kind, name, reason }) => `${kind} ${name}: ${reason}`) ?? [];
+  const listed = missing.length > 4 ? [...missing.slice(0, 3), `and ${missing.length - 3} more`] : missing;
+  const meaning = {
+    complete: "Complete: every exporter is counted.",
+    open: "Open: more records may arrive.",
+    partial: "Partial: the real traffic may be higher.",
+    gap: "No data, which does not mean no traffic.",
+  };
+  return [meaning[point?.status ?? "gap"], ...listed];
+}

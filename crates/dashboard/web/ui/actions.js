@@ -1,0 +1,146 @@
+// What an operator can change. Each change is confirmed in a dialog that says what it will do.
+
+import { Refusal, call } from "../api.js";
+import { h } from "../dom.js";
+import { target } from "../format.js";
+import { link } from "../route.js";
+import { PROTOCOLS } from "../series.js";
+
+const NAME = "floodwall.operator";
+const SUPPRESSIONS = {
+  300: "5 minutes",
+  3600: "1 hour",
+  86400: "1 day",
+  0: "No time: block it again at once",
+};
+
+/**
+ * @param {string} title @param {string} verb the confirming button's label
+ * @param {Child} content @param {(form: FormData) => Promise<unknown>} act
+ */
+function confirm(title, verb, content, act) {
+  const [failure, submit] = [h("p.bad", { role: "alert" }), h("button.danger", null, verb)];
+  const cancel = h("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
+  const form = /** @type {HTMLFormElement} */ (
+    h("form", null, h("h2", null, title), content, failure, h("footer", null, cancel, submit))
+  );
+  const dialog = /** @type {HTMLDialogElement} */ (h("dialog", { "aria-label": title }, form));
+  dialog.onclose = () => dialog.remove();
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    submit.toggleAttribute("disabled", true);
+    try {
+      await act(new FormData(form));
+      dialog.close();
+    } catch (error) {
+      const isRefused = error instanceof Refusal && error.status < 500;
+      failure.textContent = isRefused
+        ? error.message
+        : "The controllers did not confirm it. It may still take effect: check the rules before trying again.";
+      submit.toggleAttribute("disabled", false);
+    }
+  };
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+function remarkFields() {
+  return [
+    h(
+      "label",
+      null,
+      "Your name",
+      h("input", { name: "by", value: localStorage.getItem(NAME), maxlength: 100 }),
+    ),
+    h("label", null, "Reason", h("input", { name: "comment", maxlength: 500 })),
+  ];
+}
+
+/** @param {FormData} form */
+function remarks(form) {
+  const by = `${form.get("by")}`.trim();
+  localStorage.setItem(NAME, by);
+  return { by: by || undefined, comment: `${form.get("comment")}` };
+}
+
+/** Asks what to block, and then shows whose it is before anything is done. @param {string} network */
+export function askToBlock(network) {
+  const box = (/** @type {string} */ value) =>
+    h("label", null, h("input", { type: "checkbox", name: "protocol", value, checked: true }), value);
+  const content = [
+    h(
+      "label",
+      null,
+      "Address or network",
+      h("input", { name: "target", value: network, required: true, spellcheck: "false" }),
+    ),
+    h("fieldset", null, h("legend", null, "Protocols"), PROTOCOLS.map(box)),
+    remarkFields(),
+  ];
+  confirm("Block by hand", "Review…", content, async (form) => {
+    const rule = {
+      target: `${form.get("target")}`.trim(),
+      protocols: form.getAll("protocol"),
+      ...remarks(form),
+    };
+    if (rule.protocols.length === 0) throw new Refusal(400, "Choose at least one protocol.");
+    const owner = /** @type {Prefix} */ (
+      await call("GET", `lookup/${encodeURIComponent(rule.target.split("/")[0])}`)
+    );
+    const what = rule.protocols.length === PROTOCOLS.length ? "all" : rule.protocols.join(", ");
+    const verb = owner.rate_limit_bps ? "limit" : "drop";
+    const warning = h(
+      "p",
+      null,
+      `Every edge will ${verb} ${what} traffic to ${rule.target}, which belongs to `,
+      h("strong", null, owner.customer),
+      ". The rule stays until it is withdrawn.",
+    );
+    confirm(`Block ${rule.target}?`, "Block", warning, async () => {
+      location.hash = link("attack", { id: (await call("POST", "rules", {}, rule)).id });
+    });
+  });
+}
+
+/** @param {Rule} rule */
+export function askToWithdraw(rule) {
+  const spans = Object.entries(SUPPRESSIONS).map(([value, label]) =>
+    h("option", { value, selected: value === "300" }, label),
+  );
+  const content = [
+    h(
+      "p",
+      null,
+      "Every edge will let traffic to ",
+      h("strong", null, rule.customer),
+      " through again, flood or no flood.",
+    ),
+    h("label", null, "Do not block it again for", h("select", { name: "seconds" }, spans)),
+    remarkFields(),
+  ];
+  confirm(`Withdraw the rule on ${target(rule.target)}?`, "Withdraw", content, (form) =>
+    call("DELETE", `rules/${encodeURIComponent(rule.id)}`, {
+      suppress_seconds: `${form.get("seconds")}`,
+      ...remarks(form),
+    }),
+  );
+}
+
+/** @param {string} network */
+export function askToUnsuppress(network) {
+  const content = h("p", null, "If it is flooded, it will be blocked at once.");
+  confirm(`Allow blocking of ${target(network)}?`, "Allow", content, () =>
+    call("DELETE", "suppressions", { target: network }),
+  );
+}
+
+/** @param {boolean} paused */
+export function askToPause(paused) {
+  const verb = paused ? "Pause" : "Resume";
+  const effect = paused
+    ? "New floods on any customer will only raise alerts. The rules in force stay."
+    : "Floods that are going on will be blocked at once.";
+  confirm(`${verb} automatic blocking?`, verb, h("p", null, effect), () =>
+    call("PUT", "pause", {}, { paused }),
+  );
+}

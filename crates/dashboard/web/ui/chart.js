@@ -1,0 +1,260 @@
+// A pair of charts, packets and bits, in which each second or minute is one step that shows its status.
+
+import { h, patch } from "../dom.js";
+import { UNITS, UNKNOWN, day, minute, period, rate, si, time } from "../format.js";
+import { explain } from "../series.js";
+import { swatch } from "./parts.js";
+
+/** @import { Layer, Span } from "../series.js" */
+/**
+ * @typedef {object} Picture
+ * @property {Span} span
+ * @property {Layer[]} layers
+ * @property {boolean} [overlaid] each layer stands on zero, not on the one before
+ * @property {Rate | null} [limit]
+ * @property {number} [pinned] the epoch to mark
+ */
+
+/** Six keys and the rest. */
+const MOST_LAYERS = 7;
+const TICK_SECONDS = [1, 5, 15, 30, 60, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400, 172800];
+
+const rem = () => parseFloat(getComputedStyle(document.documentElement).fontSize);
+/** A canvas knows nothing of CSS variables. @param {string} variable such as `var(--text)` */
+const paint = (variable) =>
+  getComputedStyle(document.documentElement).getPropertyValue(variable.slice(4, -1));
+
+/** @param {(epoch: number) => void} [pick] called with the step that is clicked */
+export function chartPair(pick) {
+  const charts = [new Chart("packets", pick), new Chart("bytes", pick)];
+  const [keys, note] = [h(".keys"), h(".chart-note")];
+  const statuses = ["open", "partial", "gap"].map((status) => {
+    const point = status === "gap" ? undefined : { status: /** @type {Status} */ (status), missing: [] };
+    return h("span", { title: explain(point)[0] }, h(`i.swatch.${status}`), point ? status : "no data");
+  });
+  return {
+    element: h(
+      "section.panel.charts",
+      null,
+      charts.map((chart) => chart.element),
+      h("footer", null, keys, h(".keys.muted", null, statuses)),
+      note,
+    ),
+    /** @param {Picture} picture @param {Child} legend @param {Child} [remark] */
+    draw(picture, legend, remark) {
+      patch(keys, legend);
+      patch(note, remark);
+      charts.forEach((chart) => chart.draw(picture));
+    },
+    close: () => charts.forEach((chart) => chart.close()),
+  };
+}
+
+class Chart {
+  #unit;
+  #pick;
+  #box = h(".plot");
+  #tip = h(".tip", { hidden: true });
+  /** @type {Picture} */
+  #picture = { span: { from: 0, step: 1, points: [] }, layers: [] };
+  /** @type {import("uplot") | undefined} */
+  #plot;
+  #rem = 0;
+  #resizes = new ResizeObserver(() => this.draw(this.#picture));
+
+  /** @param {Unit} unit @param {(epoch: number) => void} [pick] */
+  constructor(unit, pick) {
+    this.#unit = unit;
+    this.#pick = pick;
+    this.element = h("figure", null, h("figcaption", null, UNITS[unit].title), this.#box, this.#tip);
+    this.#box.onclick = () => {
+      const { from, step, points } = this.#picture.span;
+      if (points[this.#hovered()]) this.#pick?.(from + step * this.#hovered());
+    };
+    this.#box.classList.toggle("pickable", !!pick);
+    this.#resizes.observe(this.#box);
+  }
+
+  close() {
+    this.#resizes.disconnect();
+    this.#plot?.destroy();
+  }
+
+  /** @param {Picture} picture */
+  draw(picture) {
+    this.#picture = picture;
+    const size = { width: this.#box.clientWidth, height: this.#box.clientHeight };
+    if (size.width === 0 || picture.span.points.length === 0) return;
+    if (!this.#plot || this.#rem !== rem()) {
+      this.#rem = rem();
+      this.#plot?.destroy();
+      this.#plot = new uPlot({ ...size, ...this.#options() }, this.#data(), this.#box);
+    } else {
+      if (size.width !== this.#plot.width || size.height !== this.#plot.height) this.#plot.setSize(size);
+      this.#plot.setData(this.#data());
+    }
+    this.#drawTip();
+  }
+
+  /** Each step is two points, its start and its end, so that a gap is exactly as wide as what is unknown. */
+  #data() {
+    const { span, layers, overlaid } = this.#picture;
+    const times = span.points.flatMap((_, index) =>
+      [index, index + 0.9999].map((at) => span.from + at * span.step),
+    );
+    const heights = span.points.map(() => 0);
+    const series = Array.from({ length: MOST_LAYERS }, (_, layer) =>
+      span.points.flatMap((point, index) => {
+        const volume = layers[layer]?.volumes[index];
+        if (overlaid ? !volume : !point || !layers[layer]) return [null, null];
+        const height = ((volume?.[this.#unit] ?? 0) * UNITS[this.#unit].scale) / span.step;
+        heights[index] = overlaid ? height : heights[index] + height;
+        return [heights[index], heights[index]];
+      }),
+    );
+    // The top of a stack is painted first, and each lower layer over it.
+    return /** @type {import("uplot").AlignedData} */ ([times, ...series.reverse()]);
+  }
+
+  /** @returns {Omit<import("uplot").Options, "width" | "height">} */
+  #options() {
+    const line = { stroke: paint("var(--line)"), width: 1 };
+    const axis = {
+      stroke: paint("var(--muted)"),
+      font: `${Math.round(0.8 * this.#rem)}px ${paint("var(--font)")}`,
+      ticks: { show: false },
+    };
+    const layers = Array.from({ length: MOST_LAYERS }, (_, index) => {
+      const color = () => paint(this.#picture.layers[MOST_LAYERS - 1 - index]?.color ?? "var(--line)");
+      return { fill: color, width: 0, points: { show: false } };
+    });
+    return {
+      padding: [0.6 * this.#rem, this.#rem, 0, 0],
+      legend: { show: false },
+      cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "time" } },
+      scales: { y: { range: (_, _least, most) => [0, 1.08 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
+      series: [{}, ...layers],
+      axes: [
+        {
+          ...axis,
+          grid: { show: false },
+          size: 1.9 * this.#rem,
+          space: 5.5 * this.#rem,
+          incrs: TICK_SECONDS,
+          values: timeLabels,
+        },
+        {
+          ...axis,
+          grid: line,
+          size: 4 * this.#rem,
+          space: 2.4 * this.#rem,
+          values: (_, ticks) => ticks.map((tick) => si(tick).replace(/\.0+\b|(\.\d)0\b/, "$1")),
+        },
+      ],
+      hooks: {
+        draw: [(plot) => this.#drawStatuses(plot), (plot) => this.#drawMarks(plot)],
+        setCursor: [() => this.#drawTip()],
+      },
+    };
+  }
+
+  #limit() {
+    return this.#picture.limit?.[UNITS[this.#unit].limit];
+  }
+
+  /** Open steps are faded. Partial ones and gaps are hatched from top to bottom. @param {import("uplot")} plot */
+  #drawStatuses(plot) {
+    const [{ ctx, bbox }, { from, step, points }] = [plot, this.#picture.span];
+    const x = (/** @type {number} */ index) => Math.round(plot.valToPos(from + index * step, "x", true));
+    const fills = {
+      open: paint("var(--veil)"),
+      partial: hatch(ctx, "var(--hatch-partial)"),
+      gap: hatch(ctx, "var(--hatch-gap)"),
+    };
+    points.forEach((point, index) => {
+      const status = point?.status ?? "gap";
+      if (status === "complete") return;
+      const [left, width] = [x(index), Math.max(x(index + 1) - x(index), status === "partial" ? 1 : 0)];
+      ctx.fillStyle = fills[status];
+      ctx.fillRect(left, bbox.top, width, bbox.height);
+      ctx.fillStyle = paint("var(--warn)");
+      if (status === "partial") ctx.fillRect(left, bbox.top, width, 0.2 * this.#rem * uPlot.pxRatio);
+    });
+  }
+
+  /** @param {import("uplot")} plot */
+  #drawMarks(plot) {
+    const [{ ctx, bbox }, { span, pinned }, limit] = [plot, this.#picture, this.#limit()];
+    const unit = this.#rem * uPlot.pxRatio;
+    ctx.save();
+    ctx.fillStyle = paint("var(--text)");
+    if (pinned !== undefined && pinned >= span.from) {
+      ctx.fillRect(
+        plot.valToPos(pinned + span.step / 2, "x", true) - unit / 16,
+        bbox.top,
+        unit / 8,
+        bbox.height,
+      );
+    }
+    if (limit) {
+      const y = Math.round(plot.valToPos(limit, "y", true));
+      for (let x = bbox.left; x < bbox.left + bbox.width - unit / 2; x += 0.8 * unit)
+        ctx.fillRect(x, y, unit / 2, unit / 10);
+      Object.assign(ctx, { textAlign: "left", textBaseline: "bottom" });
+      ctx.fillText(`limit ${si(limit, UNITS[this.#unit].symbol)}`, bbox.left + unit / 3, y - unit / 8);
+    }
+    ctx.restore();
+  }
+
+  /** The index of the step under the pointer, or -1. */
+  #hovered() {
+    const [left, { from, step }] = [this.#plot?.cursor.left ?? -1, this.#picture.span];
+    return this.#plot && left >= 0 ? Math.floor((this.#plot.posToVal(left, "x") - from) / step) : -1;
+  }
+
+  #drawTip() {
+    const [index, { span, layers }] = [this.#hovered(), this.#picture];
+    this.#tip.hidden = index < 0 || !this.#box.matches(":hover");
+    if (this.#tip.hidden) return;
+    /** @param {Layer} layer */
+    const line = ({ label, color, volumes }) =>
+      h(
+        ".line",
+        null,
+        swatch(color),
+        h("span", null, label),
+        volumes[index] ? rate(volumes[index], this.#unit, span.step) : UNKNOWN,
+      );
+    const point = span.points[index];
+    patch(
+      this.#tip,
+      h(
+        ".line",
+        null,
+        h("strong", null, period(span.from + index * span.step, span.step)),
+        h("span"),
+        h("strong", null, rate(point?.count, this.#unit, span.step)),
+      ),
+      point && layers.toReversed().map(line),
+      explain(point).map((words) => h(point?.status === "partial" ? ".warn" : ".muted", null, words)),
+    );
+    this.#tip.classList.toggle("left", index > span.points.length / 2);
+  }
+}
+
+/** @type {import("uplot").Axis.Values} */
+const timeLabels = (_plot, ticks, _axis, _space, apart) =>
+  ticks.map((tick) => {
+    const ms = tick * 1000;
+    return apart < 60 ? time(ms) : minute(ms) === "00:00" || apart >= 86400 ? day(ms) : minute(ms);
+  });
+
+/** @param {CanvasRenderingContext2D} ctx @param {string} color */
+function hatch(ctx, color) {
+  const side = Math.round((rem() * uPlot.pxRatio) / 2);
+  const tile = Object.assign(document.createElement("canvas"), { width: side, height: side });
+  const pen = /** @type {CanvasRenderingContext2D} */ (tile.getContext("2d"));
+  Object.assign(pen, { strokeStyle: paint(color), lineWidth: side / 6 });
+  pen.stroke(new Path2D(`M0 ${side}L${side} 0M-1 1L1 -1M${side - 1} ${side + 1}l2 -2`));
+  return /** @type {CanvasPattern} */ (ctx.createPattern(tile, "repeat"));
+}

@@ -1,0 +1,124 @@
+// What surrounds every view: the navigation, the age of the data, and the warnings that cannot wait.
+
+import { token } from "../api.js";
+import { byId, h, patch } from "../dom.js";
+import { duration, whole, zonedTime } from "../format.js";
+import { STALE_AFTER_MS, live } from "../live.js";
+import { current } from "../route.js";
+import { askToPause } from "./actions.js";
+import { chip } from "./parts.js";
+
+const THEME = "floodwall.theme";
+
+/** @param {string} title */
+export function drawFrame(title) {
+  const [age, { pulse }] = [live.ageMs(), live];
+  const isStale = age > STALE_AFTER_MS;
+  document.title = `${isStale ? "STALE · " : ""}${title} · floodwall`;
+  document.body.classList.toggle("stale", isStale);
+  byId("block").hidden = !live.operator;
+  patch(byId("nav"), navigation(pulse));
+  patch(
+    byId("freshness"),
+    h("span.muted", null, pulse && `${pulse.controller} · ${zonedTime(live.now())}`),
+    isStale
+      ? h("span.state.bad", null, "Stale")
+      : h(
+          "span.state.good",
+          { title: "The age of the oldest data shown" },
+          live.hasTime ? `Live · ${(age / 1000).toFixed(1)} s` : "Connecting",
+        ),
+  );
+  patch(byId("banners"), isStale && staleBanner(age), pulse && !live.isSilent && clusterBanners(pulse));
+}
+
+/** @param {Pulse | undefined} pulse */
+function navigation(pulse) {
+  const { path } = current();
+  const section = path.startsWith("attack") ? "attacks" : path === "health" ? path : "";
+  /** @param {string} to @param {Child[]} label */
+  const tab = (to, ...label) => h("a", { href: `#/${to}`, "aria-current": to === section && "page" }, label);
+  const { rules = 0, alerts = 0 } = pulse?.tally ?? {};
+  const troubles = pulse ? pulse.nodes - pulse.nodes_ready + pulse.exporters - pulse.exporters_live : 0;
+  return [
+    tab("", "Traffic"),
+    tab(
+      "attacks",
+      "Attacks",
+      rules > 0 && chip("info", whole(rules), "Rules in force"),
+      alerts > 0 && chip("bad", whole(alerts), "Floods that are not blocked"),
+    ),
+    tab(
+      "health",
+      "Health",
+      troubles > 0 && chip("warn", whole(troubles), "Nodes and exporters that are not serving"),
+    ),
+  ];
+}
+
+/** @param {number} age */
+function staleBanner(age) {
+  const { pulse, errors } = live;
+  const others = pulse?.controllers.filter(([name]) => name !== pulse.controller) ?? [];
+  const why =
+    errors.get("stream") ?? (live.isSilent ? "the controller did not answer" : [...errors.values()].at(-1));
+  /** @param {[string, string]} controller */
+  const moveTo = ([name, url]) => {
+    // Each controller is another origin, with its own storage, so the token is handed over.
+    const view = location.hash || "#/";
+    const go = () => location.assign(`${url}/${view}${view.includes("?") ? "&" : "?"}token=${token.get()}`);
+    return h("button", { type: "button", onclick: go }, `Use ${name}`);
+  };
+  return h(
+    ".banner.bad",
+    { id: "stale" },
+    h("strong", { role: "alert" }, "Stale data"),
+    h(
+      "span",
+      null,
+      `Nothing new for ${duration(age)}: ${why ?? "a shard is not hearing from any collector"}.`,
+    ),
+    live.isSilent && others.map(moveTo),
+  );
+}
+
+/** @param {Pulse} pulse */
+function clusterBanners({ leader, controller, tally }) {
+  return [
+    !leader &&
+      h(
+        ".banner.warn",
+        null,
+        h("strong", null, "No leader"),
+        h("span", null, `${controller} cannot read or change rules. The edges keep their filters.`),
+      ),
+    tally?.paused &&
+      h(
+        ".banner.warn",
+        null,
+        h("strong", null, "Blocking is paused"),
+        h("span", null, "New floods raise alerts. The rules in force stay."),
+        live.operator && h("button", { type: "button", onclick: () => askToPause(false) }, "Resume…"),
+      ),
+  ];
+}
+
+/** Follows the system's theme until the viewer picks one. @param {() => void} repaint */
+export function startThemes(repaint) {
+  const [system, root] = [matchMedia("(prefers-color-scheme: dark)"), document.documentElement];
+  const other = () => (root.dataset.theme === "dark" ? "light" : "dark");
+  const apply = () => {
+    root.dataset.theme = localStorage.getItem(THEME) ?? (system.matches ? "dark" : "light");
+    byId("theme").textContent = other() === "dark" ? "Dark" : "Light";
+  };
+  system.onchange = () => {
+    apply();
+    repaint();
+  };
+  byId("theme").onclick = () => {
+    localStorage.setItem(THEME, other());
+    apply();
+    repaint();
+  };
+  apply();
+}

@@ -1,0 +1,126 @@
+// The small pieces that the views are made of.
+
+import { h, patch } from "../dom.js";
+import { changed } from "../route.js";
+
+/** @typedef {"good" | "warn" | "bad" | "info" | "plain"} Tone */
+
+/** @param {Tone} tone @param {Child} text @param {string | null} [title] */
+export function chip(tone, text, title) {
+  return h(`span.chip.${tone}`, { title }, text);
+}
+
+/** A word with a coloured dot. @param {Tone} tone @param {Child} text */
+export function state(tone, text) {
+  return h(`span.state.${tone}`, null, text);
+}
+
+/** @param {number} share from 0 to 1 */
+export function bar(share, color = "var(--accent)") {
+  return h(
+    "span.bar",
+    null,
+    h("i", { style: `width: ${(100 * Math.min(share, 1)).toFixed(1)}%; background: ${color};` }),
+  );
+}
+
+/** @param {string} color */
+export function swatch(color) {
+  return h("i.swatch", { style: `background: ${color};` });
+}
+
+/** One figure of the strip at the top of a view. @param {string} label @param {Child} value @param {Child} [note] @param {Tone} [tone] */
+export function figure(label, value, note, tone = "plain") {
+  return h(
+    ".figure",
+    null,
+    h(".label", null, label),
+    h(`.value.${tone}`, null, value),
+    h(".note", null, note),
+  );
+}
+
+/** @param {Child[]} words */
+export function empty(...words) {
+  return h("p.empty", null, words);
+}
+
+/** @param {Child} title @param {Child} aside @param {Child[]} content */
+export function panel(title, aside, ...content) {
+  return h(
+    "section.panel",
+    null,
+    h("header", null, h("h2", null, title), h(".aside", null, aside)),
+    h(".body", null, content),
+  );
+}
+
+/** The panel of a stack that takes the spare height. @type {typeof panel} */
+export function mainPanel(...parts) {
+  const element = panel(...parts);
+  element.classList.add("main");
+  return element;
+}
+
+/**
+ * A column is its heading, its cell for a row, and its class: `num` aligns right, and `fill` takes the spare
+ * width and cuts long text short.
+ * @template T
+ * @typedef {[Child, (row: T) => Child, string?]} Column
+ */
+
+/** @template T @param {T[]} rows @param {(Column<T> | false)[]} columns */
+export function table(rows, columns) {
+  const shown = columns.filter((column) => column !== false);
+  /** @param {T} row */
+  const line = (row) =>
+    h(
+      "tr",
+      null,
+      shown.map(([, cell, style]) => h(`td.${style ?? ""}`, null, cell(row))),
+    );
+  const headings = shown.map(([heading, , style]) => h(`th.${style ?? ""}`, { scope: "col" }, heading));
+  return h("table", null, h("thead", null, h("tr", null, headings)), h("tbody", null, rows.map(line)));
+}
+
+/** Names and values. A pair without a value is left out. @param {[string, Child][]} pairs */
+export function facts(pairs) {
+  return h(
+    "dl",
+    null,
+    pairs.map(
+      ([name, value]) =>
+        value != null && value !== false && value !== "" && [h("dt", null, name), h("dd", null, value)],
+    ),
+  );
+}
+
+/**
+ * Links that choose one parameter's value.
+ * @param {string} name @param {string} chosen @param {[string, string][]} choices values with their labels
+ * @param {Query} [also] other parameters that any choice changes
+ */
+export function choice(name, chosen, choices, also) {
+  /** @param {[string, string]} choice */
+  const option = ([value, label]) =>
+    h("a", { href: changed({ ...also, [name]: value }), "aria-current": value === chosen && "true" }, label);
+  return h(".choice", { role: "group", "aria-label": name }, choices.map(option));
+}
+
+/** A box whose text is kept in the address as `q`. @param {string} placeholder @param {string} value @param {(text: string) => void} apply */
+export function filterBox(placeholder, value, apply) {
+  const box = /** @type {HTMLInputElement} */ (
+    h("input", { type: "search", placeholder, value, "aria-label": placeholder })
+  );
+  box.oninput = () => {
+    history.replaceState(null, "", changed({ q: box.value, page: null }));
+    apply(box.value);
+  };
+  return box;
+}
+
+/** An element that is kept, and whose content is redrawn. @param {string} selector */
+export function slot(selector) {
+  const element = h(selector);
+  return { element, draw: (/** @type {Child[]} */ ...content) => patch(element, content) };
+}
