@@ -331,6 +331,7 @@ impl Replica {
 
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
+        self.windows.live.flush();
         self.judge(Epoch::MIN..=Epoch::MAX, now);
         let repeats = self.unanswered.poll_repeats(now);
         if !repeats.is_empty() {

@@ -8,12 +8,15 @@ use floodwall_model::{Count, Row};
 use floodwall_sketch::{Cell, Frozen, Kind, Line, Summary, Tally, WINDOW_BOUND};
 use foldhash::fast::FixedState;
 
-use crate::live::{self, Live};
+use crate::live::Live;
+use crate::log::Log;
 use crate::room::BUCKETS;
 
 /// A host with over one part in this many of its limit stays listed, so it is counted exactly, and a late
 /// record can still prove a span at 1.25 times the limit.
 const LIMIT_SHARE: u64 = 4;
+/// A log this short is quicker to sort than to sum by bucket.
+const SHORT_LOG: usize = 12;
 
 /// The summary of a window's frozen part and its live one. `floor` is the sum of its blocks' floors.
 ///
@@ -30,15 +33,17 @@ pub(crate) fn summarise(
     let mut cells = frozen.map(|frozen| frozen.thaw().into_cells()).unwrap_or_default();
     let earlier = cells.len();
     let mut names = HashMap::<&str, Arc<str>, FixedState>::default();
-    let mut hosts = Hosts::default();
-    for cell in live.cells.iter().filter(|cell| cell.log.len() > 0) {
-        let row = live.plan.customers.row(cell.row);
-        let from = cells[..earlier].partition_point(|other| other.subnet < cell.target);
-        let same = cells[from..earlier].iter().take_while(|other| other.subnet == cell.target);
+    let mut sums = Sums::default();
+    for from in live.cells.iter().filter(|cell| cell.log.len() > 0) {
+        let row = live.plan.customers.row(from.row);
+        let first = cells[..earlier].partition_point(|other| other.subnet < from.target);
+        let same = cells[first..earlier].iter().take_while(|other| other.subnet == from.target);
         let spent: Count = same.map(|other| other.floor).sum();
         let allowed = allowance(row, bound).zip(spent, u64::saturating_sub).map(|amount| amount / thrift);
         let customer = names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into());
-        cells.push(hosts.compact(cell, Cell::new(customer.clone(), row.prefix, cell.target), allowed));
+        let mut cell = Cell::new(customer.clone(), row.prefix, from.target);
+        sums.fill(&mut cell, &from.log, allowed);
+        cells.push(cell);
     }
     // A spray's floor is spent from the same bound, so only the first compaction folds one.
     let spray = if frozen.is_none() { bound } else { Count::ZERO };
@@ -56,74 +61,65 @@ fn allowance(row: &Row, bound: Count) -> Count {
     )
 }
 
-/// Working memory for summing a log by host.
+/// Working memory for summing a log.
 #[derive(Default)]
-struct Hosts {
-    /// Each host's address, its total, and where its tallies start in `tallies`.
-    totals: Vec<(IpAddr, Count, usize)>,
-    /// A tally for each kind: first of the unlisted hosts, then of each listed one.
-    tallies: Vec<Tally>,
-    /// The place in `totals` of each entry's host.
-    places: Vec<u32>,
-    ipv6: HashMap<IpAddr, u32, FixedState>,
+struct Sums {
+    /// Each listed host with a tally for each kind, after the same for the unlisted ones.
+    hosts: Vec<(Option<IpAddr>, [Tally; Kind::COUNT])>,
+    lines: Vec<Line>,
 }
 
-impl Hosts {
-    const UNLISTED: u32 = u32::MAX;
+impl Sums {
+    fn fill(&mut self, cell: &mut Cell, log: &Log, allowed: Count) {
+        let neighbour = cell.subnet.addr();
+        let mut floor = Count::ZERO;
+        if log.len() <= SHORT_LOG {
+            self.lines.extend(log.iter().map(|entry| entry.line(neighbour)));
+        } else {
+            floor = self.sum_by_bucket(log, neighbour, allowed);
+        }
+        cell.lines = self.lines.drain(..).collect();
+        cell.unlist_within(allowed);
+        cell.floor = cell.floor.zip(floor, u64::max);
+    }
 
-    fn compact(&mut self, from: &live::Cell, mut cell: Cell, allowed: Count) -> Cell {
-        self.sum_hosts(from);
-        let mut owners = vec![None];
-        for (address, total, start) in &mut self.totals {
-            if total.within(allowed) {
-                cell.floor = cell.floor.zip(*total, u64::max);
+    /// Adds lines for a log, unlisting the buckets within `allowed`. Returns the most that one of those held.
+    fn sum_by_bucket(&mut self, log: &Log, neighbour: IpAddr, allowed: Count) -> Count {
+        let mut totals = [Count::ZERO; BUCKETS];
+        log.iter()
+            .filter(|entry| entry.listed())
+            .for_each(|entry| totals[usize::from(entry.bucket())] += entry.tally().count);
+        let light = totals.iter().filter(|total| total.within(allowed));
+        let floor = light.fold(Count::ZERO, |most, total| most.zip(*total, u64::max));
+
+        // Each bucket's place in `hosts`. A heavy one gets its place at its first entry.
+        let mut places = totals.map(|total| total.within(allowed).then_some(0u16));
+        self.hosts.push((None, Default::default()));
+        for entry in log.iter() {
+            let place = usize::from(match &mut places[usize::from(entry.bucket())] {
+                _ if !entry.listed() => 0,
+                place => *place.get_or_insert_with(|| {
+                    self.hosts.push((Some(entry.address(neighbour)), Default::default()));
+                    self.hosts.len() as u16 - 1
+                }),
+            });
+            let (host, tallies) = &mut self.hosts[place];
+            // IPv6 hosts share buckets.
+            if neighbour.is_ipv6() && host.is_some_and(|host| host != entry.address(neighbour)) {
+                self.lines.push(entry.line(neighbour));
             } else {
-                *start = owners.len() * Kind::COUNT;
-                owners.push(Some(*address));
+                tallies[entry.kind().index()] += entry.tally();
             }
         }
-        self.tallies.clear();
-        self.tallies.resize(owners.len() * Kind::COUNT, Tally::default());
-        for (entry, place) in from.log.iter().zip(&self.places) {
-            let start = self.totals.get(*place as usize).map_or(0, |(.., start)| *start);
-            self.tallies[start + entry.kind().index()] += entry.tally();
-        }
-        for (host, tallies) in owners.into_iter().zip(self.tallies.chunks(Kind::COUNT)) {
+        for (host, tallies) in &self.hosts {
             let kinds = tallies.iter().enumerate().filter(|(_, tally)| tally.count != Count::ZERO);
-            cell.lines.extend(kinds.map(|(kind, tally)| Line {
-                host,
+            self.lines.extend(kinds.map(|(kind, tally)| Line {
+                host: *host,
                 kind: Kind::from_index(kind),
                 tally: *tally,
             }));
         }
-        cell.lines.sort_by_key(|line| line.host);
-        cell
-    }
-
-    fn sum_hosts(&mut self, from: &live::Cell) {
-        self.totals.clear();
-        self.places.clear();
-        if self.ipv6.capacity() > 4 * from.log.len().max(BUCKETS) {
-            self.ipv6 = HashMap::default();
-        }
-        self.ipv6.clear();
-        let mut ipv4 = [Self::UNLISTED; BUCKETS];
-        let neighbour = from.target.addr();
-        for entry in from.log.iter() {
-            if !entry.listed() {
-                self.places.push(Self::UNLISTED);
-                continue;
-            }
-            let place = match neighbour {
-                IpAddr::V4(_) => &mut ipv4[usize::from(entry.bucket())],
-                IpAddr::V6(_) => self.ipv6.entry(entry.address(neighbour)).or_insert(Self::UNLISTED),
-            };
-            if *place == Self::UNLISTED {
-                *place = self.totals.len() as u32;
-                self.totals.push((entry.address(neighbour), Count::ZERO, 0));
-            }
-            self.totals[*place as usize].1 += entry.tally().count;
-            self.places.push(*place);
-        }
+        self.hosts.clear();
+        floor
     }
 }

@@ -95,7 +95,7 @@ impl Judge<'_> {
         };
         self.found.muted |= !muted.is_empty();
         let room =
-            if single { Room::MUTED } else { self.wide(subnet, Level::Subnet, Scale::of(limit).load(total)) };
+            if single { Room::FULL } else { self.wide(subnet, Level::Subnet, Scale::of(limit).load(total)) };
         (room, hosts)
     }
 
@@ -168,44 +168,45 @@ impl Judge<'_> {
             return Room::above(load);
         }
         let limit = self.view.row.limit(target);
-        let subnets = if level == Level::Subnet { vec![target] } else { self.view.subnets() };
         let matched = self.rules.get(&target).copied().unwrap_or_default().as_matched();
-        let (mut unmatched, mut pieces) = (Series::default(), 0);
-        for subnet in &subnets {
-            self.view.pieces(
-                *subnet,
-                SPAN_SECONDS,
-                |_| true,
-                |piece| {
-                    pieces += 1;
-                    if !matched.contains(piece.class) {
-                        unmatched.add(&piece);
-                    }
-                },
-            );
+        let (mut unmatched, mut work) = (Series::default(), 0);
+        let mut add = |piece: Piece| {
+            if !matched.contains(piece.class) {
+                unmatched.add(&piece);
+            }
+        };
+        if level == Level::Subnet {
+            self.view.pieces(target, SPAN_SECONDS, |_| true, &mut add);
+        } else {
+            for second in SPAN_SECONDS {
+                for part in self.view.row_parts(second) {
+                    work += 2 + part.len() / 4;
+                    self.view.read(&part, second, |_| true, &mut add);
+                }
+            }
         }
-        self.found.work += pieces / 4;
+        self.found.work += work;
         let load = unmatched.spans().highest_load(SPANS, limit);
         if !is_over(load) && matched.is_empty() {
             return Room::above(load as f32);
         }
         self.found.muted = true;
         if is_over(load) {
-            self.wide_over_limit(target, level, &subnets);
+            self.wide_over_limit(target, level);
         }
         Room::MUTED
     }
 
     /// Reports the crossing of a subnet or a row, unless narrower targets explain it or still may.
-    fn wide_over_limit(&mut self, target: IpNet, level: Level, subnets: &[IpNet]) {
+    fn wide_over_limit(&mut self, target: IpNet, level: Level) {
         let limit = self.view.row.limit(target);
         let mut sums = Sums::default();
-        self.own(target, subnets, Suspects::Ignore, |own| sums.add(own));
+        self.own(target, Suspects::Ignore, |own| sums.add(own));
         if !is_over(sums.profile.spans(ClassSet::ALL).highest_load(SPANS, limit)) {
             return;
         }
         sums = Sums::default();
-        self.own(target, subnets, Suspects::Mark, |own| sums.add(own));
+        self.own(target, Suspects::Mark, |own| sums.add(own));
         let (own, suspect) = (sums.profile.spans(ClassSet::ALL), sums.suspect.spans());
         let own_load = |end| (own.span(end) - sums.hidden).load(limit);
         let waited = self.doubted_since.is_some_and(|since| self.now.ms_since(since) >= PATIENCE_MS);

@@ -14,6 +14,7 @@ mod own;
 mod profile;
 mod reading;
 mod room;
+mod stage;
 mod traffic;
 mod vectors;
 mod view;

@@ -4,8 +4,10 @@ use std::hash::BuildHasher;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Count, Epoch, Time, Volume};
-use floodwall_sketch::{Entry, Kind, Slices, Tally};
+use floodwall_sketch::{Entry, Kind, Line, Slices, Tally};
 use foldhash::fast::FixedState;
+
+use crate::stage::{Stage, Staged};
 
 const LAG_STEP_MS: i64 = 250;
 
@@ -40,21 +42,77 @@ pub(crate) fn bucket_of(address: IpAddr) -> u8 {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Packed {
+pub(crate) struct Packed {
     /// The origin in the high 22 bits, then the first and the last slice in five each.
     when: u32,
-    /// The index into `Log::large`, for an entry that is there.
+    /// For a tally that does not fit, its index in a list of large ones.
     packets: u32,
     bytes: u32,
     bucket: u8,
-    /// The kind, `LISTED` and `LARGE`.
+    /// The kind, `IPV6`, `LISTED` and `LARGE`.
     flags: u8,
     records: u8,
     samples: u8,
 }
 
+const IPV6: u8 = 1 << 5;
 const LISTED: u8 = 1 << 6;
 const LARGE: u8 = 1 << 7;
+
+impl Packed {
+    #[inline(always)]
+    pub(crate) fn new(entry: &Entry, origin: Origin, large: &mut Vec<Tally>) -> Self {
+        let Tally { count, samples } = entry.tally;
+        let mut packed = Self {
+            when: origin.0 << 10 | u32::from(entry.slices.first) << 5 | u32::from(entry.slices.last),
+            packets: count.packets as u32,
+            bytes: count.bytes as u32,
+            bucket: bucket_of(entry.address),
+            flags: entry.kind.index() as u8
+                | (u8::from(entry.listed) * LISTED)
+                | (u8::from(entry.address.is_ipv6()) * IPV6),
+            records: count.records as u8,
+            samples: samples as u8,
+        };
+        if (count.records | samples) >> 8 != 0 || (count.packets | count.bytes) >> 32 != 0 {
+            (packed.flags, packed.packets) = (packed.flags | LARGE, large.len() as u32);
+            large.push(entry.tally);
+        }
+        packed
+    }
+
+    #[inline]
+    pub(crate) fn is_ipv6(self) -> bool {
+        self.flags & IPV6 != 0
+    }
+
+    #[inline]
+    pub(crate) fn bucket(self) -> u8 {
+        self.bucket
+    }
+
+    #[inline]
+    pub(crate) fn listed(self) -> bool {
+        self.flags & LISTED != 0
+    }
+
+    #[inline]
+    pub(crate) fn kind(self) -> Kind {
+        Kind::from_index(self.flags.into())
+    }
+
+    #[inline]
+    pub(crate) fn tally(self, large: &[Tally]) -> Tally {
+        let Self { flags, records, samples, packets, bytes, .. } = self;
+        if flags & LARGE != 0 {
+            return large[packets as usize];
+        }
+        Tally {
+            count: Count { records: records.into(), packets: packets.into(), bytes: bytes.into() },
+            samples: samples.into(),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
@@ -78,27 +136,18 @@ impl Log {
     }
 
     #[inline]
-    pub(crate) fn push(&mut self, entry: &Entry, bucket: u8, origin: Origin) {
-        let Tally { count, samples } = entry.tally;
-        let mut packed = Packed {
-            when: origin.0 << 10 | u32::from(entry.slices.first) << 5 | u32::from(entry.slices.last),
-            packets: count.packets as u32,
-            bytes: count.bytes as u32,
-            bucket,
-            flags: entry.kind.index() as u8 | if entry.listed { LISTED } else { 0 },
-            records: count.records as u8,
-            samples: samples as u8,
-        };
-        if (count.records | samples) >> 8 != 0 || (count.packets | count.bytes) >> 32 != 0 {
-            (packed.flags, packed.packets) = (packed.flags | LARGE, self.large.len() as u32);
-            self.large.push(entry.tally);
+    pub(crate) fn push(&mut self, staged: &Staged, stage: &Stage) {
+        let mut packed = staged.packed;
+        if packed.flags & LARGE != 0 {
+            self.large.push(packed.tally(&stage.large));
+            packed.packets = self.large.len() as u32 - 1;
         }
         if self.packed.len() == self.packed.capacity() {
             // The logs are most of an aggregator's memory, so they grow by a quarter and not by doubling.
             self.packed.reserve_exact(self.packed.len() / 4 + 4);
         }
         self.packed.push(packed);
-        if let IpAddr::V6(address) = entry.address {
+        if let IpAddr::V6(address) = stage.address(staged) {
             self.ipv6.push(address);
         }
     }
@@ -137,12 +186,12 @@ impl Logged<'_> {
 
     #[inline]
     pub(crate) fn listed(self) -> bool {
-        self.packed.flags & LISTED != 0
+        self.packed.listed()
     }
 
     #[inline]
     pub(crate) fn kind(self) -> Kind {
-        Kind::from_index(self.packed.flags.into())
+        self.packed.kind()
     }
 
     /// `neighbour` is any address of the log's subnet.
@@ -168,14 +217,12 @@ impl Logged<'_> {
 
     #[inline]
     pub(crate) fn tally(self) -> Tally {
-        let Packed { flags, records, samples, packets, bytes, .. } = *self.packed;
-        if flags & LARGE != 0 {
-            return self.log.large[packets as usize];
-        }
-        Tally {
-            count: Count { records: records.into(), packets: packets.into(), bytes: bytes.into() },
-            samples: samples.into(),
-        }
+        self.packed.tally(&self.log.large)
+    }
+
+    #[inline]
+    pub(crate) fn line(self, neighbour: IpAddr) -> Line {
+        Line { host: self.listed().then(|| self.address(neighbour)), kind: self.kind(), tally: self.tally() }
     }
 
     #[inline]

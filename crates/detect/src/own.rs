@@ -6,15 +6,16 @@
 //! second has shown what became of it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use floodwall_model::{ClassLimit, ClassSet, Volume};
+use floodwall_model::{ClassLimit, ClassSet, Level, Volume};
 use ipnet::IpNet;
 
 use crate::judge::{Judge, highest_load};
 use crate::log::bucket_of;
 use crate::profile::{Amount, NEARBY_SPANS, Piece};
 use crate::vectors::is_over;
-use crate::view::ALL_SECONDS;
+use crate::view::{ALL_SECONDS, Part};
 
 /// How long a prompt record takes from its router to here.
 const TRANSIT_MS: i64 = 30;
@@ -22,6 +23,10 @@ const TRANSIT_MS: i64 = 30;
 const PROMPT_MS: i64 = 300;
 /// The part of its limit at which a rate makes a suspect, when exporters are prompt and when they are not.
 const SUSPECT_RATE: [f64; 2] = [0.9, 0.25];
+/// A subnet is light if no part of it has more than this of a host's limit, when suspects are ignored and when they
+/// are marked. A span has four parts at most, and a light subnet's suspects are marked crudely.
+const LIGHT: [f64; 2] = [0.24, 0.1];
+const LIGHT_ENTRIES: usize = 64;
 
 /// Whether to look for suspects, which means looking at every host and not only the heavy ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,24 +50,27 @@ pub(crate) struct Own {
 }
 
 impl Judge<'_> {
-    /// Calls `each` with a target's own traffic in each of some subnets.
-    pub(crate) fn own(
-        &mut self,
-        target: IpNet,
-        subnets: &[IpNet],
-        suspects: Suspects,
-        mut each: impl FnMut(&Own),
-    ) {
+    /// Calls `each` with a target's own traffic, a subnet at a time.
+    pub(crate) fn own(&mut self, target: IpNet, suspects: Suspects, mut each: impl FnMut(&Own)) {
+        let narrower = |net: &IpNet| net.prefix_len() > target.prefix_len();
+        let inside = |outer: IpNet| {
+            self.rules.range(outer..).map(|(net, _)| *net).take_while(move |net| outer.contains(net))
+        };
+        let ruled: Vec<IpNet> = IpNet::aggregate(&inside(target).filter(narrower).collect());
+        // The rules that overlap a subnet: one that holds it, or some inside it.
+        let overlapping = |subnet: IpNet| {
+            let first = ruled.partition_point(|net| net.broadcast() < subnet.network());
+            &ruled[first..ruled.partition_point(|net| net.network() <= subnet.broadcast()).max(first)]
+        };
+        let only = self.view.row.target(Level::Subnet, target.addr());
+        let subnets = if only.contains(&target) {
+            vec![only]
+        } else {
+            self.pass_light_subnets(target, suspects, |subnet| !overlapping(subnet).is_empty(), &mut each)
+        };
         let mut own = Own::default();
-        for subnet in subnets {
-            let narrower = |net: &IpNet| net.prefix_len() > target.prefix_len();
-            let mut around = std::iter::successors(Some(*subnet), IpNet::supernet).take_while(narrower);
-            if around.any(|net| self.rules.contains_key(&net)) {
-                continue;
-            }
-            let inside =
-                self.rules.range(*subnet..).map(|(net, _)| *net).take_while(|net| subnet.contains(net));
-            self.leave_out_hosts(*subnet, &inside.filter(narrower).collect::<Vec<_>>(), suspects, &mut own);
+        for subnet in &subnets {
+            self.leave_out_hosts(*subnet, overlapping(*subnet), suspects, &mut own);
             if narrower(subnet) {
                 let limits = [ClassLimit { classes: ClassSet::ALL, limit: self.view.row.limit(*subnet) }];
                 if crosses_nearby(&own.pieces, &limits) {
@@ -75,6 +83,53 @@ impl Judge<'_> {
         }
     }
 
+    /// Calls `each` with the subnets of `target` that are too light for anything in them to be over a limit, and
+    /// returns the others. A spray has tens of thousands, too many to look at across seconds.
+    fn pass_light_subnets(
+        &mut self,
+        target: IpNet,
+        suspects: Suspects,
+        has_rule: impl Fn(IpNet) -> bool,
+        mut each: impl FnMut(&Own),
+    ) -> Vec<IpNet> {
+        let limits = &self.view.row.limits;
+        let (limit, light) = (limits.tightest_for_host().tighter(limits.subnet), LIGHT[suspects as usize]);
+        let parts =
+            || ALL_SECONDS.flat_map(|second| self.view.row_parts(second).map(move |part| (second, part)));
+        let parts = || parts().filter(|(_, part)| target.contains(&part.subnet()));
+        let mut own = Own::default();
+        let read = |own: &mut Own, second, part: &Part<'_>| {
+            own.pieces.clear();
+            self.view.read(part, second, |_| true, |piece| own.pieces.push((piece, Standing::Clear)));
+            total(&own.pieces).load(limit)
+        };
+        let (mut heavy, mut work) = (BTreeSet::new(), 0);
+        for (second, part) in parts() {
+            // A spray's cell, which is wider than a subnet, holds only subnets that were light.
+            let is_subnet = part.subnet() == self.view.row.target(Level::Subnet, part.subnet().addr());
+            if is_subnet
+                && (part.len() > LIGHT_ENTRIES
+                    || has_rule(part.subnet())
+                    || read(&mut own, second, &part) > light)
+            {
+                heavy.insert(part.subnet());
+            }
+            work += 4;
+        }
+        for (second, part) in parts().filter(|(_, part)| !heavy.contains(&part.subnet())) {
+            // The subnet may have had as much again in the second before or after.
+            let load = 2.0 * read(&mut own, second, &part);
+            for (piece, standing) in own.pieces.iter_mut().filter(|_| suspects == Suspects::Mark) {
+                if self.pace_since(piece).is_some_and(|pace| load > pace) {
+                    *standing = Standing::Suspect;
+                }
+            }
+            each(&own);
+        }
+        self.found.work += work;
+        heavy.into_iter().collect()
+    }
+
     /// Sets `own` to a subnet's traffic less that of its hosts that are over a limit or inside `ruled`.
     fn leave_out_hosts(&mut self, subnet: IpNet, ruled: &[IpNet], suspects: Suspects, own: &mut Own) {
         let every_host =
@@ -84,6 +139,9 @@ impl Judge<'_> {
 
         let (mut hosts, mut unlisted) = (Vec::new(), Amount::default());
         own.pieces.clear();
+        if ruled.iter().any(|net| net.contains(&subnet)) {
+            return own.hidden = Amount::default();
+        }
         self.view.pieces(
             subnet,
             ALL_SECONDS,
@@ -115,22 +173,26 @@ impl Judge<'_> {
         own.hidden.bytes = unlisted.bytes.min(floor.bytes as f64 * left_out);
     }
 
-    /// Marks one narrower target's pieces from the earliest moment since which it has been on course to cross
-    /// a limit. A moment that every exporter has reported a second past is no longer in doubt.
-    fn mark_suspect(&self, pieces: &mut [(Piece, Standing)], limits: &[ClassLimit]) {
+    /// The load that a target must have had since a piece began, to be a suspect. `None` once every exporter has
+    /// reported a second past that moment, when it is no longer in doubt.
+    fn pace_since(&self, piece: &Piece) -> Option<f64> {
+        let start = self.view.time_of(piece.first.into());
         let rate = SUSPECT_RATE[usize::from(self.now.ms_since(self.seen_through) > PROMPT_MS)];
+        let seconds = (self.now.ms_since(start) - TRANSIT_MS).clamp(0, 1000) as f64 / 1000.0;
+        (self.seen_through.ms_since(start) <= 1000).then_some(rate * seconds)
+    }
+
+    /// Marks one narrower target's pieces from the earliest moment since which it has been on course to cross
+    /// a limit.
+    fn mark_suspect(&self, pieces: &mut [(Piece, Standing)], limits: &[ClassLimit]) {
         pieces.sort_unstable_by_key(|(piece, _)| Reverse(piece.first));
         for limit in limits {
             let (mut since, mut suspect) = (Amount::default(), 0);
             for (index, (piece, _)) in pieces.iter().enumerate() {
-                let start = self.view.time_of(piece.first.into());
-                if self.seen_through.ms_since(start) > 1000 {
-                    break;
-                }
+                let Some(pace) = self.pace_since(piece) else { break };
                 if limit.classes.contains(piece.class) {
                     since += piece.amount;
-                    let seconds = (self.now.ms_since(start) - TRANSIT_MS).clamp(0, 1000) as f64 / 1000.0;
-                    suspect = if since.load(limit.limit) > rate * seconds { index + 1 } else { suspect };
+                    suspect = if since.load(limit.limit) > pace { index + 1 } else { suspect };
                 }
             }
             pieces[..suspect].iter_mut().for_each(|(_, standing)| *standing = Standing::Suspect);
@@ -138,9 +200,13 @@ impl Judge<'_> {
     }
 }
 
+fn total(pieces: &[(Piece, Standing)]) -> Amount {
+    pieces.iter().fold(Amount::default(), |sum, (piece, _)| sum + piece.amount)
+}
+
 /// Whether one target's pieces cross a limit in a span that overlaps those being judged.
 fn crosses_nearby(pieces: &[(Piece, Standing)], limits: &[ClassLimit]) -> bool {
-    let total = pieces.iter().fold(Amount::default(), |sum, (piece, _)| sum + piece.amount);
+    let total = total(pieces);
     limits.iter().any(|limit| is_over(total.load(limit.limit)))
         && is_over(highest_load(pieces.iter().map(|(piece, _)| piece), limits, NEARBY_SPANS))
 }

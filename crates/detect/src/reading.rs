@@ -43,10 +43,8 @@ pub(crate) fn read(judge: &mut Judge<'_>, target: IpNet) -> Seen {
         );
         limits = judge.host_limits();
     } else {
-        let mut subnets = if subnet.contains(&target) { vec![subnet] } else { judge.view.subnets() };
-        subnets.retain(|other| *other == subnet || target.contains(other));
         let inside = |piece: &&Piece| piece.host.is_none_or(|host| target.contains(&host));
-        judge.own(target, &subnets, Suspects::Ignore, |own| {
+        judge.own(target, Suspects::Ignore, |own| {
             own.pieces.iter().map(|(piece, _)| piece).filter(inside).for_each(&mut add)
         });
     }

@@ -30,19 +30,25 @@ impl Scale {
     }
 }
 
-/// The part of a limit that is known to be free in every span, rounded down. A new target has none.
+/// The part of a limit that is known to be free in every span, rounded down.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Room(u16);
 
 impl Room {
     /// For a target that is judged on a timer, because it is already over its limit.
     pub(crate) const MUTED: Self = Self(u16::MAX);
+    pub(crate) const FULL: Self = Self(Self::LIMIT as u16);
     const LIMIT: f32 = 65_000.0;
 
     /// What is left when the busiest span has this load.
     #[inline]
     pub(crate) fn above(load: f32) -> Self {
         Self(((1.0 - load) * Self::LIMIT) as u16)
+    }
+
+    /// What the next second starts with. A target that is over its limit must be looked at again there.
+    pub(crate) fn carried_over(self) -> Self {
+        if self == Self::MUTED { Self::default() } else { self }
     }
 
     /// Takes a load off. False if there was not room for it.
@@ -93,9 +99,11 @@ impl HostRooms {
         }
     }
 
-    /// Leaves no room, and keeps the memory.
-    pub(crate) fn empty(&mut self) {
-        self.shared = Room::default();
-        self.each.iter_mut().for_each(|each| each.fill(Room::default()));
+    /// Takes over the rooms that the second before ended with.
+    pub(crate) fn inherit(&mut self, earlier: &Self) {
+        match &earlier.each {
+            Some(each) => self.set_each(&each.map(Room::carried_over)),
+            None => self.share(earlier.shared.carried_over()),
+        }
     }
 }

@@ -1,15 +1,15 @@
 //! All the windows of one shard: merging into them, when they are judged, and when they are compacted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use floodwall_model::{ClassSet, Count, Crossing, Epoch, Plan, Plans, RowId, Time};
-use floodwall_sketch::{Block, Entry, Frozen, MalformedBlock, MalformedSummary, Summary};
+use floodwall_sketch::{Block, Frozen, MalformedBlock, MalformedSummary, Summary};
 use ipnet::IpNet;
 
 use crate::compact::summarise;
 use crate::judge::{Findings, Hosts, Judge, Rules};
-use crate::live::{Live, Place, Unit};
+use crate::live::{Earlier, Live, Unit};
 use crate::log::Origin;
 use crate::profile::JUDGED;
 use crate::reading::{Seen, read};
@@ -17,11 +17,13 @@ use crate::room::{BUCKETS, Room};
 use crate::view::{Second, View};
 
 /// A window is compacted no sooner than this after its start, when no new span looks back at it.
-const LIVE_MS: i64 = 3300;
+const LIVE_MS: i64 = 3100;
 /// A settled window that got a late block waits this long for more before it is compacted again.
 const LATE_MS: i64 = 15_000;
 /// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
 const ENTRY_BUDGET: usize = 16 << 20;
+/// The most entries that wait to be appended together.
+const STAGE: usize = 1 << 17;
 /// Evidence older than this starts no rule.
 const EVIDENCE_MS: i64 = 10_000;
 /// How soon a unit is judged again: while it waits for suspects, and while it is over a limit.
@@ -34,14 +36,14 @@ const PIECES_PER_MS: usize = 2000;
 #[derive(Default)]
 struct Window {
     frozen: Option<Frozen>,
-    live: Option<Live>,
+    live: Option<Box<Live>>,
     total: Count,
     floor: Count,
     settled: bool,
     /// When the newest block's records reached their collector.
     newest: Time,
-    /// The encoded summary, until the next block.
-    encoded: Option<Bytes>,
+    /// The summary of both parts, until the next block.
+    summary: Option<Frozen>,
 }
 
 /// The merged view of one shard.
@@ -50,15 +52,16 @@ pub struct Traffic {
     rules: Rules,
     windows: BTreeMap<Epoch, Window>,
     /// The windows that may have alarms.
-    touched: Vec<Epoch>,
+    touched: BTreeSet<Epoch>,
+    /// The windows that have staged entries.
+    staged: BTreeSet<Epoch>,
     /// What to judge again and when, and whether it waits for suspects.
     agenda: BTreeMap<(Epoch, Unit), (Time, bool)>,
-    spare: Option<Live>,
-    stagger_ms: i64,
+    spare: Option<Box<Live>>,
+    /// The third of each second in which this replica compacts.
+    turn: i64,
     seen_through: Time,
     now: Time,
-    entries: Vec<Entry>,
-    places: Vec<Place>,
 }
 
 impl Traffic {
@@ -67,20 +70,19 @@ impl Traffic {
             plans,
             rules: Rules::default(),
             windows: BTreeMap::new(),
-            touched: Vec::new(),
+            touched: BTreeSet::new(),
+            staged: BTreeSet::new(),
             agenda: BTreeMap::new(),
             spare: None,
-            stagger_ms: 0,
+            turn: 0,
             seen_through: Time::default(),
             now: Time::default(),
-            entries: Vec::new(),
-            places: Vec::new(),
         }
     }
 
     /// Says which of its shard's three replicas this is, so that they do not all pause to compact at once.
     pub fn set_replica(&mut self, replica: usize) {
-        self.stagger_ms = (replica % 3) as i64 * 200;
+        self.turn = (replica % 3) as i64;
     }
 
     pub fn set_plans(&mut self, plans: Plans) {
@@ -102,25 +104,49 @@ impl Traffic {
         collector: u16,
         arrived_at: Time,
     ) -> Result<usize, MalformedBlock> {
-        block.decode_into(&mut self.entries)?;
-        let plan = self.plans.at(block.epoch);
+        let mut live = self.windows.get_mut(&block.epoch).and_then(|window| window.live.take());
+        let live_part = live.get_or_insert_with(|| self.begin(block.epoch));
+        let added = live_part.stage.add(block, Origin::new(collector, block.epoch, arrived_at));
+        let full = live_part.stage.len() >= STAGE;
         let window = self.windows.entry(block.epoch).or_default();
-        let live = window.live.get_or_insert_with(|| {
-            let spare = self.spare.take().filter(|spare| spare.plan.version == plan.version);
-            spare.unwrap_or_else(|| Live::new(plan.clone()))
-        });
-        live.append(&self.entries, Origin::new(collector, block.epoch, arrived_at), &mut self.places);
+        window.live = live;
+        let entries = added?;
         window.total += block.total;
         window.floor += block.floor;
         window.newest = window.newest.max(arrived_at);
-        window.encoded = None;
-        self.touched.push(block.epoch);
-        let next = block.epoch.saturating_add(1);
-        if let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut()) {
-            live.note_earlier(&self.entries, &mut self.places);
-            self.touched.push(next);
+        window.summary = None;
+        self.staged.insert(block.epoch);
+        if full {
+            self.flush();
         }
-        Ok(self.entries.len())
+        Ok(entries)
+    }
+
+    fn begin(&mut self, epoch: Epoch) -> Box<Live> {
+        let plan = self.plans.at(epoch);
+        let spare = self.spare.take().filter(|spare| spare.plan.version == plan.version);
+        let mut live = spare.unwrap_or_else(|| Box::new(Live::new(plan.clone())));
+        let before = epoch.saturating_sub(1);
+        let compacted = self.windows.range(before..=epoch).any(|(_, window)| window.frozen.is_some());
+        let earlier = self.windows.get(&before).and_then(|window| window.live.as_deref());
+        live.begin(if compacted { Earlier::Unknown } else { earlier.map_or(Earlier::Empty, Earlier::Live) });
+        live
+    }
+
+    /// Appends the merged blocks to the logs, which is cheaper the more have gathered. Every method that needs
+    /// it and can, calls it.
+    pub fn flush(&mut self) {
+        for epoch in std::mem::take(&mut self.staged) {
+            let next = epoch.saturating_add(1);
+            let mut lives = self
+                .windows
+                .range_mut(epoch..=next)
+                .filter_map(|(at, window)| Some((*at, window.live.as_deref_mut()?)));
+            if let Some((_, live)) = lives.next().filter(|(at, _)| *at == epoch) {
+                live.flush(lives.next().map(|(_, next)| next));
+                self.touched.extend([epoch, next]);
+            }
+        }
     }
 
     /// Judges whatever may have crossed a limit. Call it after each batch of merges, and every 25 ms or so.
@@ -130,9 +156,8 @@ impl Traffic {
     pub fn poll_crossings(&mut self, now: Time, seen_through: Time) -> Vec<Crossing> {
         (self.now, self.seen_through) = (now, seen_through);
         let mut due = Vec::new();
-        self.touched.sort_unstable();
-        self.touched.dedup();
-        for epoch in self.touched.drain(..) {
+        self.flush();
+        for epoch in std::mem::take(&mut self.touched) {
             let live = self.windows.get_mut(&epoch).and_then(|window| window.live.as_mut());
             due.extend(live.into_iter().flat_map(|live| live.alarms.drain(..)).map(|unit| (epoch, unit)));
         }
@@ -205,7 +230,7 @@ impl Traffic {
         let seconds = std::array::from_fn(|place| {
             let window = self.windows.get(&epoch.saturating_add(place as Epoch - JUDGED as Epoch));
             window.map_or_else(Second::default, |window| Second {
-                live: window.live.as_ref(),
+                live: window.live.as_deref(),
                 frozen: window.frozen.as_ref(),
                 floor: window.floor,
             })
@@ -221,7 +246,7 @@ impl Traffic {
         }
     }
 
-    /// How a target fared in one second. Nothing is seen of one that no row covers.
+    /// How a target fared in one second, as of the last `flush`. Nothing is seen of one that no row covers.
     pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
         let plan = self.plans.at(epoch);
         let row = plan.customers.covering(target);
@@ -235,10 +260,12 @@ impl Traffic {
 
     /// A window's encoded [`Summary`], which is empty if nothing was merged.
     pub fn summary(&mut self, epoch: Epoch) -> Bytes {
+        self.flush();
         match self.windows.get_mut(&epoch) {
-            Some(Window { live: Some(live), frozen, total, floor, encoded, .. }) => encoded
-                .get_or_insert_with(|| summarise(live, frozen.as_ref(), *total, *floor, 1).encode())
-                .clone(),
+            Some(Window { live: Some(live), frozen, total, floor, summary, .. }) => {
+                let make = || Frozen::new(&summarise(live, frozen.as_ref(), *total, *floor, 1));
+                summary.get_or_insert_with(make).bytes().clone()
+            }
             Some(Window { frozen: Some(frozen), .. }) => frozen.bytes().clone(),
             _ => Summary::default().encode(),
         }
@@ -260,35 +287,40 @@ impl Traffic {
 
     /// Compacts a window if one is due. Call it every 100 ms or so: it does one at a time, to keep pauses short.
     pub fn tidy(&mut self, now: Time) {
-        let settled = |epoch: Epoch| self.windows.get(&epoch).is_none_or(|window| window.settled);
-        let live = || {
-            self.windows
-                .iter()
-                .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.entries)))
-        };
-        let mut old =
-            live().filter(|(epoch, ..)| now.ms_since(Time::start_of(*epoch)) >= LIVE_MS + self.stagger_ms);
-        let done = old.clone().find(|(epoch, window, _)| {
-            let waiting =
-                self.agenda.range((*epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
-            let idle = window.frozen.is_none() || now.ms_since(window.newest) >= LATE_MS;
-            window.settled && settled(epoch + 1) && idle && !waiting
-        });
-        if let Some((epoch, ..)) = done {
-            self.compact(epoch, 1);
-        } else if live().map(|(.., entries)| entries).sum::<usize>() > ENTRY_BUDGET
-            && let Some((epoch, ..)) =
-                old.by_ref().max_by_key(|(epoch, _, entries)| (*entries / (1 << 20), -epoch))
+        self.flush();
+        let live = self
+            .windows
+            .iter()
+            .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.entries)));
+        let old = live.clone().filter(|(epoch, ..)| now.ms_since(Time::start_of(*epoch)) >= LIVE_MS);
+        let done: Vec<_> =
+            old.clone().filter(|(epoch, window, _)| self.is_done(*epoch, window, now)).take(2).collect();
+        let my_turn = now.0.rem_euclid(1000) * 3 / 1000 == self.turn;
+        if let Some((epoch, ..)) = done.first().filter(|_| my_turn || done.len() > 1) {
+            self.compact(*epoch, 1);
+        } else if live.map(|(.., entries)| entries).sum::<usize>() > ENTRY_BUDGET
+            && let Some((epoch, ..)) = old.max_by_key(|(epoch, _, entries)| (*entries >> 20, -epoch))
         {
             self.compact(epoch, 4);
         }
     }
 
+    /// Whether no span that covers a window is likely to be judged again.
+    fn is_done(&self, epoch: Epoch, window: &Window, now: Time) -> bool {
+        let next_reported = self.seen_through >= Time::start_of(epoch + 2)
+            || self.windows.get(&(epoch + 1)).is_none_or(|next| next.settled);
+        let doubted =
+            self.agenda.range((epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
+        let idle = window.frozen.is_none() || now.ms_since(window.newest) >= LATE_MS;
+        window.settled && next_reported && idle && !doubted
+    }
+
     fn compact(&mut self, epoch: Epoch, thrift: u64) {
         let Some(window) = self.windows.get_mut(&epoch) else { return };
         let Some(live) = window.live.take() else { return };
-        let summary = summarise(&live, window.frozen.as_ref(), window.total, window.floor, thrift);
-        (window.frozen, window.encoded) = (Some(Frozen::new(&summary)), None);
+        let make =
+            || Frozen::new(&summarise(&live, window.frozen.as_ref(), window.total, window.floor, thrift));
+        window.frozen = Some(window.summary.take().filter(|_| thrift == 1).unwrap_or_else(make));
         self.agenda.retain(|(other, _), _| *other != epoch);
         if self.spare.is_none() && live.plan.version == self.plans.newest().version {
             self.spare = live.recycled();
@@ -297,6 +329,7 @@ impl Traffic {
 
     pub fn forget_before(&mut self, epoch: Epoch) {
         self.windows = self.windows.split_off(&epoch);
+        self.touched = self.touched.split_off(&epoch);
     }
 }
 
@@ -304,6 +337,6 @@ impl Traffic {
 fn unmute(live: &mut Live, unit: Unit) {
     live.watch_mut(unit).room = Room::default();
     if let Unit::Cell(place) = unit {
-        live.cells[place as usize].hosts.empty();
+        live.cells[place as usize].hosts.share(Room::default());
     }
 }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{Count, Epoch, Level, Row, RowId, SLICE_MS, SLICES, Time, Volume};
-use floodwall_sketch::{Frozen, Slices};
+use floodwall_sketch::{Frozen, Line, Slices};
 use ipnet::IpNet;
 
 use crate::live::{Cell, Live};
@@ -22,6 +22,28 @@ pub(crate) struct Second<'a> {
     pub(crate) frozen: Option<&'a Frozen>,
     /// The sum of its blocks' floors.
     pub(crate) floor: Count,
+}
+
+/// A subnet's traffic in one second, or the part of it that came before or after the window was compacted.
+pub(crate) enum Part<'a> {
+    Logged(&'a Cell),
+    Compacted(floodwall_sketch::Cell),
+}
+
+impl Part<'_> {
+    pub(crate) fn subnet(&self) -> IpNet {
+        match self {
+            Self::Logged(cell) => cell.target,
+            Self::Compacted(cell) => cell.subnet,
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        match self {
+            Self::Logged(cell) => cell.log.len(),
+            Self::Compacted(cell) => cell.lines.len(),
+        }
+    }
 }
 
 pub(crate) struct View<'a> {
@@ -80,24 +102,13 @@ impl<'a> View<'a> {
         live.map(|row| row.total).chain(lines).sum()
     }
 
-    /// The row's subnets that have traffic in the seconds that the spans cover.
-    pub(crate) fn subnets(&self) -> Vec<IpNet> {
-        let mut subnets = Vec::new();
-        for second in SPAN_SECONDS {
-            if let Some((live, id)) = self.live(second) {
-                let cells = live
-                    .wide_row(id)
-                    .into_iter()
-                    .flat_map(|row| &row.cells)
-                    .map(|place| &live.cells[*place as usize]);
-                subnets.extend(cells.filter(|cell| cell.log.len() > 0).map(|cell| cell.target));
-            }
-            let frozen = self.frozen_cells(second, self.row.prefix);
-            subnets.extend(frozen.map(|cell| self.row.target(Level::Subnet, cell.subnet.addr())));
-        }
-        subnets.sort_unstable();
-        subnets.dedup();
-        subnets
+    /// What the row has in one second, subnet by subnet.
+    pub(crate) fn row_parts(&self, second: usize) -> impl Iterator<Item = Part<'a>> {
+        let live = self.live(second).into_iter().flat_map(|(live, id)| {
+            live.wide_row(id).into_iter().flat_map(|row| &row.cells).map(|place| &live.cells[*place as usize])
+        });
+        let logged = live.filter(|cell| cell.log.len() > 0).map(Part::Logged);
+        logged.chain(self.frozen_cells(second, self.row.prefix).map(Part::Compacted))
     }
 
     /// Calls `each` with a subnet's untrusted traffic in some seconds. `wanted` is given a listed host's
@@ -111,37 +122,46 @@ impl<'a> View<'a> {
         mut each: impl FnMut(Piece),
     ) {
         for second in seconds {
-            let place = |slices: Slices| {
-                ((second * SLICES) as u8 + slices.first, (second * SLICES) as u8 + slices.last)
-            };
-            let epoch = self.first_epoch + second as Epoch;
-            for entry in self.cell(second, subnet).into_iter().flat_map(|cell| cell.log.iter()) {
-                if wanted(entry.listed().then_some(entry.bucket())) && !entry.kind().trusted() {
-                    let (first, last) = place(entry.slices());
-                    let host = entry.listed().then(|| entry.address(subnet.addr()));
-                    let source = Some((entry.origin().collector(), entry.origin().arrived_at(epoch)));
-                    each(Piece {
-                        host,
-                        class: entry.kind().class(),
-                        first,
-                        last,
-                        amount: entry.tally().into(),
-                        source,
-                    });
+            let logged = self.cell(second, subnet).map(Part::Logged);
+            for part in logged.into_iter().chain(self.frozen_cells(second, subnet).map(Part::Compacted)) {
+                self.read(&part, second, &wanted, &mut each);
+            }
+        }
+    }
+
+    /// The same for one part.
+    #[inline]
+    pub(crate) fn read(
+        &self,
+        part: &Part<'_>,
+        second: usize,
+        wanted: impl Fn(Option<u8>) -> bool,
+        mut each: impl FnMut(Piece),
+    ) {
+        let place =
+            |slices: Slices| ((second * SLICES) as u8 + slices.first, (second * SLICES) as u8 + slices.last);
+        let piece = |Line { host, kind, tally }, (first, last), source| Piece {
+            host,
+            class: kind.class(),
+            first,
+            last,
+            amount: tally.into(),
+            source,
+        };
+        match part {
+            Part::Logged(cell) => {
+                let (epoch, neighbour) = (self.first_epoch + second as Epoch, cell.target.addr());
+                for entry in cell.log.iter() {
+                    if wanted(entry.listed().then_some(entry.bucket())) && !entry.kind().trusted() {
+                        let source = (entry.origin().collector(), entry.origin().arrived_at(epoch));
+                        each(piece(entry.line(neighbour), place(entry.slices()), Some(source)));
+                    }
                 }
             }
-            let (first, last) = place(Slices::WHOLE);
-            for line in self.frozen_cells(second, subnet).flat_map(|cell| cell.lines) {
-                if wanted(line.host.map(bucket_of)) && !line.kind.trusted() {
-                    each(Piece {
-                        host: line.host,
-                        class: line.kind.class(),
-                        first,
-                        last,
-                        amount: line.tally.into(),
-                        source: None,
-                    });
-                }
+            Part::Compacted(cell) => {
+                let lines =
+                    cell.lines.iter().filter(|line| wanted(line.host.map(bucket_of)) && !line.kind.trusted());
+                lines.for_each(|line| each(piece(*line, place(Slices::WHOLE), None)));
             }
         }
     }

@@ -214,3 +214,33 @@ fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
     assert_eq!(packets("10.1.2.3/32"), [(Udp, 150)]);
     assert_eq!(packets("10.1.2.0/24"), [(Tcp, 400)]);
 }
+
+#[test]
+fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_lateness() {
+    use rand::prelude::*;
+    let (mut over_in_all, mut under_in_all) = (0, 0);
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let wide = [100, 100_000, 1_000_000];
+        let mut shard =
+            Shard::new(vec![row("10.1.0.0/16", wide), row("10.1.2.3/32", wide), row("2001:db8::/32", wide)]);
+        let late_ms = *[0, 60, 900, 2500].choose(rng).unwrap();
+        shard.lag_ms += late_ms;
+        let all = [hosts("10.1.2.0/28"), hosts("10.1.9.9/32"), hosts("2001:db8::/124")].concat();
+        for host in all.iter().flat_map(|host| [*host; 6]) {
+            let (from, length) = (rng.random_range(0..5000), rng.random_range(50..1500));
+            let per_second = rng.random_range(20..90) * 1000 / length.min(1000);
+            shard.send_late(&[host], Udp, per_second, from..from + length, rng.random_range(0..=late_ms));
+        }
+        let blocked = targets(&shard.play());
+        for host in all {
+            let mut slices = [0; 160];
+            let own = shard.samples.iter().filter(|(_, sample)| sample.dst == host);
+            own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
+            let over = slices.windows(20).any(|span| span.iter().sum::<u32>() > 100);
+            assert_eq!(blocked.contains(&IpNet::from(host).to_string()), over, "seed {seed}, {host}");
+            *if over { &mut over_in_all } else { &mut under_in_all } += 1;
+        }
+    }
+    assert!(over_in_all > 100 && under_in_all > 100, "{over_in_all} over, {under_in_all} under");
+}

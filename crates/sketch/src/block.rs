@@ -50,15 +50,15 @@ pub struct Block {
 pub struct MalformedBlock;
 
 impl Block {
-    /// Replaces the contents of `entries` with this block's.
-    pub fn decode_into(&self, entries: &mut Vec<Entry>) -> Result<(), MalformedBlock> {
-        entries.clear();
-        let total = decode(&self.entries, entries);
-        if total == Some(self.total) { Ok(()) } else { Err(MalformedBlock) }
+    /// Calls `each` with the entries in turn. After an error, those that it was given must be discarded.
+    #[inline]
+    pub fn decode(&self, each: impl FnMut(Entry)) -> Result<(), MalformedBlock> {
+        if decode(&self.entries, each) == Some(self.total) { Ok(()) } else { Err(MalformedBlock) }
     }
 }
 
-fn decode(mut input: &[u8], entries: &mut Vec<Entry>) -> Option<Count> {
+#[inline]
+fn decode(mut input: &[u8], mut each: impl FnMut(Entry)) -> Option<Count> {
     let input = &mut input;
     let (mut rates, mut known_rates) = ([0; RATE_SLOTS], 0);
     let (mut slices, mut ipv6, mut position) = (Slices::WHOLE, false, 0u64);
@@ -96,7 +96,7 @@ fn decode(mut input: &[u8], entries: &mut Vec<Entry>) -> Option<Count> {
         };
         total += tally.count;
         let kind = Kind::from_index(usize::from(head & 15) | usize::from(form == TRUSTED) << 4);
-        entries.push(Entry { address, listed: step & 1 == 0, kind, slices, tally });
+        each(Entry { address, listed: step & 1 == 0, kind, slices, tally });
     }
     Some(total)
 }
@@ -229,7 +229,7 @@ mod tests {
             let mut writer = BlockWriter::default();
             entries.iter().for_each(|entry| writer.push(entry));
             let mut decoded = Vec::new();
-            prop_assert_eq!(writer.finish(0, 0, Count::ZERO).decode_into(&mut decoded), Ok(()));
+            prop_assert_eq!(writer.finish(0, 0, Count::ZERO).decode(|entry| decoded.push(entry)), Ok(()));
             prop_assert_eq!(decoded, entries);
         }
 
@@ -237,7 +237,7 @@ mod tests {
         fn arbitrary_bytes_never_pass_for_a_total(bytes in any::<Vec<u8>>()) {
             let total = Count { records: 123_456_789, packets: 987_654_321, bytes: 1 };
             let block = Block { epoch: 0, plan: 0, total, floor: Count::ZERO, entries: bytes.into() };
-            prop_assert_eq!(block.decode_into(&mut Vec::new()), Err(MalformedBlock));
+            prop_assert_eq!(block.decode(drop), Err(MalformedBlock));
         }
     }
 }

@@ -88,19 +88,22 @@ impl Cell {
         self.sum_equal_lines();
     }
 
-    /// Moves the hosts within `allowed` off the list.
-    pub(super) fn unlist_within(&mut self, allowed: Count) {
+    /// Moves the hosts within `allowed` off the list. The lines may be in any order before, and repeat.
+    pub fn unlist_within(&mut self, allowed: Count) {
+        self.sum_equal_lines();
         let mut most = Count::ZERO;
         for lines in self.lines.chunk_by_mut(|a, b| a.host == b.host).filter(|lines| lines[0].host.is_some())
         {
             let host = count(lines, None);
-            if host.within(allowed) {
+            if host.within(allowed) && host != Count::ZERO {
                 most = most.zip(host, u64::max);
                 lines.iter_mut().for_each(|line| line.host = None);
             }
         }
-        self.floor += most;
-        self.sum_equal_lines();
+        if most != Count::ZERO {
+            self.floor += most;
+            self.sum_equal_lines();
+        }
     }
 
     /// Counts a light subnet in this spray's cell.
