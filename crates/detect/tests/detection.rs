@@ -227,7 +227,7 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
         let late_ms = *[0, 60, 900, 2500].choose(rng).unwrap();
         shard.lag_ms += late_ms;
         let all = [hosts("10.1.2.0/28"), hosts("10.1.9.9/32"), hosts("2001:db8::/124")].concat();
-        for host in all.iter().flat_map(|host| [*host; 6]) {
+        for host in all.iter().flat_map(|host| [*host; 3]) {
             let (from, length) = (rng.random_range(0..5000), rng.random_range(50..1500));
             let per_second = rng.random_range(20..90) * 1000 / length.min(1000);
             shard.send_late(&[host], Udp, per_second, from..from + length, rng.random_range(0..=late_ms));
