@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::sealed::{seal, unseal};
 
-/// How many windows are decoded at once, which bounds the memory that adding them up takes.
-const SECONDS_AT_ONCE: usize = 6;
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
 
@@ -76,11 +74,10 @@ fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
 impl Minute {
     pub(crate) fn render(draft: &Draft) -> Result<Self, Error> {
         let (mut sum, mut peaks) = (Summary::default(), BTreeMap::new());
-        for parts in draft.seconds.chunks(SECONDS_AT_ONCE) {
-            let seconds = parts.iter().map(|part| Summary::decode(&part.summary).map_err(|_| Error::Damaged));
-            let seconds = seconds.collect::<Result<Vec<_>, _>>()?;
-            seconds.iter().flat_map(peaks_of).for_each(|peak| raise_peak(&mut peaks, peak));
-            sum = Summary::sum(seconds.iter().chain([&sum]));
+        for part in &draft.seconds {
+            let second = Summary::decode(&part.summary).map_err(|_| Error::Damaged)?;
+            peaks_of(&second).for_each(|peak| raise_peak(&mut peaks, peak));
+            sum.add(&second);
         }
         let mut missing: Vec<_> =
             draft.seconds.iter().flat_map(|part| &part.missing).chain(&draft.absent).collect();

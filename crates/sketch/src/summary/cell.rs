@@ -17,6 +17,12 @@ pub struct Line {
     pub tally: Tally,
 }
 
+impl Line {
+    fn key(&self) -> (Option<IpAddr>, Kind) {
+        (self.host, self.kind)
+    }
+}
+
 /// The addresses that one row owns in one /24 or /48.
 ///
 /// A cell wider than that holds the light subnets of a spray, and its floor bounds each of them.
@@ -72,20 +78,34 @@ impl Cell {
         self.lines.chunk_by(|a, b| a.host == b.host).filter_map(|lines| Some((lines[0].host?, lines)))
     }
 
-    /// Takes in a floor that held for a whole summary.
+    /// What a floor that holds for a whole summary comes to in this cell.
+    fn share_of(&self, floor: Count) -> Count {
+        floor.zip(count(self.unlisted(), None), u64::min)
+    }
+
+    /// Takes in its summary's floor.
     pub(super) fn raised_by(mut self, floor: Count) -> Self {
-        let rise = floor.zip(count(self.unlisted(), None), u64::min);
+        let rise = self.share_of(floor);
         self.floor += rise;
         self.listed_whole &= rise == Count::ZERO;
         self
     }
 
-    /// Adds the same cell of another second, or a later part of the same second.
-    pub(super) fn merge(&mut self, other: &mut Self) {
-        self.floor += other.floor;
+    /// Adds the same cell of another second, or a later part of the same second, with its summary's floor.
+    pub(super) fn merge(&mut self, other: &Self, floor: Count) {
+        self.floor += other.floor + other.share_of(floor);
         self.listed_whole = self.floor == Count::ZERO;
-        self.lines.append(&mut other.lines);
-        self.sum_equal_lines();
+        let (known, mut place) = (self.lines.len(), 0);
+        for line in &other.lines {
+            place += self.lines[place..known].iter().take_while(|own| own.key() < line.key()).count();
+            match self.lines[place..known].first_mut().filter(|own| own.key() == line.key()) {
+                Some(own) => own.tally += line.tally,
+                None => self.lines.push(*line),
+            }
+        }
+        if self.lines.len() > known {
+            self.sum_equal_lines();
+        }
     }
 
     /// Moves the hosts within `allowed` off the list. The lines may be in any order before, and repeat.
@@ -115,9 +135,9 @@ impl Cell {
     }
 
     fn sum_equal_lines(&mut self) {
-        self.lines.sort_by_key(|line| (line.host, line.kind));
+        self.lines.sort_by_key(Line::key);
         self.lines.dedup_by(|later, earlier| {
-            let same = (later.host, later.kind) == (earlier.host, earlier.kind);
+            let same = later.key() == earlier.key();
             if same {
                 earlier.tally += later.tally;
             }

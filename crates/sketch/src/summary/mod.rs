@@ -34,29 +34,41 @@ pub struct Summary {
 
 impl Summary {
     /// One shard's window. `floor` is the sum of its blocks' floors.
-    pub fn new(plan: u64, floor: Count, cells: Vec<Cell>) -> Self {
-        Self::merged(Some(plan), floor, cells)
+    pub fn new(plan: u64, floor: Count, mut cells: Vec<Cell>) -> Self {
+        merge_equals(&mut cells);
+        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.count(None)).sum(), floor, cells }
     }
 
     /// Adds up the summaries of different shards or seconds.
     pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
-        let (mut plans, mut cells) = (Vec::new(), Vec::<Cell>::new());
-        let mut merge_at = 1 << 18;
-        for part in parts.into_iter().filter(|part| !part.cells.is_empty()) {
-            plans.push(part.plan);
-            cells.extend(part.cells.iter().cloned().map(|cell| cell.raised_by(part.floor)));
-            if cells.len() > merge_at {
-                merge_equals(&mut cells);
-                merge_at = merge_at.max(2 * cells.len());
-            }
-        }
-        plans.dedup();
-        Self::merged(if let [plan] = plans[..] { plan } else { None }, Count::ZERO, cells)
+        let mut sum = Self::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
     }
 
-    fn merged(plan: Option<u64>, floor: Count, mut cells: Vec<Cell>) -> Self {
-        merge_equals(&mut cells);
-        Self { plan, total: cells.iter().map(|cell| cell.count(None)).sum(), floor, cells }
+    /// Adds the summary of another shard or second. Most of one second's cells are in the next, so both are
+    /// walked together and added in place.
+    pub fn add(&mut self, part: &Self) {
+        if part.cells.is_empty() {
+            return;
+        }
+        if self.floor != Count::ZERO {
+            let floor = std::mem::take(&mut self.floor);
+            self.cells = self.cells.drain(..).map(|cell| cell.raised_by(floor)).collect();
+        }
+        self.plan = part.plan.filter(|_| self.cells.is_empty() || self.plan == part.plan);
+        self.total += part.total;
+        let (known, mut place) = (self.cells.len(), 0);
+        for cell in &part.cells {
+            place += self.cells[place..known].iter().take_while(|own| own.key() < cell.key()).count();
+            match self.cells[place..known].first_mut().filter(|own| own.key() == cell.key()) {
+                Some(own) => own.merge(cell, part.floor),
+                None => self.cells.push(cell.clone().raised_by(part.floor)),
+            }
+        }
+        if self.cells.len() > known {
+            self.cells.sort_by(|a, b| a.key().cmp(&b.key()));
+        }
     }
 
     /// Drops from the list the hosts that are too light to matter in a minute.
@@ -111,7 +123,7 @@ fn merge_equals(cells: &mut Vec<Cell>) {
     cells.dedup_by(|later, earlier| {
         let same = later.key() == earlier.key();
         if same {
-            earlier.merge(later);
+            earlier.merge(later, Count::ZERO);
         }
         same
     });
