@@ -119,8 +119,7 @@ impl Driver {
             self.handle.0.plans.send_replace(Some(plans.clone()));
             self.downlink.publish_plans(plans.clone());
         }
-        self.metrics.rules.set(state.ledger.rules().len() as i64);
-        self.metrics.alerts.set(state.ledger.alerts().len() as i64);
+        self.metrics.observe(&state.ledger, newest);
         true
     }
 

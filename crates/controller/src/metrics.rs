@@ -1,7 +1,8 @@
 //! What a controller reports about itself.
 
-use floodwall_model::NodeName;
+use floodwall_model::{NodeName, Plan};
 use floodwall_node::Monitor;
+use floodwall_rules::Ledger;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -12,13 +13,19 @@ pub(crate) struct Metrics {
     pub(crate) leads: Gauge,
     pub(crate) has_leader: Gauge,
     pub(crate) elections_won: Counter,
-    pub(crate) rules: Gauge,
-    pub(crate) alerts: Gauge,
     pub(crate) plan_version: Gauge,
     pub(crate) log_bytes: Gauge,
     pub(crate) provisional_filters: Counter,
     pub(crate) failed_commits: Counter,
     pub(crate) commit_seconds: Histogram,
+    rules: Gauge,
+    pending_rules: Gauge,
+    rule_budget: Gauge,
+    alerts: Gauge,
+    paused: Gauge,
+    install_seconds: Histogram,
+    /// Rules that began by this version of the rule set are in `install_seconds`, or predate this process.
+    timed_version: Option<u64>,
 }
 
 impl Metrics {
@@ -31,6 +38,9 @@ impl Metrics {
         let commit_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 13));
         let help = "From the leader's decision until it is committed";
         monitor.register("controller_commit_seconds", help, commit_seconds.clone());
+        let install_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 15));
+        let help = "From a flood's detection until every enforcer has its rule";
+        monitor.register("controller_install_seconds", help, install_seconds.clone());
         Self {
             leads: add(monitor, "leads", "Whether this controller is the leader"),
             has_leader: add(monitor, "has_leader", "Whether this controller is in touch with a leader"),
@@ -41,7 +51,26 @@ impl Metrics {
             log_bytes: add(monitor, "log_bytes", "The part of the Raft log that no snapshot has replaced"),
             provisional_filters: add(monitor, "provisional_filters", "Filters sent ahead of their commit"),
             failed_commits: add(monitor, "failed_commits", "Decisions of this leader that found no majority"),
+            pending_rules: add(monitor, "pending_rules", "Rules that are not yet at every enforcer"),
+            rule_budget: add(monitor, "rule_budget", "The most rules that may be in force"),
+            paused: add(monitor, "paused", "Whether an operator has paused blocking"),
             commit_seconds,
+            install_seconds,
+            timed_version: None,
+        }
+    }
+
+    pub(crate) fn observe(&mut self, ledger: &Ledger, plan: &Plan) {
+        self.rules.set(ledger.rules().len() as i64);
+        self.pending_rules.set(ledger.rules().filter(|rule| rule.installed_at.is_none()).count() as i64);
+        self.rule_budget.set(plan.policy.budget.into());
+        self.alerts.set(ledger.alerts().len() as i64);
+        self.paused.set(ledger.is_paused().into());
+        let Some(timed) = self.timed_version.replace(ledger.installed_version()) else { return };
+        for rule in ledger.rules().filter(|rule| rule.first_version > timed && rule.evidence.is_some()) {
+            if let Some(installed_at) = rule.installed_at {
+                self.install_seconds.observe(installed_at.ms_since(rule.detected_at) as f64 / 1000.0);
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use floodwall_config::Config;
 use floodwall_model::{Role, ShardId};
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use crate::output::{self, Table};
 
@@ -16,6 +17,9 @@ pub(crate) struct Args {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// Print targets for Prometheus's file_sd_configs
+    #[arg(long, conflicts_with = "json")]
+    prometheus: bool,
 }
 
 #[derive(Serialize)]
@@ -48,6 +52,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     if args.json {
         return output::json(&entries.collect::<Vec<_>>());
     }
+    if args.prometheus {
+        return output::json(&entries.map(|entry| target(&entry)).collect::<Vec<_>>());
+    }
     let mut table = Table::new(&["NAME", "ROLE", "SHARD", "SITE", "HTTP", "FLOWS"]);
     for node in entries {
         let (shard, site, flows) =
@@ -55,4 +62,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
         table.row([node.name.into(), node.role.to_string(), shard, site, node.http, flows]);
     }
     table.print()
+}
+
+/// Prometheus drops a label whose value is empty.
+fn target(node: &Entry) -> Value {
+    let (scheme, address) = node.http.split_once("://").expect("a node's address is a URL");
+    let (shard, site) =
+        (node.shard.map(|shard| shard.to_string()).unwrap_or_default(), node.site.unwrap_or(""));
+    json!({
+        "targets": [address],
+        "labels": { "__scheme__": scheme, "instance": node.name, "role": node.role, "shard": shard, "site": site },
+    })
 }

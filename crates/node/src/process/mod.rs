@@ -3,6 +3,7 @@
 mod folder;
 mod oscillator;
 mod tls;
+mod usage;
 
 use std::io;
 use std::net::SocketAddr;
@@ -73,6 +74,7 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
 
     let clock = Clock::new(oscillator::Machine::start(&me.name));
     let monitor = Monitor::new(&clock);
+    usage::register(&monitor);
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
     let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
     if let Some(listener) = listener {
@@ -135,6 +137,8 @@ pub fn init_logging() -> WorkerGuard {
         Some(Ok(levels)) => levels.clone(),
         _ => DEFAULT_LOG.parse().expect("the default levels parse"),
     };
+    // At its finest level the HTTP client logs what it sends, a webhook's secrets included.
+    let levels = levels.with_target("ureq", tracing::level_filters::LevelFilter::OFF);
     let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES).finish(io::stderr());
     let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let json = std::env::var("FLOODWALL_LOG_FORMAT").is_ok_and(|format| format == "json");

@@ -1,0 +1,39 @@
+//! What the process is, and what it takes from its machine.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::Monitor;
+
+pub(super) fn register(monitor: &Monitor) {
+    monitor.register("build", "The program's version", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
+    monitor.register_collector(Box::new(Usage));
+}
+
+#[derive(Debug)]
+struct Usage;
+
+impl Collector for Usage {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let (name, help) = ("process_cpu_seconds", "CPU time used, in the kernel too.");
+        ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9)
+            .encode(encoder.encode_descriptor(name, help, None, MetricType::Counter)?)?;
+        let Some(resident) = resident_bytes() else { return Ok(()) };
+        let (name, help) = ("process_resident_bytes", "Memory in use.");
+        ConstGauge::new(resident).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
+    }
+}
+
+fn resident_bytes() -> Option<i64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
+    Some(kibibytes.trim().parse::<i64>().ok()? * 1024)
+}

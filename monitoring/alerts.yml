@@ -1,0 +1,196 @@
+# Alerts for a floodwall cluster, scraped as docs/monitoring.md describes. Each has a runbook entry there.
+groups:
+  - name: floodwall-nodes
+    rules:
+      - alert: FloodwallNodeDown
+        expr: up{job="floodwall"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/monitoring.md#floodwallnodedown
+      - alert: FloodwallNodeNotReady
+        expr: floodwall_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but has not caught up"
+          runbook: docs/monitoring.md#floodwallnodenotready
+      - alert: FloodwallNodeClockWrong
+        expr: abs(floodwall_clock_error_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over a second off"
+          runbook: docs/monitoring.md#floodwallnodeclockwrong
+  - name: floodwall-collecting
+    rules:
+      - alert: FloodwallNoFlows
+        expr: sum(rate(floodwall_collector_datagrams_total[1m])) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No collector receives any flow export"
+          runbook: docs/monitoring.md#floodwallnoflows
+      - alert: FloodwallCollectorDropping
+        expr: rate(floodwall_collector_socket_drops_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep up with its routers"
+          runbook: docs/monitoring.md#floodwallcollectordropping
+      - alert: FloodwallDatagramsRefused
+        expr: rate(floodwall_collector_refused_datagrams_total[5m]) > 0
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses datagrams: {{ $labels.reason }}"
+          runbook: docs/monitoring.md#floodwalldatagramsrefused
+      - alert: FloodwallCollectorLosingDeltas
+        expr: >-
+          increase(floodwall_collector_abandoned_deltas_total[5m]) > 0
+          or increase(floodwall_collector_disk_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver or spool what it counted"
+          runbook: docs/monitoring.md#floodwallcollectorlosingdeltas
+      - alert: FloodwallExporterSilent
+        expr: max by (exporter) (floodwall_exporter_live) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Router {{ $labels.exporter }} has stopped exporting"
+          runbook: docs/monitoring.md#floodwallexportersilent
+      - alert: FloodwallExporterLosing
+        expr: >-
+          rate(floodwall_exporter_lost_total[5m]) > 0
+          or rate(floodwall_exporter_agent_drops_total[5m]) > 0
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "Export from {{ $labels.exporter }} is being lost"
+          runbook: docs/monitoring.md#floodwallexporterlosing
+      - alert: FloodwallExporterUnusable
+        expr: >-
+          rate(floodwall_exporter_unknown_templates_total[5m]) > 0
+          or rate(floodwall_exporter_unknown_rate_records_total[5m]) > 0
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "Records from {{ $labels.exporter }} lack a template or a sampling rate"
+          runbook: docs/monitoring.md#floodwallexporterunusable
+      - alert: FloodwallExporterSlow
+        expr: floodwall_exporter_fast_enough == 0 and floodwall_exporter_live == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Router {{ $labels.exporter }} exports too late for a block within three seconds"
+          runbook: docs/monitoring.md#floodwallexporterslow
+  - name: floodwall-aggregating
+    rules:
+      - alert: FloodwallShardWithoutMajority
+        expr: >-
+          count by (shard) (up{job="floodwall", role="aggregator"})
+          unless sum by (shard) (floodwall_ready{role="aggregator"}) >= 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has fewer than two replicas serving"
+          runbook: docs/monitoring.md#floodwallshardwithoutmajority
+      - alert: FloodwallWindowsStalled
+        expr: >-
+          max by (shard) (rate(floodwall_aggregator_windows_complete_total[1m])
+          + rate(floodwall_aggregator_windows_partial_total[1m])) == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "No window of shard {{ $labels.shard }} settles"
+          runbook: docs/monitoring.md#floodwallwindowsstalled
+      - alert: FloodwallWindowsPartial
+        expr: max by (shard) (rate(floodwall_aggregator_windows_complete_total[5m])) < 0.9
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of shard {{ $labels.shard }}'s windows are not complete"
+          runbook: docs/monitoring.md#floodwallwindowspartial
+      - alert: FloodwallMinutesNotSaved
+        expr: floodwall_archive_failing == 1 or floodwall_archive_unsaved_minutes > 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save minutes"
+          runbook: docs/monitoring.md#floodwallminutesnotsaved
+      - alert: FloodwallMinutesDamaged
+        expr: delta(floodwall_archive_damaged_minutes[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged minutes on its disk"
+          runbook: docs/monitoring.md#floodwallminutesdamaged
+  - name: floodwall-blocking
+    rules:
+      - alert: FloodwallNoLeader
+        expr: count(up{job="floodwall", role="controller"}) unless max(floodwall_controller_has_leader) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The controllers have no leader"
+          runbook: docs/monitoring.md#floodwallnoleader
+      - alert: FloodwallLeaderUnsteady
+        expr: sum(increase(floodwall_controller_elections_won_total[10m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "The controllers keep changing their leader"
+          runbook: docs/monitoring.md#floodwallleaderunsteady
+      - alert: FloodwallRulesNotInstalled
+        expr: >-
+          max(floodwall_controller_pending_rules) > 0
+          unless max(increase(floodwall_controller_install_seconds_count[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Rules are not reaching every edge"
+          runbook: docs/monitoring.md#floodwallrulesnotinstalled
+      - alert: FloodwallEdgeFailing
+        expr: floodwall_edge_failing == 1 or floodwall_edge_refused_filters > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot install its filters"
+          runbook: docs/monitoring.md#floodwalledgefailing
+      - alert: FloodwallRuleBudgetLow
+        expr: max(floodwall_controller_rules / floodwall_controller_rule_budget) > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over nine tenths of the rule budget is in use"
+          runbook: docs/monitoring.md#floodwallrulebudgetlow
+      - alert: FloodwallBlockingPaused
+        expr: max(floodwall_controller_paused) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocking is still paused"
+          runbook: docs/monitoring.md#floodwallblockingpaused
+      - alert: FloodwallFloodNotBlocked
+        expr: max(floodwall_controller_alerts) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "A flood is being reported and not blocked"
+          runbook: docs/monitoring.md#floodwallfloodnotblocked
+      - alert: FloodwallHookFailing
+        expr: >-
+          max by (hook) (floodwall_hook_backlog) > 0
+          unless sum by (hook) (increase(floodwall_hook_attempts_total{outcome!="failed"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hook {{ $labels.hook }} takes no events"
+          runbook: docs/monitoring.md#floodwallhookfailing
+      - alert: FloodwallHookMissedEvents
+        expr: >-
+          increase(floodwall_hook_lost_events_total[5m]) > 0
+          or sum without (outcome) (increase(floodwall_hook_attempts_total{outcome="rejected"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Hook {{ $labels.hook }} rejected or missed events"
+          runbook: docs/monitoring.md#floodwallhookmissedevents
