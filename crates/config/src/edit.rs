@@ -100,6 +100,8 @@ impl Config {
                 if node.role == Role::Controller {
                     replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text)?;
                     document["customers"] = value(CUSTOMERS_FILE);
+                    let files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
+                    self.secrets().copy(files, &Secrets::of(&bundle))?;
                 }
             }
             replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"))?;

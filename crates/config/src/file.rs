@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, de};
 use toml::Spanned;
 
 use crate::network::networks;
-use crate::{LimitTable, Node};
+use crate::{Hook, LimitTable, Node};
 
 /// The version of this format.
 pub(crate) const VERSION: u32 = 1;
@@ -26,6 +26,8 @@ pub struct File {
     pub policy: Policy,
     #[serde(default, deserialize_with = "exporters")]
     pub exporters: floodwall_model::routers::Settings,
+    #[serde(default, rename = "hook", deserialize_with = "crate::hook::distinct")]
+    pub hooks: Vec<Hook>,
     #[serde(rename = "node")]
     pub(crate) nodes: Vec<Spanned<Node>>,
 }

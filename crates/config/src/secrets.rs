@@ -92,6 +92,10 @@ impl Secrets {
             Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
             Role::Collector | Role::Aggregator => {}
         }
+        self.copy(names, to)
+    }
+
+    pub(crate) fn copy<'a>(&self, names: impl IntoIterator<Item = &'a str>, to: &Self) -> Result<(), Error> {
         names.into_iter().try_for_each(|name| to.write(name, &self.read(name)?))
     }
 
@@ -110,7 +114,8 @@ impl Secrets {
             .join("\n"))
     }
 
-    fn token(&self, name: &str) -> Result<String, Error> {
+    /// The text of a file in the folder, trimmed.
+    pub fn token(&self, name: &str) -> Result<String, Error> {
         match self.read(name)?.trim() {
             "" => Err(Error::in_file(&self.0.join(name), "the token is empty")),
             token => Ok(token.into()),

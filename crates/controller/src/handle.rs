@@ -6,7 +6,7 @@ use std::time::Duration;
 use floodwall_consensus::{Calls, Consensus, Unavailable};
 use floodwall_model::{NodeName, Plan, Plans, Time};
 use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
-use floodwall_rules::{Command, Context, Decider, Refusal, Rule};
+use floodwall_rules::{Command, Context, Decider, Ledger, Refusal, Rule};
 use floodwall_wire::Message;
 use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
@@ -115,6 +115,11 @@ impl Handle {
     pub async fn read<T>(&self, read: impl FnOnce(&Decider, Context<'_>) -> T) -> Result<T, Error> {
         self.0.consensus.barrier().await?;
         Ok(self.decide(|decider, context| read(decider, context)).ok_or(Unavailable::Rejoining)?)
+    }
+
+    /// Looks at the ledger as far as this controller has it: all committed, but perhaps not the latest.
+    pub fn peek<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
+        look(&self.0.state.borrow().ledger)
     }
 
     /// Commits a command through the leader. For a block or a withdrawal, returns the rule.

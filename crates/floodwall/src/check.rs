@@ -50,7 +50,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let source = config.customers_source()?;
         let customers = config.plan_with(&source)?.customers;
         sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
-        (source, customers, config.site_risks())
+        (source, customers, [config.site_risks(), floodwall_hooks::problems(&config)].concat())
     };
     warnings.extend(
         ignored_columns(&source)?.iter().map(|heading| format!("the column {heading:?} is not read")),

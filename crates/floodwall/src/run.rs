@@ -59,6 +59,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Controller => {
             let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
+            floodwall_hooks::start(controller.clone(), config, &monitor)?;
             let api = floodwall_api::Api::new(controller, config.clone());
             serve_http(
                 api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router()),

@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use crate::Progress;
 use crate::policy::Forbidden;
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
@@ -28,8 +29,8 @@ pub enum Command {
     Unsuppress(IpNet),
     /// While paused, floods raise alerts. Rules in force stay as they are, and end as usual.
     Pause(bool),
-    /// The hooks have had every event up to this sequence number.
-    Delivered(u64),
+    /// How far the leader's hooks have got.
+    Delivered(Progress),
     /// Raises the rule set's version above this one, which edges still have from controllers that lost
     /// their disks.
     Outrank(u64),

@@ -1,6 +1,6 @@
 //! What happened: the rules that ended, and the events that hooks have yet to hear.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::Time;
@@ -31,11 +31,26 @@ pub struct Event {
     pub rule: Arc<Rule>,
 }
 
+/// The last event that each hook has had, as sequence numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub hooks: BTreeMap<String, u64>,
+    /// Where a hook that is not named begins.
+    pub others: u64,
+}
+
+impl Progress {
+    pub fn of(&self, hook: &str) -> u64 {
+        self.hooks.get(hook).copied().unwrap_or(self.others)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Journal {
     pub(crate) history: VecDeque<Arc<Rule>>,
     pub(crate) undelivered: VecDeque<Event>,
-    sequence: u64,
+    pub(crate) sequence: u64,
+    pub(crate) progress: Progress,
 }
 
 impl Journal {
@@ -48,7 +63,17 @@ impl Journal {
         }
     }
 
-    pub(crate) fn delivered(&mut self, through: u64) {
+    /// A hook that `news` does not name may be another controller's, so its events are kept for it until
+    /// it has fallen off the end of the queue.
+    pub(crate) fn delivered(&mut self, news: &Progress) {
+        let (gone, progress) = (self.sequence - self.undelivered.len() as u64, &mut self.progress);
+        progress.hooks.retain(|_, through| *through >= gone);
+        for (hook, through) in &news.hooks {
+            let known = progress.hooks.entry(hook.clone()).or_default();
+            *known = (*known).max(*through);
+        }
+        progress.others = progress.others.max(news.others);
+        let through = progress.hooks.values().fold(progress.others, |least, through| least.min(*through));
         let count = self.undelivered.partition_point(|event| event.sequence <= through);
         self.undelivered.drain(..count);
     }

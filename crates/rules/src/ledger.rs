@@ -19,7 +19,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::journal::Journal;
 use crate::{
-    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Refusal, Rule, Unblocked, policy, version,
+    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, Unblocked, policy,
+    version,
 };
 
 /// How many targets' last endings are remembered. Past this the older half go.
@@ -69,7 +70,7 @@ impl Ledger {
                 self.paused = *paused;
                 self.version = version::after_restriction(self.version);
             }
-            Command::Delivered(through) => self.journal.delivered(*through),
+            Command::Delivered(progress) => self.journal.delivered(progress),
             Command::Outrank(other) => self.version = self.version.max(version::after_restriction(*other)),
         }
         Ok(None)
@@ -136,9 +137,20 @@ impl Ledger {
         self.journal.history.iter().rev()
     }
 
-    /// The events after the last [`Command::Delivered`], in order.
-    pub fn undelivered(&self) -> impl ExactSizeIterator<Item = &Event> {
-        self.journal.undelivered.iter()
+    /// The events that are kept, from the one after this sequence number, in order.
+    pub fn events_after(&self, sequence: u64) -> impl ExactSizeIterator<Item = &Event> {
+        let events = &self.journal.undelivered;
+        events.range(events.partition_point(|event| event.sequence <= sequence)..)
+    }
+
+    /// The sequence number of the latest event.
+    pub fn last_event(&self) -> u64 {
+        self.journal.sequence
+    }
+
+    /// How far the hooks are known to have got.
+    pub fn progress(&self) -> &Progress {
+        &self.journal.progress
     }
 
     pub fn is_paused(&self) -> bool {
@@ -165,7 +177,8 @@ impl Ledger {
         self.rules.range(targets).map(|(_, rule)| &**rule)
     }
 
-    pub(crate) fn installed_version(&self) -> u64 {
+    /// The version that every enforcer has had.
+    pub fn installed_version(&self) -> u64 {
         self.installed_version
     }
 

@@ -20,7 +20,7 @@ mod view;
 
 pub use command::{Block, Command, Refusal, Withdrawal};
 pub use decider::{Context, Decider};
-pub use journal::{Event, EventKind};
+pub use journal::{Event, EventKind, Progress};
 pub use ledger::Ledger;
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Origin, Rule, Step, Unblocked};

@@ -48,6 +48,8 @@ pub struct Node {
 /// Dropping it kills its nodes, and prints the ends of their logs if the test is failing.
 pub struct Cluster {
     pub token: String,
+    /// Environment variables for the nodes that are started from now on.
+    pub env: Vec<(&'static str, String)>,
     binary: PathBuf,
     folder: TempDir,
     nodes: Vec<Node>,
@@ -75,8 +77,9 @@ impl Cluster {
             .timeout_global(Some(Duration::from_secs(15)))
             .build()
             .into();
-        let (token, nodes, running) = Default::default();
-        let mut cluster = Self { token, binary: binary.into(), folder, nodes, running, agent, _ports: ports };
+        let (token, env, nodes, running) = Default::default();
+        let mut cluster =
+            Self { token, env, binary: binary.into(), folder, nodes, running, agent, _ports: ports };
         cluster.succeed(&[
             "init",
             &format!("--customers={}", customers.display()),
@@ -133,7 +136,7 @@ impl Cluster {
         let log = OpenOptions::new().create(true).append(true).open(self.log(name)).unwrap();
         let mut command = Command::new(&self.binary);
         command.arg("run").arg(self.dir()).arg(name).env("FLOODWALL_PARENT", std::process::id().to_string());
-        command.stdout(log.try_clone().unwrap()).stderr(log);
+        command.envs(self.env.clone()).stdout(log.try_clone().unwrap()).stderr(log);
         self.running.insert(name.into(), command.spawn().unwrap());
     }
 
@@ -186,7 +189,8 @@ impl Cluster {
         Pid::from_raw(self.running[name].id() as i32)
     }
 
-    fn log(&self, name: &str) -> PathBuf {
+    /// The file that holds what a node has printed.
+    pub fn log(&self, name: &str) -> PathBuf {
         self.dir().join(format!("{name}.log"))
     }
 }

@@ -166,7 +166,7 @@ fn an_alert_lasts_as_long_as_its_flood_and_a_minute_more() {
         rig.flood(VICTIM, Class::Udp);
     }
     rig.pass(60, &Second::quiet());
-    assert_eq!((rig.ledger.alerts().len(), rig.ledger.undelivered().len()), (1, 1));
+    assert_eq!((rig.ledger.alerts().len(), rig.ledger.events_after(0).len()), (1, 1));
     rig.pass(1, &Second::quiet());
     assert_eq!(rig.ledger.alerts().len(), 0);
 }
@@ -191,9 +191,9 @@ fn events_are_numbered_and_kept_until_delivered_and_history_keeps_the_evidence()
     rig.flood(VICTIM, Class::Icmp);
     rig.lasts(&Second::quiet()).unwrap();
     let events =
-        |rig: &Rig| rig.ledger.undelivered().map(|event| (event.sequence, event.kind)).collect::<Vec<_>>();
+        |rig: &Rig| rig.ledger.events_after(0).map(|event| (event.sequence, event.kind)).collect::<Vec<_>>();
     assert_eq!(events(&rig), [(1, EventKind::Start), (2, EventKind::Change), (3, EventKind::End)]);
-    rig.apply(Command::Delivered(2)).unwrap();
+    rig.apply(Command::Delivered(floodwall_rules::Progress { others: 2, ..Default::default() })).unwrap();
     assert_eq!(events(&rig), [(3, EventKind::End)]);
 
     let ended = rig.ledger.history().next().unwrap();

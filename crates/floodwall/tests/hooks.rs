@@ -1,0 +1,255 @@
+//! Hooks on real controllers, heard by a listener and by scripts that the tests set up.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, Mutex};
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use floodwall_testkit::{Cluster, Spec, eventually};
+use serde_json::{Value, json};
+
+const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+/// A webhook's receiver, which answers with whatever status the test has set.
+struct Listener {
+    url: String,
+    heard: Arc<Heard>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+struct Heard {
+    status: AtomicU16,
+    requests: Mutex<Vec<(StatusCode, HeaderMap, Value)>>,
+}
+
+impl Listener {
+    fn answering(status: u16) -> Self {
+        async fn hear(State(heard): State<Arc<Heard>>, headers: HeaderMap, body: String) -> StatusCode {
+            let status = StatusCode::from_u16(heard.status.load(Ordering::SeqCst)).unwrap();
+            heard.requests.lock().unwrap().push((status, headers, serde_json::from_str(&body).unwrap()));
+            status
+        }
+        let heard = Arc::new(Heard { status: status.into(), requests: Mutex::default() });
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let socket = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", socket.local_addr().unwrap());
+        runtime.spawn(
+            axum::serve(socket, axum::Router::new().fallback(hear).with_state(heard.clone())).into_future(),
+        );
+        Self { url, heard, _runtime: runtime }
+    }
+
+    /// The different events that got this status, in the order in which each first came, once there are `count`.
+    fn events(&self, status: u16, count: usize) -> Vec<Value> {
+        eventually(&format!("{count} events answered with {status}"), || {
+            let (mut by_id, mut events) = (BTreeMap::new(), Vec::new());
+            for (_, headers, event) in self.heard.requests.lock().unwrap().iter().filter(|it| it.0 == status)
+            {
+                assert_eq!(event["id"], headers["idempotency-key"].to_str().unwrap());
+                match by_id.insert(event["id"].to_string(), event.clone()) {
+                    Some(earlier) => assert_eq!(&earlier, event, "a repeat differs"),
+                    None => events.push(event.clone()),
+                }
+            }
+            (events.len() >= count).then_some(events)
+        })
+    }
+}
+
+fn init(spec: Spec, hooks: &str) -> Cluster {
+    let cluster = Cluster::init(env!("CARGO_BIN_EXE_floodwall"), spec);
+    let mut config = fs::OpenOptions::new().append(true).open(cluster.dir().join("floodwall.toml")).unwrap();
+    writeln!(config, "\n{hooks}").unwrap();
+    cluster
+}
+
+/// The leader, and another.
+fn roles(cluster: &Cluster) -> (&'static str, &'static str) {
+    let leads = |name: &&str| cluster.get(name, "/api/v1/status").1["leader"] == *name;
+    let leader = eventually("a leader", || CONTROLLERS.into_iter().find(leads));
+    (leader, CONTROLLERS.into_iter().find(|name| *name != leader).unwrap())
+}
+
+/// Makes an operator's rule, and returns its id.
+fn block(cluster: &Cluster, controller: &str, rule: Value) -> String {
+    eventually("the rule to be acknowledged", || {
+        let (status, rule) = cluster.request("POST", controller, "/api/v1/rules", &rule);
+        (status / 100 == 2).then(|| rule["id"].as_str().unwrap().to_owned())
+    })
+}
+
+fn withdraw(cluster: &Cluster, controller: &str, id: &str) {
+    let request = || cluster.request("DELETE", controller, &format!("/api/v1/rules/{id}"), &Value::Null).0;
+    eventually("the withdrawal", || matches!(request(), 200..300 | 404).then_some(()));
+}
+
+fn wait_for_metric(cluster: &Cluster, node: &str, line: &str) {
+    eventually(line, || cluster.get(node, "/metrics").1.as_str()?.lines().any(|it| it == line).then_some(()));
+}
+
+/// The lines of a file that a script writes, once one of them contains `last`.
+fn lines_through(cluster: &Cluster, file: &str, last: &str) -> Vec<String> {
+    eventually(&format!("{last:?} in {file}"), || {
+        let text = fs::read_to_string(cluster.dir().join(file)).ok()?;
+        (text.contains(last) && text.ends_with('\n')).then(|| text.lines().map(String::from).collect())
+    })
+}
+
+#[test]
+fn each_hook_hears_every_event_in_order_across_a_leader_kill_whatever_the_others_do() {
+    let (healthy, failing) = (Listener::answering(200), Listener::answering(503));
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let hooks = format!(
+        "[[hook]]\nname = 'mute'\nurl = 'http://{}'\ntimeout_s = 600\n\
+         [[hook]]\nname = 'failing'\nurl = '{}'\n[[hook]]\nname = 'healthy'\nurl = '{}'",
+        mute.local_addr().unwrap(),
+        failing.url,
+        healthy.url
+    );
+    let mut cluster = init(Spec::default(), &hooks);
+    cluster.start_all();
+    let (leader, survivor) = roles(&cluster);
+    let target = |host| json!({"target": format!("198.18.0.{host}")});
+
+    let mut ids: Vec<_> = (0..10).map(|host| block(&cluster, survivor, target(host))).collect();
+    healthy.events(200, 10);
+    failing.events(503, 1);
+    wait_for_metric(&cluster, survivor, r#"floodwall_hook_backlog{hook="healthy"} 0"#);
+    ids.extend((10..40).map(|host| block(&cluster, survivor, target(host))));
+    cluster.kill(leader);
+    ids.extend((40..50).map(|host| block(&cluster, survivor, target(host))));
+    block(&cluster, survivor, json!({"target": "198.18.0.0", "protocols": ["udp"]}));
+    withdraw(&cluster, survivor, &ids[0]);
+    eventually("the edge to hold every rule while two hooks are stuck", || {
+        (cluster.get("enforcer-0", "/api/v1/filters").1["filters"].as_array()?.len() == 49).then_some(())
+    });
+
+    let events = eventually("the end", || {
+        Some(healthy.events(200, 52)).filter(|all| all[all.len() - 1]["event"] == "rule.end")
+    });
+    let sequences: Vec<_> = events.iter().map(|event| event["sequence"].as_u64().unwrap()).collect();
+    assert_eq!(sequences, (1..=events.len() as u64).collect::<Vec<_>>());
+    let started = events.iter().filter(|event| event["event"] == "rule.start");
+    assert_eq!(started.map(|event| event["rule"]["id"].as_str().unwrap()).collect::<Vec<_>>(), ids);
+    let change = &events[events.len() - 2];
+    assert_eq!((&change["event"], &change["rule"]["protocols"]), (&json!("rule.change"), &json!(["udp"])));
+    let firsts = healthy.heard.requests.lock().unwrap().iter().filter(|it| it.2["sequence"] == 1).count();
+    assert_eq!(firsts, 1, "the new leader went back to where a failing hook was");
+
+    failing.heard.status.store(200, Ordering::SeqCst);
+    assert_eq!(failing.events(200, events.len()), events);
+}
+
+#[test]
+fn an_event_outlives_a_stop_of_every_controller_and_secrets_stay_out_of_the_logs() {
+    let listener = Listener::answering(401);
+    let mut cluster =
+        init(Spec::default(), "[[hook]]\nname = 'noc'\nurl_file = 'noc.url'\ntoken_file = 'noc.token'");
+    assert!(cluster.succeed(&["check"]).contains("noc.url"));
+    fs::write(cluster.dir().join("secrets/noc.url"), format!("{}/hush-path\n", listener.url)).unwrap();
+    fs::write(cluster.dir().join("secrets/noc.token"), "hush-token\n").unwrap();
+    cluster.env.push(("FLOODWALL_LOG", "trace,openraft=info".into()));
+    cluster.start_all();
+    block(&cluster, "controller-0", json!({"target": "198.18.0.1"}));
+    let unauthorised = listener.events(401, 1);
+    assert_eq!(listener.heard.requests.lock().unwrap()[0].1["authorization"], "Bearer hush-token");
+    let logs =
+        |cluster: &Cluster| CONTROLLERS.map(|name| fs::read_to_string(cluster.log(name)).unwrap()).concat();
+    eventually("the failure to be logged", || logs(&cluster).contains("401 Unauthorized").then_some(()));
+
+    CONTROLLERS.iter().for_each(|name| cluster.kill(name));
+    listener.heard.status.store(422, Ordering::SeqCst);
+    cluster.start_all();
+    assert_eq!(listener.events(422, 1), unauthorised);
+    // A rejected event holds up no other.
+    block(&cluster, "controller-0", json!({"target": "198.18.0.2"}));
+    listener.events(422, 2);
+    assert!(!logs(&cluster).contains("hush"));
+}
+
+#[test]
+fn scripts_get_json_or_fastnetmons_arguments_and_users_text_stays_text() {
+    let customer = "$(touch spoilt); `touch spoilt`";
+    let spec = Spec { customers: format!("customer,prefix\n{customer},198.18.0.0/16\n"), ..Spec::default() };
+    let mut cluster = init(
+        spec,
+        r#"
+        [[hook]]
+        name = "json"
+        command = ["/bin/sh", "-c", "[ -e failed-once ] || { touch failed-once; exit 1; }; cat >> json.txt"]
+        [[hook]]
+        name = "hosts"
+        format = "fastnetmon"
+        command = ["/bin/sh", "-c", 'cat >> details.txt; echo "$*" >> hosts.txt; exit 1', "notify"]
+        [[hook]]
+        name = "all"
+        format = "fastnetmon-cidr"
+        command = ["/bin/sh", "-c", 'echo "$*" >> all.txt', "notify"]
+        [[hook]]
+        name = "stuck"
+        timeout_s = 1
+        command = ["/bin/sh", "-c", "sleep 600 & echo $! >> sleepers.txt; wait"]
+        "#,
+    );
+    cluster.start_all();
+    block(&cluster, "controller-0", json!({"target": "198.18.3.0/24", "comment": customer}));
+    let id = block(&cluster, "controller-0", json!({"target": "198.18.0.7"}));
+    withdraw(&cluster, "controller-0", &id);
+
+    let mut calls = lines_through(&cluster, "all.txt", "unban");
+    calls.dedup();
+    assert_eq!(
+        calls,
+        ["198.18.3.0/24 incoming 0 ban", "198.18.0.7 incoming 0 ban", "198.18.0.7 incoming 0 unban"]
+    );
+    let mut host_calls = lines_through(&cluster, "hosts.txt", "unban");
+    host_calls.dedup();
+    assert_eq!(host_calls, calls[1..]);
+    assert_eq!(lines_through(&cluster, "details.txt", customer)[0], "IP: 198.18.0.7");
+    let first: Value = serde_json::from_str(&lines_through(&cluster, "json.txt", "rule.end")[0]).unwrap();
+    assert_eq!((&first["sequence"], &first["rule"]["customer"]), (&json!(1), &json!(customer)));
+    assert!(!cluster.dir().join("spoilt").exists());
+
+    // A timeout kills what the script has started, too. Where nothing reaps orphans, a zombie is left.
+    let sleeper = format!("/proc/{}/cmdline", lines_through(&cluster, "sleepers.txt", "\n")[0]);
+    eventually("the sleeper to die", || fs::read(&sleeper).unwrap_or_default().is_empty().then_some(()));
+}
+
+#[test]
+fn a_flood_that_is_only_reported_reaches_webhooks_as_an_alert_and_bans_nothing() {
+    let listener = Listener::answering(204);
+    let hooks = format!(
+        "[[hook]]\nname = 'noc'\nurl = '{}'\n[[hook]]\nname = 'ban'\nformat = 'fastnetmon'\n\
+         command = ['/bin/sh', '-c', 'echo $1 $4 >> bans.txt', 'notify']",
+        listener.url
+    );
+    let customers = "customer,prefix,alert_only\nacme,198.18.0.0/16,yes\n".into();
+    let mut cluster = init(Spec { customers, ..Spec::default() }, &hooks);
+    cluster.start_all();
+    let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut sequence = 0;
+    eventually("the flood to be reported", || {
+        router.send_to(&flood(sequence), cluster.node("collector-0").flows.as_ref().unwrap()).unwrap();
+        sequence += 1;
+        (!listener.heard.requests.lock().unwrap().is_empty()).then_some(())
+    });
+    let alert = &listener.events(204, 1)[0];
+    assert_eq!((&alert["event"], &alert["rule"]["target"]), (&json!("alert.start"), &json!("198.18.0.7/32")));
+
+    block(&cluster, "controller-0", json!({"target": "198.18.0.9"}));
+    assert_eq!(lines_through(&cluster, "bans.txt", "198.18.0.9")[0], "198.18.0.9 ban");
+}
+
+/// A NetFlow v5 datagram with one record: 100 UDP packets to 198.18.0.7 just now, sampled one in 1,000.
+fn flood(sequence: u32) -> Vec<u8> {
+    let now = floodwall_traffic::wall_clock().0;
+    let (uptime, seconds, nanoseconds) = (now as u32, (now / 1000) as u32, (now % 1000) as u32 * 1_000_000);
+    let header = [5 << 16 | 1, uptime, seconds, nanoseconds, sequence, 1 << 14 | 1000];
+    let record = [0xc000_0201, 0xc612_0007, 0, 0, 100, 10_000, uptime, uptime, 0, 17 << 8, 0, 0];
+    header.into_iter().chain(record).flat_map(u32::to_be_bytes).collect()
+}

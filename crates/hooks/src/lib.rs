@@ -1,0 +1,92 @@
+//! Tells webhooks and scripts when rules and alerts start, change and end.
+//!
+//! A hook that is called where a rule is decided can delay a block, and is forgotten if the leader dies
+//! just then. So events are part of the replicated ledger, in one numbered sequence, beside the number that
+//! each hook has reached. On the leader, a courier for each hook reads on from that number, and the
+//! couriers' positions are committed a few times a second. A new leader starts from the last commit, which
+//! may repeat a few events and skips none.
+//!
+//! Hooks come from the controller's own files and never from a plan, so that the API's token cannot make a
+//! controller run a program.
+
+mod courier;
+mod metrics;
+mod notice;
+mod script;
+mod webhook;
+
+use std::io;
+
+use floodwall_config::{Config, Hook, HookKind};
+use floodwall_controller::Handle;
+use floodwall_node::Monitor;
+use floodwall_rules::Event;
+
+use crate::script::Script;
+use crate::webhook::Webhook;
+
+/// Starts delivering whenever this controller leads. That has a thread and a runtime to itself, so a
+/// stuck hook holds nothing that a rule needs.
+pub fn start(controller: Handle, config: &Config, monitor: &Monitor) -> io::Result<()> {
+    let families = metrics::Families::register(monitor);
+    let couriers = (config.file.hooks.iter())
+        .map(|hook| courier::Courier::new(&hook.name, Receiver::new(hook, config), families.of(&hook.name)))
+        .collect();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let deliver = move || runtime.block_on(courier::run(controller, couriers));
+    std::thread::Builder::new().name("hooks".into()).spawn(deliver).map(drop)
+}
+
+/// What would keep each hook from working, as far as can be seen without calling it.
+pub fn problems(config: &Config) -> Vec<String> {
+    let problem = |hook: &Hook| {
+        let checked = match Receiver::new(hook, config) {
+            Receiver::Webhook(webhook) => webhook.request().map(drop),
+            Receiver::Script(script) => script.check(),
+        };
+        checked.err().map(|failure| format!("hook {:?}: {failure}", hook.name))
+    };
+    config.file.hooks.iter().filter_map(problem).collect()
+}
+
+enum Receiver {
+    Webhook(Webhook),
+    Script(Script),
+}
+
+impl Receiver {
+    fn new(hook: &Hook, config: &Config) -> Self {
+        match &hook.kind {
+            HookKind::Webhook(settings) => {
+                Self::Webhook(Webhook::new(settings.clone(), config.secrets(), hook.timeout))
+            }
+            HookKind::Script(settings) => {
+                Self::Script(Script::new(settings.clone(), config.dir(), hook.timeout))
+            }
+        }
+    }
+
+    fn wants(&self, event: &Event) -> bool {
+        match self {
+            Self::Webhook(_) => true,
+            Self::Script(script) => script.wants(event),
+        }
+    }
+
+    async fn deliver(&self, event: &Event) -> Result<(), Failure> {
+        match self {
+            Self::Webhook(webhook) => webhook.deliver(event).await,
+            Self::Script(script) => script.deliver(event).await,
+        }
+    }
+}
+
+/// Why an attempt did not succeed. The text is logged, so it never holds a URL, a token or a hook's output.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    /// The receiver has the event and objects to it. Repeating it would only hold up the later ones.
+    #[error("{0}")]
+    Rejected(String),
+    #[error("{0}")]
+    Undelivered(String),
+}

@@ -1,0 +1,116 @@
+//! Runs a program for an event. No shell is involved, and users' text reaches it only on standard input.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use floodwall_config::ScriptFormat;
+use floodwall_model::Volume;
+use floodwall_rules::{Event, EventKind};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::{AccessFlags, Pid, access};
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+use crate::Failure;
+use crate::notice::Notice;
+
+/// `EX_DATAERR` of sysexits.h: the script objects to this very event.
+const REJECTION: i32 = 65;
+
+pub(crate) struct Script {
+    settings: floodwall_config::Script,
+    program: PathBuf,
+    dir: PathBuf,
+    timeout: Duration,
+}
+
+impl Script {
+    pub(crate) fn new(settings: floodwall_config::Script, dir: &Path, timeout: Duration) -> Self {
+        Self { program: dir.join(&settings.program), dir: dir.into(), settings, timeout }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Failure> {
+        access(&self.program, AccessFlags::X_OK).map_err(|error| self.cannot_run(error.into()))
+    }
+
+    /// A FastNetMon script usually blackholes what it is given. It must not hear of floods that are to be
+    /// left alone, nor of a whole prefix unless its operator has asked for that.
+    pub(crate) fn wants(&self, event: &Event) -> bool {
+        let is_ban = event.kind != EventKind::Change && !event.rule.is_alert();
+        match self.settings.format {
+            ScriptFormat::Json => true,
+            ScriptFormat::Fastnetmon => is_ban && is_host(event),
+            ScriptFormat::FastnetmonCidr => is_ban,
+        }
+    }
+
+    pub(crate) async fn deliver(&self, event: &Event) -> Result<(), Failure> {
+        let notice = Notice::of(event);
+        let is_json = self.settings.format == ScriptFormat::Json;
+        let (arguments, input) =
+            if is_json { (Vec::new(), notice.json() + "\n") } else { fastnetmon(event, &notice) };
+        let mut child = Command::new(&self.program)
+            .args(self.settings.arguments.iter().chain(&arguments))
+            .envs([("FLOODWALL_EVENT", &notice.event), ("FLOODWALL_EVENT_ID", &notice.id)])
+            .current_dir(&self.dir)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .map_err(|error| self.cannot_run(error))?;
+        let finish = async {
+            if let Some(mut stdin) = child.stdin.take() {
+                // A script need not read its input.
+                let _ = stdin.write_all(input.as_bytes()).await;
+            }
+            child.wait().await
+        };
+        let Ok(status) = tokio::time::timeout(self.timeout, finish).await else {
+            if let Some(group) = child.id() {
+                let _ = killpg(Pid::from_raw(group as i32), Signal::SIGKILL);
+            }
+            return Err(Failure::Undelivered(format!("it was killed after {:?}", self.timeout)));
+        };
+        let status = status.map_err(|error| self.cannot_run(error))?;
+        match status.code() {
+            Some(0) => Ok(()),
+            // FastNetMon never repeats a call, so its scripts' exit codes do not ask for that.
+            Some(code) if code == REJECTION || !is_json => Err(Failure::Rejected(status.to_string())),
+            _ => Err(Failure::Undelivered(status.to_string())),
+        }
+    }
+
+    fn cannot_run(&self, error: std::io::Error) -> Failure {
+        Failure::Undelivered(format!("cannot run {}: {error}", self.program.display()))
+    }
+}
+
+fn is_host(event: &Event) -> bool {
+    let target = event.rule.target();
+    target.prefix_len() == target.max_prefix_len()
+}
+
+/// The arguments and input of FastNetMon's `notify_script`. Only a ban has input.
+fn fastnetmon(event: &Event, Notice { rule, .. }: &Notice) -> (Vec<String>, String) {
+    let target = if is_host(event) { rule.target.addr().to_string() } else { rule.target.to_string() };
+    let Volume { packets, bytes } = event.rule.measured();
+    let arguments =
+        |action: &str| vec![target.clone(), "incoming".into(), packets.to_string(), action.into()];
+    if event.kind == EventKind::End {
+        return (arguments("unban"), String::new());
+    }
+    let protocols: Vec<_> = rule.protocols.iter().map(ToString::to_string).collect();
+    let details = [
+        format!("IP: {target}"),
+        format!("Initial attack power: {packets} packets per second"),
+        "Attack direction: incoming".into(),
+        format!("Attack protocol: {}", protocols.join(",")),
+        format!("Total incoming traffic: {} mbps", bytes / 125_000),
+        format!("Total incoming pps: {packets} packets per second"),
+        format!("Customer: {}", rule.customer.replace(char::is_control, " ")),
+        format!("Rule: {}", rule.id),
+    ];
+    (arguments("ban"), details.join("\n") + "\n")
+}

@@ -1,0 +1,81 @@
+//! Posts an event to a URL.
+
+use std::time::Duration;
+
+use floodwall_config::{HookUrl, Secrets};
+use floodwall_rules::Event;
+use ureq::Agent;
+use ureq::http::{HeaderValue, Request, StatusCode, Uri, header, request};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::Failure;
+use crate::notice::Notice;
+
+/// The answers that object to this very event. Any other failure may be mended at either end.
+const REJECTIONS: [StatusCode; 4] = [
+    StatusCode::BAD_REQUEST,
+    StatusCode::CONFLICT,
+    StatusCode::PAYLOAD_TOO_LARGE,
+    StatusCode::UNPROCESSABLE_ENTITY,
+];
+/// An answer's body is read only so that its connection can be used again.
+const MOST_READ_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Webhook {
+    settings: floodwall_config::Webhook,
+    secrets: Secrets,
+    agent: Agent,
+}
+
+impl Webhook {
+    pub(crate) fn new(settings: floodwall_config::Webhook, secrets: Secrets, timeout: Duration) -> Self {
+        let roots = rustls_native_certs::load_native_certs().certs;
+        let roots: Vec<_> = roots.iter().map(|root| Certificate::from_der(root).to_owned()).collect();
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(&roots))
+            .unversioned_rustls_crypto_provider(floodwall_node::certs::provider())
+            .build();
+        let config = (Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0))
+            .user_agent(concat!("floodwall/", env!("CARGO_PKG_VERSION")))
+            .http_status_as_error(false)
+            .timeout_global(Some(timeout));
+        Self { settings, secrets, agent: config.build().into() }
+    }
+
+    /// Reads the secrets each time, so that they can be replaced without a restart.
+    pub(crate) fn request(&self) -> Result<request::Builder, Failure> {
+        let secret = |file| self.secrets.token(file).map_err(|error| Failure::Undelivered(error.to_string()));
+        let url = match &self.settings.url {
+            HookUrl::Given(url) => url.clone(),
+            HookUrl::InFile(file) => secret(file)?,
+        };
+        let url = (url.parse::<Uri>().ok())
+            .filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
+            .ok_or_else(|| Failure::Undelivered("its URL is not a valid http or https one".into()))?;
+        let request = Request::post(url).header(header::CONTENT_TYPE, "application/json");
+        let Some(file) = &self.settings.token_file else { return Ok(request) };
+        let token = HeaderValue::try_from(format!("Bearer {}", secret(file)?))
+            .map_err(|_| Failure::Undelivered(format!("{file} is not one line of text")))?;
+        Ok(request.header(header::AUTHORIZATION, token))
+    }
+
+    pub(crate) async fn deliver(&self, event: &Event) -> Result<(), Failure> {
+        let notice = Notice::of(event);
+        let request = self.request()?.header("Idempotency-Key", &notice.id).body(notice.json());
+        let agent = self.agent.clone();
+        let post = tokio::task::spawn_blocking(move || {
+            let mut answer = agent.run(request?)?;
+            let _ = answer.body_mut().with_config().limit(MOST_READ_BYTES).read_to_vec();
+            Ok(answer.status())
+        });
+        match post.await.map_err(|panic| Failure::Undelivered(panic.to_string()))? {
+            Ok(status) if status.is_success() => Ok(()),
+            Ok(status) if REJECTIONS.contains(&status) => {
+                Err(Failure::Rejected(format!("it answered {status}")))
+            }
+            Ok(status) => Err(Failure::Undelivered(format!("it answered {status}"))),
+            Err(ureq::Error::BadUri(_)) => Err(Failure::Undelivered("its URL cannot be used".into())),
+            Err(error) => Err(Failure::Undelivered(error.to_string())),
+        }
+    }
+}
