@@ -1,0 +1,34 @@
+# Hooks: where delivery is remembered
+
+**The problem.** A hook that opens a ticket or announces a route must hear every start and every end, whichever
+controller dies. FastNetMon's way, read in its source, is a detached thread for each call, started where the
+ban is decided. It never delays a ban, but a crash or a receiver that is down loses the call, and nothing orders
+a ban before its unban. Nothing here was a question of speed, so the options were argued and not measured.
+
+| option | why not, or why |
+| --- | --- |
+| every controller calls | No failover to get right, but three calls for each event, and existing scripts do not deduplicate. |
+| the leader calls, from a queue in memory | Loses what is queued when the leader dies, which is the case that matters. |
+| one replicated position for all hooks | What the ledger had first. It stays at the slowest hook, so each failover would replay up to 10,000 events to the healthy ones. |
+| a replicated position for each hook | Chosen. It costs up to four small commits a second while events flow, and none when idle. |
+
+The test for it kills the leader with one hook answering, one failing and one mute. It checks that the healthy
+hook is not taken back to the first event, and that the failing one later gets the same events in the same order.
+
+**A read before each call.** The position alone allows a wrong final state: a leader is paused with a ban to
+send, its successor delivers the ban and the unban, and the old leader wakes and bans again. So each call is
+preceded by a read that needs a majority. That costs a round trip for each event. It narrows the gap to a pause
+between that read and the call, and cannot close it, so events carry a sequence number.
+
+**Retrying for ever, in order,** lets one event that a receiver cannot take hold up all the later ones. Giving up
+after some attempts would break at-least-once during any long outage. So the receiver decides: four statuses and
+one exit code mean "this event, no", and all else is retried. FastNetMon ignores exit codes, so its scripts may
+end with any, and for them every exit counts as heard.
+
+**Hooks are not in the plan.** Everything else of this kind is replicated and reloadable. But a plan can be
+uploaded with the API's token, and a command in it would turn that token into a shell on each controller. The
+price is a rolling restart, during which controllers disagree about the hooks. That is why a leader keeps the
+position of a hook that it does not know.
+
+**Prefixes and FastNetMon scripts.** The public ones that were read pass their first argument to a router or a
+mail. Given a /16, a blackholing script would take 65,536 addresses off the network, so wider rules are opt-in.
