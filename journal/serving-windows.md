@@ -52,6 +52,15 @@ reader waited. Waiting bought nothing, as no newer answer existed. In C the prev
 true age, until the load succeeds or fails. It is forgotten when nobody has watched for three seconds, or a
 later visitor would take it for the latest.
 
+## The cache made "complete" go backwards
+
+A client that asked the controllers in turn saw a window complete on one and then open on the next, whose
+cached answer was up to 0.7 s old; `saved` did the same. The tests had only ever asked one controller. Shorter
+lives would only have made it rarer. Now an answer that is not final is served only from a fetch that began
+after the request, and concurrent requests share that fetch. Applied to `latest`, that would put the replicas'
+pauses back into its latency, so no controller calls a period complete until 2 s after its end, and a younger
+one needs no check. An unsaved minute is checked by a cheap question too, since adding one up is not cheap.
+
 ## A silent shard is a 503, and not a partial window
 
 Adding up the other shards would keep a dashboard alive. But the window may already have been shown as

@@ -37,6 +37,8 @@ pub(crate) struct Cache<K, V> {
 struct Slot<V> {
     loaded: Option<(V, Life, Instant)>,
     loading: Option<Shared<BoxFuture<'static, V>>>,
+    /// How many loads have begun.
+    loads: u64,
     read_at: Instant,
 }
 
@@ -46,29 +48,50 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
     }
 
     /// The value for `key`. `load` is given the value that it replaces.
-    pub(crate) async fn get<F>(&self, key: &K, load: impl FnOnce(Option<V>) -> F) -> V
+    pub(crate) async fn get<F>(&self, key: &K, load: impl Fn(Option<V>) -> F) -> V
+    where
+        F: Future<Output = (V, Life)> + Send + 'static,
+    {
+        self.get_checked(key, |_| true, load).await
+    }
+
+    /// The same, but a value that fails `may_reuse` is returned only from a load that began after this call.
+    pub(crate) async fn get_checked<F>(
+        &self,
+        key: &K,
+        may_reuse: impl Fn(&V) -> bool,
+        load: impl Fn(Option<V>) -> F,
+    ) -> V
     where
         F: Future<Output = (V, Life)> + Send + 'static,
     {
         let shared = self.slot(key);
-        let loading = {
-            let mut slot = shared.lock().unwrap();
-            slot.read_at = Instant::now();
-            let held = slot.loaded.clone();
-            let within = |span: fn(Life) -> Duration| {
-                held.clone().filter(|(_, life, at)| at.elapsed() < span(*life)).map(|(value, ..)| value)
+        let begun_before = shared.lock().unwrap().loads;
+        loop {
+            let (loading, number) = {
+                let mut slot = shared.lock().unwrap();
+                slot.read_at = Instant::now();
+                let held = slot.loaded.clone();
+                let within = |span: fn(Life) -> Duration| {
+                    let (value, life, at) = held.clone()?;
+                    (at.elapsed() < span(life) && may_reuse(&value)).then_some(value)
+                };
+                if let Some(value) = within(|life| life.fresh) {
+                    return value;
+                }
+                slot.loads += u64::from(slot.loading.is_none());
+                let previous = held.clone().map(|(value, ..)| value);
+                let loading = slot.loading.get_or_insert_with(|| start(shared.clone(), load(previous)));
+                if let Some(value) = within(|life| life.usable) {
+                    return value;
+                }
+                (loading.clone(), slot.loads)
             };
-            if let Some(value) = within(|life| life.fresh) {
+            let value = loading.await;
+            if number > begun_before || may_reuse(&value) {
                 return value;
             }
-            let previous = held.clone().map(|(value, ..)| value);
-            let loading = slot.loading.get_or_insert_with(|| start(shared.clone(), load(previous)));
-            if let Some(value) = within(|life| life.usable) {
-                return value;
-            }
-            loading.clone()
-        };
-        loading.await
+        }
     }
 
     pub(crate) fn clear(&self) {
@@ -87,7 +110,7 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
             ages.sort();
             ages.iter().take(self.capacity.div_ceil(4)).for_each(|(_, key)| _ = slots.remove(key));
         }
-        let slot = Slot { loaded: None, loading: None, read_at: Instant::now() };
+        let slot = Slot { loaded: None, loading: None, loads: 0, read_at: Instant::now() };
         slots.entry(key.clone()).or_insert(Arc::new(Mutex::new(slot))).clone()
     }
 }

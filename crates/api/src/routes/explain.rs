@@ -97,7 +97,7 @@ pub(super) async fn explain(
         verdict,
         owner: Prefix::new(row, &plan),
         epoch: view.as_ref().map(|view| view.period.epoch()),
-        status: view.as_ref().map(|view| view.status()),
+        status: view.as_ref().map(|view| view.status(facts.now)),
         targets,
         rules: facts.views.into_iter().map(Rule::from).collect(),
     }))

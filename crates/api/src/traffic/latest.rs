@@ -55,7 +55,12 @@ impl<A: Aggregators> Traffic<A> {
                 }
             });
         }
-        self.cached_latest().await
+        match self.cached_latest().await {
+            Ok(view) if !view.cannot_be_outdone(self.now()) => {
+                self.view(view.period).await.map_err(|error| Error::Unavailable(error.to_string()))
+            }
+            latest => latest,
+        }
     }
 
     async fn cached_latest(self: &Arc<Self>) -> Loaded {

@@ -3,6 +3,10 @@
 //! A period is answered only with word from every shard. If a whole shard is silent the answer is
 //! "unavailable" and not "partial": the window may already have been shown as complete, and that shard's
 //! customers would read as zero.
+//!
+//! "Complete" and "saved" are final on every controller once one has said so. A lesser answer is therefore
+//! never served from the cache without asking the replicas again, unless the period ended so recently that
+//! no controller would call it complete yet. That exception is what makes `latest` quick.
 
 mod history;
 mod latest;
@@ -81,7 +85,11 @@ impl<A: Aggregators> Traffic<A> {
                 (view, life)
             }
         };
-        self.views.get(&period, load).await
+        self.views.get_checked(&period, |view| self.may_reuse(view), load).await
+    }
+
+    fn may_reuse(&self, view: &Loaded) -> bool {
+        view.as_ref().ok().is_none_or(|view| view.cannot_be_outdone(self.now()))
     }
 
     async fn load(&self, period: Period, previous: Option<Arc<View>>) -> Loaded {

@@ -6,14 +6,16 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, ShardId};
-use floodwall_wire::query::{Part, Reply, Request, Status};
+use floodwall_wire::query::{Part, Reply, Request, Status, Subject};
 
 use super::{Aggregators, Approach, Merit, Period, Traffic, View};
 use crate::Error;
 
-/// How long the replica that has just answered gets to summarise a window.
-const WINDOW_PATIENCE: Duration = Duration::from_millis(400);
-const MINUTE_PATIENCE: Duration = Duration::from_millis(200);
+/// How long the replica that has just answered gets to send a window or a saved minute.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// An unsaved minute is sixty windows to add up.
+const DRAFT_PATIENCE: Duration = Duration::from_secs(3);
+const REDRAFT_AFTER: Duration = Duration::from_secs(2);
 /// A window that is still filling is summarised no more often than this.
 const REFILL_AFTER: Duration = Duration::from_millis(400);
 
@@ -27,7 +29,7 @@ impl<A: Aggregators> Traffic<A> {
     ) -> Result<Option<Part>, Error> {
         let fetched = match period {
             Period::Window(epoch) => self.window_part(shard, epoch, held).await,
-            Period::Minute(epoch) => self.minute_part(shard, epoch).await,
+            Period::Minute(epoch) => self.minute_part(shard, epoch, held).await,
         };
         let is_final = |part: &Part| match period {
             Period::Window(_) => part.status == Status::Complete,
@@ -69,19 +71,39 @@ impl<A: Aggregators> Traffic<A> {
             Reply::Part(part) => Some((merit(part.status, part.missing.len()), part)),
             _ => None,
         };
-        let approach = Approach::OneFirst { patience: WINDOW_PATIENCE, replica: Some(replica) };
+        let approach = Approach::OneFirst { patience: PATIENCE, replica: Some(replica) };
         Ok(self.replicas.ask(shard, &Request::Window(epoch), approach, judge).await?.map(|(part, _)| part))
     }
 
-    async fn minute_part(&self, shard: ShardId, epoch: Epoch) -> Result<Option<Part>, Error> {
-        let running = self.now() < Period::Minute(epoch).end();
+    /// A saved minute has a point in a series, so a series of one says cheaply who has it saved.
+    async fn minute_part(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        held: Option<&View>,
+    ) -> Result<Option<Part>, Error> {
+        let probe = Request::Series { subject: Subject::Carrier, from: epoch, to: epoch.saturating_add(60) };
         let judge = |reply| match reply {
-            Reply::Part(part) if part.saved || running => Some((Merit::Enough, part)),
-            // Until it is saved even a complete minute may be bettered.
-            Reply::Part(part) => Some((merit(part.status, part.missing.len()).min(Merit::Fair(2)), part)),
+            Reply::Series(points) if points.is_empty() => Some((Merit::Fair(0), false)),
+            Reply::Series(_) => Some((Merit::Enough, true)),
             _ => None,
         };
-        let approach = Approach::OneFirst { patience: MINUTE_PATIENCE, replica: None };
+        let (saved, replica) =
+            self.replicas.ask(shard, &probe, Approach::AllAtOnce, judge).await.unwrap_or(None).unzip();
+        if let Some((view, part)) = held.and_then(|view| Some((view, view.part(shard)?)))
+            && saved == Some(false)
+            && view.counted_ago() < REDRAFT_AFTER
+            && (part.status == Status::Complete || view.period.is_too_young_to_be_final(self.now()))
+        {
+            return Ok(Some(part.clone()));
+        }
+        let judge = |reply| match reply {
+            Reply::Part(part) if part.saved || saved == Some(false) => Some((Merit::Enough, part)),
+            Reply::Part(part) => Some((Merit::Fair(0), part)),
+            _ => None,
+        };
+        let patience = if saved == Some(false) { DRAFT_PATIENCE } else { PATIENCE };
+        let approach = Approach::OneFirst { patience, replica };
         Ok(self.replicas.ask(shard, &Request::Minute(epoch), approach, judge).await?.map(|(part, _)| part))
     }
 }

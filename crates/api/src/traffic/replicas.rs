@@ -24,6 +24,7 @@ use crate::Error;
 const GRACE: Duration = Duration::from_millis(200);
 const SLOW_FOR: Duration = Duration::from_secs(3);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+const GIVE_UP_ON_MINUTES_AFTER: Duration = Duration::from_secs(6);
 
 /// A controller's view of the aggregators.
 pub trait Aggregators: Send + Sync + 'static {
@@ -77,8 +78,10 @@ impl<A: Aggregators> Replicas<A> {
         let mut silent: Vec<_> =
             self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
         let mut heard = Heard { best: None, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
+        let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
+        let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
         let ask = |name: NodeName| async {
-            (self.aggregators.ask(&name, request.clone(), GIVE_UP_AFTER).await, name)
+            (self.aggregators.ask(&name, request.clone(), give_up_after).await, name)
         };
         let (mut asked, mut unasked) = (FuturesUnordered::new(), silent.clone());
         let mut next = None;

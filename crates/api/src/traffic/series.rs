@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Missing};
+use floodwall_model::{Count, Epoch, Missing, Time};
 use floodwall_sketch::By;
 use floodwall_wire::query::Status;
 use futures_util::{StreamExt, stream};
@@ -50,12 +50,12 @@ impl Point {
         Self { epoch, status: None, missing: Vec::new(), count: None, rows: None }
     }
 
-    async fn of(view: &View, breakdown: &Breakdown) -> Self {
+    async fn of(view: &View, breakdown: &Breakdown, now: Time) -> Self {
         // Rows by host leave out the light ones, but rows by protocol hold everything.
         let whole =
             view.work_out(&Breakdown { by: By::Protocol, limit: usize::MAX, ..breakdown.clone() }).await;
         let rows = view.work_out(breakdown).await.json.clone();
-        let (status, missing) = (Some(view.status()), view.missing());
+        let (status, missing) = (Some(view.status(now)), view.missing());
         Self { epoch: view.period.epoch(), status, missing, count: Some(whole.sum), rows: Some(rows) }
     }
 }
@@ -73,7 +73,7 @@ impl<A: Aggregators> Traffic<A> {
             async move {
                 let view = traffic.view(period).await;
                 let point = match &view {
-                    Ok(view) => Point::of(view, &breakdown).await,
+                    Ok(view) => Point::of(view, &breakdown, traffic.now()).await,
                     Err(_) => Point::gap(epoch),
                 };
                 // What has stayed unsettled for long is unlikely to change soon.

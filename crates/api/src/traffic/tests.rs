@@ -23,7 +23,7 @@ const SUMMARY_MS: u64 = 80;
 #[derive(Clone, Default)]
 struct Script {
     replies: Arc<Mutex<BTreeMap<String, Reply>>>,
-    /// The replicas that were asked for a window's summary, in order.
+    /// The replicas that were asked for a summary, in order.
     summarised: Arc<Mutex<Vec<String>>>,
 }
 
@@ -58,7 +58,7 @@ impl Aggregators for Script {
     }
 
     async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
-        let is_costly = matches!(request, Request::Window(_));
+        let is_costly = matches!(request, Request::Window(_) | Request::Minute(_));
         self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
         let reply = self.replies.lock().unwrap().get(replica).cloned();
         let work = Duration::from_millis(if is_costly { SUMMARY_MS } else { 1 });
@@ -74,6 +74,10 @@ impl Aggregators for Script {
             ) => {
                 let total = Summary::decode(&summary).unwrap().total();
                 Reply::Standing(Standing { status, missing, revised, shards, total })
+            }
+            (Request::Series { from: epoch, .. }, Some(Reply::Part(Part { saved, status, shards, .. }))) => {
+                let point = query::Point { epoch, status, shards, by_protocol: Default::default() };
+                Reply::Series(saved.then_some(point).into_iter().collect())
             }
             (_, Some(reply)) => reply,
         }
@@ -156,7 +160,10 @@ async fn a_paused_replica_delays_one_question_and_not_the_next() {
         script.replies.lock().unwrap().remove(paused);
         for (epoch, most_ms) in [(6000, 250), (6001, 5)] {
             let asked = Instant::now();
-            assert_eq!(traffic.view(Period::Window(epoch)).await.unwrap().status(), Status::Partial);
+            assert_eq!(
+                traffic.view(Period::Window(epoch)).await.unwrap().status(traffic.now()),
+                Status::Partial
+            );
             assert!(
                 asked.elapsed() <= Duration::from_millis(most_ms + SUMMARY_MS),
                 "{paused}: {:?}",
@@ -285,4 +292,39 @@ async fn the_latest_second_is_served_at_once_while_a_shard_stalls_and_refused_on
     assert!(traffic.latest().await.is_ok() && asked.elapsed().is_zero());
     sleep(Duration::from_secs(1)).await;
     assert!(matches!(traffic.latest().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_one_controller_has_said_complete_or_saved_another_says_no_less() {
+    for (period, field, said) in [(WINDOW, "status", json!("complete")), (MINUTE, "saved", json!(true))] {
+        let (script, first) = healthy();
+        let second = Traffic::new(script.clone());
+        script.set("0a 0b 0c", Reply::Part(part(0, Status::Open, 10)));
+        script.set("1a 1b 1c", Reply::Part(Part { saved: true, ..part(1, Status::Complete, 20) }));
+        let read = async |traffic: &Arc<Traffic<Script>>, latest| {
+            let view = if latest { traffic.latest().await } else { traffic.view(period).await }.unwrap();
+            json!(view.report(view.rows(&by_customer()).await.json.clone(), traffic.now()))[field].clone()
+        };
+        assert_ne!(read(&first, false).await, said);
+        assert_ne!(read(&second, period == WINDOW).await, said);
+        script.set("0c", Reply::Part(Part { saved: true, ..part(0, Status::Complete, 10) }));
+        assert_eq!(read(&first, false).await, said);
+        assert_eq!(read(&second, period == WINDOW).await, said);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_may_be_served_unchecked_is_not_yet_shown_as_complete() {
+    let traffic = healthy().1;
+    assert_eq!(report(&traffic, Period::Window(NOW - 2)).await.unwrap()["status"], "open");
+    assert_eq!(report(&traffic, Period::Window(NOW - 3)).await.unwrap()["status"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn polling_an_unsaved_minute_has_one_replica_add_it_up_once() {
+    let (script, traffic) = healthy();
+    for _ in 0..10 {
+        assert!(!traffic.view(MINUTE).await.unwrap().cannot_be_outdone(traffic.now()));
+    }
+    assert_eq!(*script.summarised.lock().unwrap(), ["0a", "1a"]);
 }

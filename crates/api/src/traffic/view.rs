@@ -21,6 +21,10 @@ use crate::cache::{Cache, Life};
 
 /// Past this age an answer is flagged as stale.
 const STALE_AFTER_MS: i64 = 5000;
+/// No period is shown as complete or saved sooner than this after its end.
+const COMPLETE_FROM_MS: i64 = 2000;
+/// How far two controllers' true times may differ.
+const CLOCK_DOUBT_MS: i64 = 200;
 /// How many different breakdowns of one view are kept.
 const BREAKDOWNS: usize = 32;
 
@@ -34,6 +38,10 @@ impl Period {
     pub fn epoch(self) -> Epoch {
         let (Self::Window(epoch) | Self::Minute(epoch)) = self;
         epoch
+    }
+
+    pub(super) fn is_too_young_to_be_final(self, now: Time) -> bool {
+        now.ms_since(self.end()) < COMPLETE_FROM_MS - CLOCK_DOUBT_MS
     }
 
     pub(super) fn end(self) -> Time {
@@ -175,8 +183,22 @@ impl View {
         self.counts.made_at.elapsed()
     }
 
-    pub fn status(&self) -> Status {
-        combined(self.parts.iter().map(|part| part.as_ref().map_or(Status::Partial, |part| part.status)))
+    pub fn status(&self, now: Time) -> Status {
+        match combined(
+            self.parts.iter().map(|part| part.as_ref().map_or(Status::Partial, |part| part.status)),
+        ) {
+            Status::Complete if now.ms_since(self.period.end()) < COMPLETE_FROM_MS => Status::Open,
+            status => status,
+        }
+    }
+
+    /// Whether no controller can have given a more final answer than this one.
+    pub(super) fn cannot_be_outdone(&self, now: Time) -> bool {
+        self.period.is_too_young_to_be_final(now)
+            || match self.period {
+                Period::Window(_) => self.status(now) == Status::Complete,
+                Period::Minute(_) => self.is_saved(now),
+            }
     }
 
     pub fn missing(&self) -> Vec<Missing> {
@@ -190,8 +212,9 @@ impl View {
         self.parts.iter().enumerate().flat_map(of_shard).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    pub(super) fn is_saved(&self) -> bool {
-        self.parts.iter().all(|part| part.as_ref().is_some_and(|part| part.saved))
+    fn is_saved(&self, now: Time) -> bool {
+        now.ms_since(self.period.end()) >= COMPLETE_FROM_MS
+            && self.parts.iter().all(|part| part.as_ref().is_some_and(|part| part.saved))
     }
 
     pub fn report(&self, rows: Arc<RawValue>, now: Time) -> Report {
@@ -200,10 +223,10 @@ impl View {
         let age_ms = now.ms_since(self.period.end()).max(0);
         Report {
             epoch: self.period.epoch(),
-            status: self.status(),
+            status: self.status(now),
             missing: self.missing(),
             revised: any(|part| part.revised),
-            saved: is_minute.then(|| self.is_saved()),
+            saved: is_minute.then(|| self.is_saved(now)),
             superseded: is_minute.then(|| any(|part| part.superseded)),
             stale: age_ms > STALE_AFTER_MS,
             age_ms,
