@@ -265,7 +265,7 @@ impl Clock {
         let waited = now - settling.since;
         let pinned = self.runs && (settling.ticked || !self.whole_seconds);
         let calm = now - settling.fell_at >= CALM && !settling.suspect;
-        if waited >= LONGEST_SETTLING || (calm && (pinned || waited >= LONGEST_TICK)) {
+        if waited >= LONGEST_SETTLING || (calm && (pinned || (!self.runs && waited >= LONGEST_TICK))) {
             self.settling = None;
         }
     }
@@ -286,7 +286,9 @@ impl Clock {
             if let Some(settling) = &mut self.settling {
                 // A tick in a backlog, which comes at once or too soon after the last, pins nothing.
                 let too_soon = settling.last_tick.is_some_and(|last| arrived - last < SECOND - CALM);
-                settling.ticked = arrived - settling.since >= CALM && !too_soon;
+                // Nor does one that fell somewhere in a silence, as before a lagging router's first records.
+                let unseen = arrived - self.newest_arrived > STEP;
+                settling.ticked = arrived - settling.since >= CALM && !too_soon && !unseen;
                 settling.last_tick = Some(arrived);
             }
         }
@@ -378,9 +380,10 @@ impl Clock {
 
     /// Since when records have been placed away from their true times, if a step is still being slewed.
     fn misplaced(&self, now: Ms) -> Option<Span> {
-        let era = self.previous.filter(|era| self.slewing.from - era.ended <= ORDERLY)?;
-        (!self.is_settling() && self.slewing.to - now > CREEP * SLEW_RATIO)
-            .then(|| Span::between(era.ended, now))
+        let step = self.previous.map(|era| era.ended).filter(|ended| self.slewing.from - ended <= ORDERLY);
+        // Without a step, a coarse estimate has become a fine one, and fine windows are now expected.
+        let since = step.or((self.slack <= STEP).then_some(self.slewing.from))?;
+        (!self.is_settling() && self.slewing.to - now > CREEP * SLEW_RATIO).then(|| Span::between(since, now))
     }
 
     fn begin_era(&mut self, offset: Ms, slack: Ms, now: Ms) {

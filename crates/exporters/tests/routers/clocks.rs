@@ -41,6 +41,18 @@ fn a_new_routers_windows_are_partial_but_its_records_are_placed_rightly_and_soon
 }
 
 #[test]
+fn a_tick_in_the_silence_before_a_lagging_routers_first_records_does_not_fix_its_clock() {
+    for phase in (0..1000).step_by(50) {
+        let mut rig =
+            Rig::with(Format::Ipfix, |router| (router.wall, router.lag) = (router.wall + phase, 700));
+        rig.run_to(440).router().sending = false;
+        rig.run_to(1_130).router().sending = true;
+        rig.run_to(15_000).assert_sound();
+        rig.assert_undisturbed(6..12);
+    }
+}
+
+#[test]
 fn jitter_does_not_move_records_because_the_quickest_datagrams_set_the_clock() {
     for format in FORMATS {
         let mut rig = Rig::with(format, |router| router.period = 5);
