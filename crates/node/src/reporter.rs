@@ -104,6 +104,7 @@ impl Reporter {
     fn ping(&self) -> Message {
         let sent = self.clock.instant().0;
         let believed = sent.saturating_add(self.clock.offset_us());
-        Message::ToController(ToController::Ping(Ping { sent, wall: self.clock.wall_us(), believed }))
+        let ping = Ping { sent, wall: self.clock.wall_us(), believed, synced: self.clock.is_synced() };
+        Message::ToController(ToController::Ping(ping))
     }
 }

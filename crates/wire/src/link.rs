@@ -35,6 +35,8 @@ pub struct Ping {
     pub wall: i64,
     /// What the sender takes true time to be.
     pub believed: i64,
+    /// It has that from the controllers, and not just from its wall clock.
+    pub synced: bool,
 }
 
 /// Times are microseconds.

@@ -5,7 +5,8 @@
 //! pongs pass it on to a controller that has restarted since.
 //!
 //! If no running controller has ever heard the missing one, the other nodes break the tie. Each one's first
-//! ping tells what it believed before this controller could sway it.
+//! ping tells what it believed before this controller could sway it. Beliefs outlive their connections, or a
+//! controller that is cut off would change its mind, and those of nodes that have had true time come first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +28,15 @@ pub(crate) struct Council {
     me: NodeName,
     started: Instant,
     others: BTreeMap<NodeName, Voter>,
-    beliefs: BTreeMap<NodeName, i64>,
+    beliefs: BTreeMap<NodeName, Belief>,
+}
+
+struct Belief {
+    /// `None` for a controller that had no true time yet.
+    offset: Option<i64>,
+    synced: bool,
+    /// The node has not disconnected since.
+    current: bool,
 }
 
 #[derive(Default)]
@@ -49,15 +58,32 @@ impl Council {
 
     /// Takes in a ping from a node that is not a controller.
     pub(crate) fn handle_ping(&mut self, from: &NodeName, ping: &Ping, now: Instant) {
-        self.beliefs.entry(from.clone()).or_insert(ping.believed.saturating_sub(now.0));
+        self.note_belief(from, Some(ping.believed), ping.synced, now);
     }
 
     pub(crate) fn handle_down(&mut self, node: &NodeName) {
-        self.beliefs.remove(node);
+        self.beliefs.get_mut(node).into_iter().for_each(|belief| belief.current = false);
+    }
+
+    fn note_belief(&mut self, from: &NodeName, time: Option<i64>, synced: bool, now: Instant) {
+        if self.beliefs.get(from).is_none_or(|old| !old.current && synced >= old.synced) {
+            let offset = time.map(|time| time.saturating_sub(now.0));
+            self.beliefs.insert(from.clone(), Belief { offset, synced, current: true });
+        }
+    }
+
+    /// The median of what the other nodes believe.
+    fn belief(&self) -> Option<i64> {
+        let of = |synced: bool| {
+            let beliefs = self.beliefs.values().filter(|belief| belief.synced == synced);
+            middles(beliefs.filter_map(|belief| belief.offset).collect())
+        };
+        of(true).or_else(|| of(false)).map(|(low, _)| low)
     }
 
     /// Takes in another controller's pong, and says whether it should be pinged again soon.
     pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
+        self.note_belief(from, pong.true_time, pong.true_time.is_some(), now);
         let Some(teller) = self.others.get_mut(from) else { return false };
         let unsettled = teller.gauge.handle_pong(pong.ping_sent, pong.wall, now);
         let Some(reading) = teller.gauge.reading().filter(|_| !unsettled) else { return true };
@@ -93,13 +119,12 @@ impl Council {
         if votes.len() < seats && now - self.started < PATIENCE {
             return None;
         }
-        let belief = || middles(self.beliefs.values().copied().collect()).map(|(low, _)| low);
         if votes.len() * 2 <= seats {
-            return belief();
+            return self.belief();
         }
         let (low, high) = middles(votes)?;
         let nearer_high =
             |belief: i64| belief.abs_diff(high).saturating_add(BELIEF_ERROR_US) < belief.abs_diff(low);
-        Some(if low != high && belief().is_some_and(nearer_high) { high } else { low })
+        Some(if low != high && self.belief().is_some_and(nearer_high) { high } else { low })
     }
 }

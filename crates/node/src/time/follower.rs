@@ -27,7 +27,7 @@ impl Follower {
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
-        self.gauges.remove(controller);
+        self.gauges.get_mut(controller).into_iter().for_each(Gauge::handle_down);
     }
 
     /// True time's offset. Between two middle values, the one nearer to `current` wins.

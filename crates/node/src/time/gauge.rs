@@ -5,6 +5,9 @@
 //! intervals. That pairs the quickest trip out with the quickest trip back, even from different pings, and
 //! a delayed ping, whose interval is wide, changes nothing. An interval that misses the intersection
 //! proves that a clock has stepped, and the older ones are dropped.
+//!
+//! Congestion can outlast the recent intervals, and is seldom the same both ways. So an earlier intersection
+//! stays in force for as long as it is much narrower than the present one, and agrees with it.
 
 use std::collections::VecDeque;
 
@@ -19,11 +22,15 @@ const MAX_ROUND_TRIP_US: i64 = 1_000_000;
 /// The estimate is fit for use with an interval this narrow, or with this many round trips.
 const SETTLED_WIDTH_US: i64 = 2000;
 const SETTLED_SAMPLES: usize = 4;
+/// An intersection that is wider by this much than an earlier one shows congestion.
+const CONGESTED_US: i64 = 20_000;
 
 #[derive(Default)]
 pub(super) struct Gauge {
     /// Newest first.
     samples: VecDeque<Sample>,
+    /// The intersection behind the last estimate.
+    best: Option<Sample>,
     settled: Option<Reading>,
 }
 
@@ -32,6 +39,20 @@ struct Sample {
     at: Instant,
     low: i64,
     high: i64,
+}
+
+impl Sample {
+    /// What this and an older interval allow together, if they agree.
+    fn narrowed_by(self, older: Self) -> Option<Self> {
+        let drift = (self.at.0 - older.at.0) / DRIFT_DIVISOR;
+        let low = self.low.max(older.low.saturating_sub(drift));
+        let high = self.high.min(older.high.saturating_add(drift));
+        (low <= high).then_some(Self { low, high, ..self })
+    }
+
+    fn width(self) -> i64 {
+        self.high - self.low
+    }
 }
 
 /// A remote clock's offset, and when it was measured.
@@ -47,25 +68,28 @@ impl Gauge {
         if !(0..=MAX_ROUND_TRIP_US).contains(&now.0.saturating_sub(sent)) {
             return true;
         }
-        let (mut low, mut high) = (remote.saturating_sub(now.0), remote.saturating_sub(sent));
-        self.samples.push_front(Sample { at: now, low, high });
+        let mut all =
+            Sample { at: now, low: remote.saturating_sub(now.0), high: remote.saturating_sub(sent) };
+        self.samples.push_front(all);
         let mut agreeing = 0;
         for sample in self.samples.iter().take(SAMPLES) {
-            let drift = (now.0 - sample.at.0) / DRIFT_DIVISOR;
-            let both =
-                (low.max(sample.low.saturating_sub(drift)), high.min(sample.high.saturating_add(drift)));
-            if both.0 > both.1 {
-                break;
-            }
-            (low, high) = both;
-            agreeing += 1;
+            let Some(both) = all.narrowed_by(*sample) else { break };
+            (all, agreeing) = (both, agreeing + 1);
         }
         self.samples.truncate(agreeing);
-        let settled = high - low <= SETTLED_WIDTH_US || agreeing >= SETTLED_SAMPLES;
+        let settled = all.width() <= SETTLED_WIDTH_US || agreeing >= SETTLED_SAMPLES;
+        self.best = self.best.and_then(|best| all.narrowed_by(best));
         if settled {
-            self.settled = Some(Reading { offset: low.midpoint(high), at: now });
+            let best = self.best.filter(|best| best.width() + CONGESTED_US < all.width()).unwrap_or(all);
+            self.best = Some(best);
+            self.settled = Some(Reading { offset: best.low.midpoint(best.high), at: now });
         }
         !settled
+    }
+
+    /// Gives no estimate until there are new round trips. What the old ones proved still narrows those.
+    pub(super) fn handle_down(&mut self) {
+        *self = Self { best: self.best, ..Self::default() };
     }
 
     /// The last estimate that was fit for use.
@@ -98,6 +122,16 @@ mod tests {
         let mut gauge = Gauge::default();
         assert_eq!(trip(&mut gauge, 0, 1, 1, 7000), Some(7000));
         assert_eq!(trip(&mut gauge, 500, 1, 1, -90_000), Some(-90_000));
+    }
+
+    #[test]
+    fn a_minute_of_congestion_in_one_direction_does_not_move_the_estimate() {
+        let mut gauge = Gauge::default();
+        trip(&mut gauge, 0, 1, 1, 7000);
+        for ping in 1..120 {
+            let offset = trip(&mut gauge, ping * 500, 300, 20, 7000).unwrap();
+            assert!((6995..=7005).contains(&offset), "{offset} after {ping} pings");
+        }
     }
 
     #[test]

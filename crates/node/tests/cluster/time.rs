@@ -83,6 +83,19 @@ async fn with_one_controller_never_started_the_other_nodes_outvote_a_bad_clock()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_broken_tie_stays_broken_when_the_other_nodes_are_gone() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", -HOUR_MS)]);
+    cluster.start(&[&["ctl-a", "ctl-b"], &EDGES[..]].concat());
+    wait_ms(1500).await;
+    EDGES.iter().for_each(|name| cluster.crash(name));
+    wait_ms(1500).await;
+    cluster.assert_time(0, 2);
+    cluster.start(&["ctl-a"]);
+    wait_ms(1500).await;
+    cluster.assert_time(0, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_controller_that_restarts_alone_with_a_bad_clock_takes_the_nodes_time() {
     let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", HOUR_MS), ("edge-1", 300), ("edge-2", 300)]);
     cluster.start_all();
