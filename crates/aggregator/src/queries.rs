@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use floodwall_archive::Draft;
 use floodwall_model::{Epoch, Missing, MissingKind, Time};
-use floodwall_wire::query::{Part, Reply, Standing};
+use floodwall_wire::query::{Part, Reply, Standing, Status};
 
+use crate::window::Lack;
 use crate::{Now, Output, Replica, minute_of};
 
 /// The least time between two drafts of one minute.
@@ -44,7 +45,11 @@ impl Replica {
             self.windows.open(epoch, now);
         }
         self.judge(epoch..=epoch, now);
-        if let Some(standing) = self.standing_of(epoch) {
+        if let Some(mut standing) = self.standing_of(epoch) {
+            standing.status = self.windows.ledgers[&epoch].shown_status(now.instant);
+            if standing.status == Status::Partial && standing.missing.is_empty() {
+                standing.missing.push(Lack::Alone.describe(&self.streams, self.shard));
+            }
             return Reply::Standing(standing);
         }
         let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();

@@ -424,7 +424,9 @@ impl Replica {
             let steady = now.instant - window.changed_at.max(window.ends_at) >= STEADY;
             (*epoch, steady.then(|| window.standing()))
         });
-        let beat = Beat { caught_up: self.is_caught_up(), silent, windows: windows.collect() };
+        let complete = self.windows.ledgers.iter().filter(|(_, window)| window.status == Status::Complete);
+        let complete = complete.map(|(epoch, _)| *epoch..epoch + 1).collect();
+        let beat = Beat { caught_up: self.is_caught_up(), silent, windows: windows.collect(), complete };
         self.tell_siblings(&Exchange::Beat(beat));
     }
 

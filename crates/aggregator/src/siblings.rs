@@ -110,6 +110,9 @@ impl Siblings {
             }
             self.progress = Progress::Copying(held.keys().copied().collect());
         }
+        for epochs in beat.complete {
+            windows.ledgers.range_mut(epochs).for_each(|(_, window)| window.seconded = true);
+        }
         let sibling =
             Sibling { heard_at: now.instant, caught_up: beat.caught_up, silent: beat.silent, windows: held };
         self.members.insert(from.clone(), Some(sibling));

@@ -93,6 +93,8 @@ pub(crate) struct Window {
     pub(crate) detected: Count,
     pub(crate) status: Status,
     pub(crate) revised: bool,
+    /// Another replica has had it complete.
+    pub(crate) seconded: bool,
     pub(crate) lacks: Vec<Lack>,
     /// When its counts, closes or status last changed.
     pub(crate) changed_at: Instant,
@@ -112,6 +114,7 @@ impl Window {
             detected: Count::ZERO,
             status: Status::Open,
             revised: false,
+            seconded: false,
             lacks: Vec::new(),
             changed_at: now,
             version: 0,
@@ -154,6 +157,15 @@ impl Window {
             accounted: self.accounted,
             packets: self.total.packets,
             records: self.total.records,
+        }
+    }
+
+    /// The status to show. "Complete" is final, so it is said only of what outlives this replica.
+    pub(crate) fn shown_status(&self, now: Instant) -> Status {
+        match self.status {
+            Status::Complete if !self.seconded && now - self.ends_at < GRACE => Status::Open,
+            Status::Complete if !self.seconded => Status::Partial,
+            status => status,
         }
     }
 

@@ -226,7 +226,7 @@ impl Windows {
         window.total = total;
         window.revised = copy.revised || was_complete;
         if copy.complete {
-            window.status = Status::Complete;
+            (window.status, window.seconded) = (Status::Complete, true);
         }
         if window.status != Status::Open {
             self.live.settle(epoch);

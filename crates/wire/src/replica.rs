@@ -31,6 +31,8 @@ pub struct Beat {
     pub silent: Vec<NodeName>,
     /// Every window that it holds, with a standing for those that have stopped changing.
     pub windows: Vec<(Epoch, Option<Standing>)>,
+    /// Those that are complete.
+    pub complete: RangeSet<Epoch>,
 }
 
 /// How much of a window a replica has. The greater is the better copy.

@@ -53,6 +53,22 @@ async fn lost_deltas_make_a_window_partial_until_they_are_resent_and_then_count_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_window_that_only_one_replica_has_whole_is_not_called_complete() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].reaches = vec!["a"];
+    shard.run(1.5).await;
+    for other in ["b", "c"] {
+        shard.world.cut("a", other);
+    }
+    shard.run(3.5).await;
+    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Shard, "0")]);
+    shard.world.heal();
+    shard.run(3.0).await;
+    assert_complete(&mut shard, "a", epoch..epoch + 1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dead_collector_is_named_in_exactly_the_windows_that_it_did_not_close() {
     let mut shard = Shard::start().await;
     let died = shard.epoch();
