@@ -174,6 +174,7 @@ async fn show(
     let view = view?;
     let rows = view.rows(&Breakdown { by, protocol, scope: Scope::All, limit: usize::MAX }).await;
     let report = view.report(rows.json.clone(), api.traffic.now());
+    tracing::debug!(report.epoch, ?report.status, ?report.total, ?report.missing, "answer");
     let counts = targets.iter().map(|target| Ok((*target, view.count(*target, protocol)?)));
     Ok(Shown {
         epoch: report.epoch,

@@ -8,7 +8,7 @@ use floodwall_collector::memory::MemorySocket;
 use floodwall_controller::{Files, Handle};
 use floodwall_model::{Member, NodeName, Role, Time};
 use floodwall_node::memory::World;
-use floodwall_node::{Env, Monitor};
+use floodwall_node::{Clock, Env, Monitor};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -37,6 +37,9 @@ enum Port {
 
 struct Process {
     monitor: Monitor,
+    clock: Clock,
+    /// How far its idea of true time was off when that was last logged.
+    clock_error_ms: i64,
     port: Arc<OnceLock<Port>>,
     exited_at: Arc<OnceLock<Time>>,
     /// The role, and the requests that it is serving. They end when this is dropped.
@@ -86,7 +89,14 @@ impl Cluster {
         let _node = tracing::error_span!("node", %name).entered();
         let env = self.world.env(name);
         let (port, exited_at, tasks) = Default::default();
-        let mut process = Process { monitor: env.monitor.clone(), port, exited_at, tasks };
+        let mut process = Process {
+            monitor: env.monitor.clone(),
+            clock: env.clock.clone(),
+            clock_error_ms: 0,
+            port,
+            exited_at,
+            tasks,
+        };
         let role = serve(env, self.files.clone(), process.port.clone());
         let (world, log, exited_at) = (self.world.clone(), self.log.clone(), process.exited_at.clone());
         let node = name.clone();
@@ -132,9 +142,17 @@ impl Cluster {
         }
     }
 
-    /// Notes which nodes are not ready, and restarts those that stopped by themselves.
+    /// Notes which nodes have the wrong time or are not ready, and restarts those that stopped by themselves.
     pub(crate) fn observe(&mut self) {
         let now = self.world.now();
+        for (name, process) in self.running.iter_mut().filter(|(_, process)| process.clock.is_synced()) {
+            let error_ms = process.clock.now().ms_since(now);
+            if error_ms.abs_diff(process.clock_error_ms) > 15 {
+                tracing::info!("{name} has true time wrong by {error_ms} ms");
+                process.clock_error_ms = error_ms;
+                self.log.lock().clock_errors.push((now, name.clone(), error_ms));
+            }
+        }
         let is_due =
             |process: &Process| process.exited_at.get().is_some_and(|at| now.ms_since(*at) > RESTART_MS);
         for name in self.names(|member| self.running.get(&member.name).is_some_and(is_due)) {

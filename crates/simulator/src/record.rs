@@ -87,6 +87,8 @@ pub(crate) struct Record {
     pub(crate) unready: BTreeMap<NodeName, Vec<Span>>,
     /// Nodes that stopped by themselves, and why.
     pub(crate) exits: Vec<(Time, NodeName, String)>,
+    /// By how many milliseconds a node had true time wrong, whenever that changed.
+    pub(crate) clock_errors: Vec<(Time, NodeName, i64)>,
     /// Each change at each edge.
     pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
     /// The rules in force, in the order of the answers. An operator's new rule is in `blocks` first.

@@ -49,6 +49,7 @@ pub(crate) fn all(script: &Script, record: &Record) -> Outcome {
     record.faults.iter().for_each(|(_, fault)| outcome.count(fault.name()));
     outcome.counters.insert("simulated seconds", (record.end.ms_since(script.boot) / 1000) as u64);
     nodes_recover(script, record, &mut outcome);
+    time_is_true(record, &mut outcome);
     p1_blocks::check(script, record, &mut outcome);
     p2_counts::check(script, record, &mut outcome);
     p3_rules::check(script, record, &mut outcome);
@@ -71,6 +72,14 @@ fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
             format!("{name} at {}: {why}", seconds(*at))
         });
     }
+}
+
+/// Only one controller's clock is ever wrong, so it must not be followed.
+fn time_is_true(record: &Record, outcome: &mut Outcome) {
+    let wrong = record.clock_errors.iter().find(|(.., error_ms)| error_ms.abs() > 1000);
+    outcome.require("one wrong controller does not move true time", wrong.is_none(), || {
+        format!("{:?}", wrong.map(|(at, name, error_ms)| (seconds(*at), name, error_ms)))
+    });
 }
 
 fn fingerprint(record: &Record) -> u64 {

@@ -101,7 +101,11 @@ fn is_undisturbed(script: &Script, record: &Record, call: &Period) -> bool {
     let start = Time::start_of(call.answer.0);
     let counting = Span::at(start).widened(LEARNING_MS, 1000 + SETTLE_MS);
     let loses = |fault: &Fault| matches!(fault, Fault::Datagrams(faults) if faults.loss > 0.0);
+    // A plan that is committed late takes effect in windows that were counted under the old one.
+    let so_far = Span { from: script.boot, to: counting.to };
+    let may_replan = record.faults_in(so_far).any(|fault| matches!(fault, Fault::Reload { .. }));
     call.span.from >= counting.to
+        && (!may_replan || (record.has_controllers(counting) && record.has_every_shard(counting)))
         && counting.from > script.routers_start
         && script.traffic.scenario().routers.loss_share == 0.0
         && !script.stalls().any(|stall| stall.from < counting.to)
