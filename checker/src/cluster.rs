@@ -11,7 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Deserialize;
@@ -143,7 +143,9 @@ impl Cluster {
 
     pub(crate) fn kill(&mut self, name: &str) -> Result<()> {
         let mut child = self.running.remove(name).with_context(|| format!("{name} is not running"))?;
-        ensure!(child.try_wait()?.is_none(), "{name} ended by itself");
+        if let Some(status) = child.try_wait()? {
+            bail!("{name} ended by itself, with {status}");
+        }
         child.kill()?;
         child.wait()?;
         Ok(())
@@ -153,10 +155,10 @@ impl Cluster {
         Ok(kill(Pid::from_raw(self.running[name].id() as i32), signal)?)
     }
 
-    /// Stops every node, and names those that had ended by themselves.
+    /// Stops every node, and describes those that had ended by themselves.
     pub(crate) fn stop(&mut self) -> Vec<String> {
         let names: Vec<String> = self.running.keys().cloned().collect();
-        names.into_iter().filter(|name| self.kill(name).is_err()).collect()
+        names.iter().filter_map(|name| self.kill(name).err()).map(|error| error.to_string()).collect()
     }
 
     /// A node's CPU seconds so far, and its resident MiB.

@@ -57,7 +57,7 @@ impl Encoder {
             self.router.clock_step.filter(|&(at, _)| now_ms as f64 >= at * 1000.0).map_or(0, |step| step.1);
         let wall = self.origin_ms + self.router.clock_error_ms + step;
         let counted = match self.router.format {
-            Format::V5 => self.v5(flows, wall + now_ms, now_ms),
+            Format::V5 => self.v5(flows, wall + self.drifted(now_ms), now_ms),
             Format::V9 => self.v9(flows, templates, wall, now_ms),
             Format::Ipfix => self.ipfix(flows, templates, wall, now_ms),
             Format::Sflow => self.sflow(flows),
@@ -67,7 +67,11 @@ impl Encoder {
     }
 
     fn uptime(&self, at_ms: i64) -> u32 {
-        self.router.uptime_ms.wrapping_add(at_ms as u32)
+        self.router.uptime_ms.wrapping_add(self.drifted(at_ms) as u32)
+    }
+
+    fn drifted(&self, at_ms: i64) -> i64 {
+        at_ms + at_ms * self.router.drift_ppm / 1_000_000
     }
 
     fn counters(&self, flow: &Flow) -> (u32, u32) {
@@ -89,7 +93,7 @@ impl Encoder {
 
     fn v9(&mut self, flows: &[Flow], templates: bool, wall: i64, now_ms: i64) -> usize {
         let count = flows.len() as u16 + if templates { 4 } else { 0 };
-        put!(self.out; 9u16, count, self.uptime(now_ms), ((wall + now_ms) / 1000) as u32, self.sequence, 1u32);
+        put!(self.out; 9u16, count, self.uptime(now_ms), ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, 1u32);
         if templates {
             self.templates(0, [22, 4, 21, 4]);
             let fields = self.option_fields();
@@ -104,7 +108,7 @@ impl Encoder {
     }
 
     fn ipfix(&mut self, flows: &[Flow], templates: bool, wall: i64, now_ms: i64) -> usize {
-        put!(self.out; 10u16, 0u16, ((wall + now_ms) / 1000) as u32, self.sequence, 1u32);
+        put!(self.out; 10u16, 0u16, ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, 1u32);
         if templates {
             self.templates(2, [152, 8, 153, 8]);
             let fields = self.option_fields();
@@ -114,7 +118,10 @@ impl Encoder {
             });
             self.options();
         }
-        self.data(flows, |this, flow| put!(this.out; wall + flow.start_ms, wall + flow.end_ms));
+        self.data(
+            flows,
+            |this, flow| put!(this.out; wall + this.drifted(flow.start_ms), wall + this.drifted(flow.end_ms)),
+        );
         self.patch_length(0);
         flows.len() + usize::from(templates)
     }
@@ -122,8 +129,8 @@ impl Encoder {
     fn templates(&mut self, set: u16, times: [u16; 4]) {
         self.set(set, |this| {
             for (id, addresses) in [(TEMPLATE_V4, [8, 4, 12, 4]), (TEMPLATE_V6, [27, 16, 28, 16])] {
-                put!(this.out; id, 9u16);
-                for word in addresses.iter().chain(&[7, 2, 11, 2, 4, 1, 2, 4, 1, 4]).chain(&times) {
+                put!(this.out; id, 10u16);
+                for word in addresses.iter().chain(&[7, 2, 11, 2, 4, 1, 61, 1, 2, 4, 1, 4]).chain(&times) {
                     put!(this.out; word);
                 }
             }
@@ -149,7 +156,7 @@ impl Encoder {
                 for flow in family {
                     let (packets, bytes) = this.counters(flow);
                     addresses(&mut this.out, flow.sample.to);
-                    put!(this.out; ports(flow), flow.sample.protocol, packets, bytes);
+                    put!(this.out; ports(flow), flow.sample.protocol, u8::from(flow.sample.egress), packets, bytes);
                     times(this, flow);
                 }
             });
@@ -173,11 +180,13 @@ impl Encoder {
         put!(self.out; 5u32, 1u32, u32::from(self.agent), 0u32, self.sequence, self.uptime(flows[0].end_ms));
         put!(self.out; flows.len() as u32);
         for flow in flows {
-            let Sample { to, protocol, size, .. } = flow.sample;
+            let Sample { to, protocol, size, egress, .. } = flow.sample;
+            let (input, output) = if egress { (2u32, 1u32) } else { (1, 2) };
             let header: u32 = if to.is_ipv4() { 56 } else { 76 };
             self.samples = self.samples.wrapping_add(1);
             let pool = self.samples.wrapping_mul(self.router.sampling);
-            put!(self.out; 1u32, header + 56, self.samples, 1u32, self.router.sampling, pool, 0u32, 1u32, 2u32, 1u32);
+            put!(self.out; 1u32, header + 56, self.samples, 1u32, self.router.sampling, pool, 0u32);
+            put!(self.out; input, output, 1u32);
             put!(self.out; 1u32, header + 16, 1u32, u32::from(size), 4u32, header, 2u64, 1u32);
             if to.is_ipv4() {
                 put!(self.out; 0x0800u16, 0x4500u16, size - 18, 0u32, 64u8, protocol, 0u16);

@@ -58,17 +58,23 @@ pub(crate) struct Router {
     pub clock_error_ms: i64,
     /// When its wall clock steps, and by how many milliseconds.
     pub clock_step: Option<(f64, i64)>,
+    /// How fast its clocks run, in parts per million.
+    pub drift_ppm: i64,
     pub uptime_ms: u32,
     pub sequence: u32,
     /// How long it holds each record.
     pub lag: f64,
+    /// It exports at every so many ticks.
+    pub every: i64,
     /// It sends nothing in this time, and catches up afterwards.
     pub stall: Range<f64>,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
     /// When it sends templates and options, once a second.
     pub announcing: Range<f64>,
+    /// The shares of its datagrams that arrive twice, and that arrive after the next one.
     pub duplicate: f64,
+    pub reorder: f64,
     /// The share of its datagrams that is lost during `lossy`.
     pub loss: f64,
     pub lossy: Range<f64>,
@@ -79,7 +85,9 @@ pub(crate) struct Sample {
     pub to: IpAddr,
     pub protocol: u8,
     pub size: u16,
+    /// The row that it counts for, if any.
     pub row: Option<u32>,
+    pub egress: bool,
 }
 
 pub(crate) struct Stream {
@@ -222,6 +230,7 @@ impl Plan {
                     protocol,
                     size: self.random.random_range(80..1500),
                     row: Some(row as u32),
+                    egress: false,
                 });
             }
             self.stream(table, rate, 0.0..self.seconds).inner = true;
@@ -252,7 +261,13 @@ impl Plan {
                     IpAddr::V4(base) => Ipv4Addr::from(u32::from(base) + offset as u32).into(),
                     IpAddr::V6(base) => Ipv6Addr::from(u128::from(base) + offset).into(),
                 };
-                Sample { to, protocol, size: 400, row: self.customers.owner(to).map(|row| row as u32) }
+                Sample {
+                    to,
+                    protocol,
+                    size: 400,
+                    row: self.customers.owner(to).map(|row| row as u32),
+                    egress: false,
+                }
             })
             .collect();
         self.stream(table, rate, during)
@@ -313,6 +328,9 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         sampling: if format == Format::Sflow || index % 8 < 4 { 1000 } else { 500 },
         clock_error_ms: 0,
         clock_step: None,
+        drift_ppm: 0,
+        every: 1,
+        reorder: 0.0,
         uptime_ms: random.random_range(1_000_000..2_000_000_000),
         sequence: random.random_range(0..1_000_000),
         lag: 0.0,

@@ -24,6 +24,7 @@ struct Exporter<'a> {
     encoder: Encoder,
     random: StdRng,
     waiting: VecDeque<Flow>,
+    overtaken: Option<Vec<u8>>,
     templates_due: f64,
 }
 
@@ -44,6 +45,7 @@ pub(crate) fn play(
             encoder: Encoder::new(router, address(index), clock.origin * 1000),
             random: StdRng::seed_from_u64(plan.random.clone().random::<u64>() ^ index as u64),
             waiting: VecDeque::new(),
+            overtaken: None,
             templates_due: 0.0,
         });
     }
@@ -76,7 +78,9 @@ pub(crate) fn play(
 
 impl Exporter<'_> {
     fn export(&mut self, due: f64, clock: Clock, sent: &mut Sent) -> Result<()> {
-        if self.router.stall.contains(&due) {
+        if self.router.stall.contains(&due)
+            || (tick(due) + i64::from(self.router.sequence)) % self.router.every != 0
+        {
             return Ok(());
         }
         let ripe_ms = tick(due - self.router.lag) * TICK_MS;
@@ -95,7 +99,13 @@ impl Exporter<'_> {
                 sent.lost.push(due);
                 continue;
             }
-            for _ in 0..=u8::from(self.random.random_bool(self.router.duplicate)) {
+            if self.overtaken.is_none() && self.random.random_bool(self.router.reorder) {
+                self.overtaken = Some(datagram.to_vec());
+                continue;
+            }
+            let (copies, overtaken) =
+                (1 + usize::from(self.random.random_bool(self.router.duplicate)), self.overtaken.take());
+            for datagram in std::iter::repeat_n(datagram, copies).chain(overtaken.as_deref()) {
                 for collector in &self.collectors {
                     self.socket.send_to(datagram, collector)?;
                 }

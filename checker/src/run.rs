@@ -21,8 +21,10 @@ use crate::record::{Answer, Breakdown, Clock, Fault, Harm, Listings, Period, Rec
 use crate::routers;
 use crate::watch::{SUMMARY, Watcher};
 
-/// The records a second that one thread of routers sends.
-const THREAD_RATE: f64 = 1_200_000.0;
+/// The records a second for which the routers get another thread.
+const THREAD_RATE: f64 = 100_000.0;
+
+const MOST_THREADS: usize = 24;
 
 /// What a scenario is given.
 pub(crate) struct Setting {
@@ -85,13 +87,14 @@ impl Run {
     fn spawn(&mut self) {
         let (plan, clock) = (&self.plan, self.clock);
         let volume: f64 = plan.streams.iter().map(|s| s.rate * (s.during.end - s.during.start)).sum();
-        let parts = (volume / plan.seconds / THREAD_RATE) as usize + 1;
+        let rate = volume / plan.seconds;
+        let parts = ((rate / THREAD_RATE) as usize + 1).min(MOST_THREADS);
         let collectors: Vec<_> = self.cluster.nodes.iter().filter_map(|node| node.flows).collect();
         for part in 0..parts {
             let (plan, collectors) = (plan.clone(), collectors.clone());
             self.routers.push(spawn(move || routers::play(&plan, &collectors, clock, part, parts)));
         }
-        let (stride, gap) = if parts > 1 || plan.blocks.len() > 100 { (23, 0.25) } else { (3, 0.05) };
+        let (stride, gap) = if rate > 1e6 || plan.blocks.len() > 100 { (23, 0.25) } else { (3, 0.05) };
         for (turn, name) in self.cluster.names("controller").iter().enumerate() {
             let [windows, minutes, rules] = [(); 3].map(|()| self.watcher(name));
             self.askers.push(spawn(move || windows.windows(turn, stride)));
@@ -318,8 +321,8 @@ impl Run {
             let is_edge = self.cluster.node(&seen.node).role == "enforcer";
             if is_edge { &mut self.record.filters } else { &mut self.record.rules }.push(seen);
         }
-        for name in self.cluster.stop() {
-            self.report.add(Kind::Wrong, "no node crashes", format!("{name} ended by itself"));
+        for crash in self.cluster.stop() {
+            self.report.add(Kind::Wrong, "no node crashes", crash);
         }
         self.record.answers.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
         serde_json::to_writer(BufWriter::new(File::create(self.folder.join("record.json"))?), &self.record)?;

@@ -14,6 +14,9 @@ use crate::record::Record;
 /// How many pieces of evidence are printed for each broken promise.
 const SHOWN: usize = 6;
 
+/// Routers that fall this many seconds behind void the run.
+const STARVED: f64 = 5.0;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub(crate) enum Kind {
     /// A wrong answer, which no shortage of CPU excuses.
@@ -60,6 +63,10 @@ pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) {
     periods::check(plan, record, report);
     rules::check(plan, record, report);
     let worst = record.sent.lateness.iter().copied().fold(0.0, f64::max);
+    if worst > STARVED {
+        let evidence = format!("they fell {worst:.1} s behind, so the plan is not what was sent");
+        report.add(Kind::Vacuous, "the checker's routers keep up", evidence);
+    }
     let rate = record.sent.records as f64 / plan.seconds;
     report.figure(format!("{rate:.0} records/s, routers at most {:.0} ms late", worst * 1000.0));
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::api::Api;
 use crate::check::Report;
 use crate::customers::{HOST_LIMIT, net};
-use crate::plan::{Format, Plan, TCP, UDP};
+use crate::plan::{Format, Plan, TCP, TICKS, UDP};
 use crate::run::{Run, Setting};
 
 /// A few records a second, where 0.1% is less than one record. One of the collectors has no exporter.
@@ -31,6 +31,39 @@ pub(super) fn coarse_exporter(setting: &Setting) -> Result<Report> {
     plan.flood(victim, 10.0, 14.3..30.0).prompt = true;
     plan.last_stream().weight = (HOST_LIMIT * 0.21) as u64;
     plan.traffic(innocent, UDP, 10.0, 0.0..30.0).weight = (HOST_LIMIT * 0.08) as u64;
+    Run::start(setting, plan)?.finish()
+}
+
+/// Routers whose clocks drift, whose datagrams overtake each other, and which also report egress traffic.
+pub(super) fn unruly_routers(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 70.0);
+    for (index, router) in plan.routers.iter_mut().enumerate() {
+        (router.drift_ppm, router.reorder) = (if index < 4 { 1000 } else { -1000 }, 0.1);
+    }
+    let outbound = plan.victim();
+    let stream = plan.traffic(outbound, UDP, HOST_LIMIT * 5.0, 0.0..70.0);
+    // NetFlow v5 has no direction.
+    stream.routers = vec![0, 1, 3];
+    (stream.table[0].egress, stream.table[0].row) = (true, None);
+    plan.host_flood(60.0, 70.0);
+    Run::start(setting, plan)?.finish()
+}
+
+/// Flow caches with a timeout of one second, whose records straddle the boundaries, and a v5 router that exports
+/// on a one-second tick.
+pub(super) fn one_second_timeouts(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 32.0);
+    plan.routers[6].every = TICKS - 1;
+    for router in [0, 1, 2, 6] {
+        plan.routers[router].timeout = Some(1);
+        let (victim, innocent, from) = (plan.victim(), plan.victim(), plan.phase(12.0));
+        for (target, times, during) in [(victim, 2.05, from..25.0), (innocent, 0.85, 2.0..25.0)] {
+            let stream = plan.traffic(target, UDP, 10.0, during);
+            (stream.routers, stream.weight) = (vec![router], (HOST_LIMIT * times / 10.0) as u64);
+            stream.span = if router == 6 { 0 } else { TICKS };
+        }
+        plan.block(victim, from..25.0);
+    }
     Run::start(setting, plan)?.finish()
 }
 

@@ -37,6 +37,8 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("exporters-come-and-go", collectors::come_and_go),
     ("bad-datagrams", collectors::bad_datagrams),
     ("socket-drops", collectors::socket_drops),
+    ("unruly-routers", interface::unruly_routers),
+    ("one-second-timeouts", interface::one_second_timeouts),
     ("dual-export", collectors::dual_export),
     ("late-templates", collectors::late_templates),
     ("growth", commands::growth),
