@@ -28,6 +28,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("collector-restarts", collectors::restarts),
     ("busy-minutes", shards::busy_minutes),
     ("replica-faults", shards::replica_faults),
+    ("pauses", shards::pauses),
     ("shard-outage", shards::outage),
     ("coming-back", controllers::coming_back),
     ("edges", controllers::edges),

@@ -162,3 +162,24 @@ pub(super) fn busy_minutes(setting: &Setting) -> Result<Report> {
     }
     Run::start(setting, plan)?.finish()
 }
+
+/// One replica of each shard is paused again and again, for longer than its peers wait.
+pub(super) fn pauses(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 76.0);
+    plan.shards = 4;
+    let times: Vec<(f64, f64)> = (0..8)
+        .map(|round| 8.0 + f64::from(round) * 8.0)
+        .map(|at| (plan.phase(at), plan.phase(at + 4.5)))
+        .collect();
+    for second in 8..70 {
+        plan.host_flood(second.into(), f64::from(second) + 5.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    for (round, (from, until)) in times.into_iter().enumerate() {
+        let names: Vec<String> = (0..4).map(|shard| format!("aggregator-{shard}-{}", round % 3)).collect();
+        names.iter().try_for_each(|name| run.at(from).pause(name))?;
+        names.iter().try_for_each(|name| run.at(until).resume(name))?;
+        names.iter().for_each(|name| run.comes_back(name));
+    }
+    run.finish()
+}
