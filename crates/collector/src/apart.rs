@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_exporters::Flow;
-use floodwall_flow::FlowTimes;
+use floodwall_flow::{FlowTimes, Record};
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Block, Sample, Sketcher};
 use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
@@ -32,6 +32,14 @@ struct Tracked {
     sent: Option<Stretch>,
     samples: Vec<Sample>,
     prints: Vec<u32>,
+}
+
+impl Tracked {
+    #[inline(never)]
+    fn keep(&mut self, record: &Record, sequence: u32, sample: Sample) {
+        self.samples.push(sample);
+        keep_least(&mut self.prints, print(record, sequence));
+    }
 }
 
 pub(crate) struct Apart {
@@ -56,7 +64,7 @@ impl Apart {
     }
 
     /// Takes a sample if its source is kept apart. Otherwise it belongs in the common sketch.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take(&mut self, flow: &Flow, sample: &Sample) -> bool {
         if self.sources.get(self.current).is_none_or(|(source, _)| *source != flow.sending.source) {
             self.select(flow);
@@ -65,12 +73,12 @@ impl Apart {
         let sent = Stretch { from: flow.sending.earliest, to: flow.sending.latest };
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         if !tracked.folded {
-            tracked.samples.push(*sample);
-            keep_least(&mut tracked.prints, print(flow));
+            tracked.keep(flow.record, flow.sending.sequence, *sample);
         }
         !tracked.folded
     }
 
+    #[inline(never)]
     fn select(&mut self, flow: &Flow) {
         self.current = *self.index.entry(flow.sending.source).or_insert_with(|| {
             let tracked = Tracked {
@@ -132,8 +140,7 @@ impl Apart {
 }
 
 /// A hash of what a record says, which does not depend on how it was packed or numbered.
-fn print(flow: &Flow) -> u32 {
-    let record = flow.record;
+fn print(record: &Record, sequence: u32) -> u32 {
     let bits = |address| match address {
         IpAddr::V4(address) => u128::from(address.to_bits()),
         IpAddr::V6(address) => address.to_bits(),
@@ -142,7 +149,7 @@ fn print(flow: &Flow) -> u32 {
         FlowTimes::Uptime { start_ms, end_ms } => (start_ms.into(), end_ms.into()),
         FlowTimes::Unix { start_ms, end_ms } => (start_ms as u64, end_ms as u64),
         // The packets of a flood can be alike in all else.
-        FlowTimes::AtExport | FlowTimes::Unknown => (0, flow.sending.sequence.into()),
+        FlowTimes::AtExport | FlowTimes::Unknown => (0, sequence.into()),
     };
     let pair = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
     let ports =

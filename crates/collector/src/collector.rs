@@ -76,7 +76,7 @@ struct Counter {
 }
 
 impl Counter {
-    #[inline]
+    #[inline(always)]
     fn count(&mut self, flow: &Flow, arrived: Instant) {
         let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
         let trusted = self.trusted.contains(record.src);

@@ -3,9 +3,14 @@
 //! Sketches do not hold this, and by the time a rule exists the records that caused it have passed. If the
 //! edge stops exporting what it drops, no more will come. So every record waits in a queue for a second, and
 //! is checked against the rules as it leaves. With no rules, the queue is dropped unread.
+//!
+//! That is 200,000 records, so each is cut down to 20 bytes (IPv6: 36), of which only the destination is read
+//! again unless a rule holds it.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::Hash;
 use std::net::IpAddr;
+use std::ops::BitAnd;
 use std::time::Duration;
 
 use floodwall_flow::Record;
@@ -15,8 +20,12 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 const DELAY: Duration = Duration::from_secs(1);
-/// 12 MiB. Above this many records a second, they wait less than `DELAY`.
+/// 5 MiB of IPv4, and 9 MiB of IPv6. Above this many records a second, they wait less than `DELAY`.
 const MAX_WAITING: usize = 1 << 18;
+/// Of each family.
+const LONGEST_RUN: u16 = 1 << 10;
+/// 2.5 MiB.
+const MAX_RUNS: usize = 1 << 16;
 /// The most pairs of second and target being summed. Past it, all are sent early.
 const MAX_TALLIES: usize = 16_384;
 /// How many ports or networks are followed for a target, and how many of those are sent.
@@ -25,31 +34,41 @@ const SENT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Sightings {
-    waiting: VecDeque<Waiting>,
-    /// The waiting records, in runs that arrived together.
+    v4: Queue<u32, 3>,
+    v6: Queue<u128, 6>,
     runs: VecDeque<Run>,
     targets: Targets,
     tallies: BTreeMap<(Epoch, IpNet), Tally>,
     sent_through: Epoch,
 }
 
-struct Waiting {
-    dst: IpAddr,
-    src: IpAddr,
+/// The waiting records of one family, whose subnets have `N` bytes.
+#[derive(Default)]
+struct Queue<A, const N: usize> {
+    destinations: VecDeque<A>,
+    /// Each source's subnet, and the rest.
+    rests: VecDeque<([u8; N], Rest)>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(Rust, packed)]
+struct Rest {
     /// Both zero for a protocol without ports.
     ports: [u16; 2],
     /// Seconds from the run's epoch to the flow's last.
-    epoch_offset: i16,
+    epoch_offset: i8,
     /// Scaled, and for a long flow one second's share.
     packets: f32,
     bytes: f32,
 }
 
+/// Records that arrived together from one exporter.
 struct Run {
     exporter: IpAddr,
     arrived: Instant,
     epoch: Epoch,
-    len: usize,
+    /// For IPv4 and IPv6.
+    lens: [u16; 2],
 }
 
 /// A record, and what the collector has worked out about it.
@@ -67,27 +86,43 @@ impl Sightings {
         self.targets = self.targets.renew(targets, plan);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add(&mut self, Observation { record, exporter, arrived, start, end, rate }: Observation) {
-        if self.waiting.len() == MAX_WAITING {
-            self.examine_oldest_run();
-        }
-        let run = match self.runs.back_mut() {
-            Some(run) if run.arrived == arrived && run.exporter == exporter => run,
-            _ => self.runs.push_back_mut(Run { exporter, arrived, epoch: end.epoch(), len: 0 }),
+        let family = usize::from(record.dst.is_ipv6());
+        let continues = |run: &Run| {
+            let near = i8::try_from(end.epoch() - run.epoch).is_ok();
+            run.arrived == arrived && run.exporter == exporter && near && run.lens[family] < LONGEST_RUN
         };
-        run.len += 1;
+        let run = match self.runs.back_mut() {
+            Some(run) if continues(run) => run,
+            _ => self.begin_run(Run { exporter, arrived, epoch: end.epoch(), lens: [0; 2] }),
+        };
+        run.lens[family] += 1;
         let span_ms = end.ms_since(start);
         let scale = if span_ms > 1000 { rate as f32 * 1000.0 / span_ms as f32 } else { rate as f32 };
-        let has_ports = matches!(record.protocol, 6 | 17 | 132);
-        self.waiting.push_back(Waiting {
-            dst: record.dst,
-            src: record.src,
-            ports: if has_ports { [record.src_port, record.dst_port] } else { [0, 0] },
-            epoch_offset: (end.epoch() - run.epoch) as i16,
+        let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
+        let rest = Rest {
+            ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)),
+            epoch_offset: (end.epoch() - run.epoch) as i8,
             packets: record.packets as f32 * scale,
             bytes: record.bytes as f32 * scale,
-        });
+        };
+        match (record.dst, record.src) {
+            (IpAddr::V4(dst), IpAddr::V4(src)) => self.v4.push(dst.to_bits(), &src.octets(), rest),
+            (IpAddr::V6(dst), IpAddr::V6(src)) => self.v6.push(dst.to_bits(), &src.octets(), rest),
+            // No format pairs addresses of different families.
+            _ => run.lens[family] -= 1,
+        }
+    }
+
+    /// Makes room for the whole run first.
+    #[inline(never)]
+    fn begin_run(&mut self, run: Run) -> &mut Run {
+        let room = MAX_WAITING - 2 * usize::from(LONGEST_RUN);
+        while self.v4.rests.len() + self.v6.rests.len() > room || self.runs.len() == MAX_RUNS {
+            self.examine_oldest_run();
+        }
+        self.runs.push_back_mut(run)
     }
 
     /// Examines the records that have waited long enough, and gives out the seconds that are finished.
@@ -110,30 +145,63 @@ impl Sightings {
 
     fn examine_oldest_run(&mut self) {
         let Some(run) = self.runs.pop_front() else { return };
-        let records = self.waiting.drain(..run.len);
-        if self.targets.shards.is_empty() {
-            return;
-        }
-        for record in records {
-            for target in self.targets.holding(record.dst) {
-                let epoch = run.epoch + Epoch::from(record.epoch_offset);
-                self.tallies.entry((epoch, target)).or_default().add(run.exporter, &record);
-            }
-        }
+        let mut tally = |target, source, rest: Rest| {
+            let epoch = run.epoch + Epoch::from(rest.epoch_offset);
+            self.tallies.entry((epoch, target)).or_default().add(run.exporter, source, rest);
+        };
+        self.v4.examine::<4>(run.lens[0].into(), &self.targets.v4, &mut tally);
+        self.v6.examine::<16>(run.lens[1].into(), &self.targets.v6, &mut tally);
     }
 }
 
-/// The ruled targets, in a hash table for each family and prefix length. There are few lengths, and a miss
-/// reads only a table's control bytes, so the cost does not grow with the number of rules.
+impl<A: Bits, const N: usize> Queue<A, N> {
+    #[inline(always)]
+    fn push(&mut self, destination: A, source: &[u8], rest: Rest) {
+        self.destinations.push_back(destination);
+        self.rests.push_back((std::array::from_fn(|at| source[at]), rest));
+    }
+
+    /// Takes out the oldest records, and tells of each target that holds one. Addresses have `LEN` bytes.
+    fn examine<const LEN: usize>(
+        &mut self,
+        len: usize,
+        tables: &Tables<A>,
+        mut each: impl FnMut(IpNet, IpNet, Rest),
+    ) where
+        IpAddr: From<[u8; LEN]>,
+    {
+        for (mask, table) in &tables.0 {
+            for (index, destination) in self.destinations.range(..len).enumerate() {
+                if let Some(target) = table.get(&(*destination & *mask)) {
+                    let (subnet, rest) = self.rests[index];
+                    let source = std::array::from_fn(|at| subnet.get(at).copied().unwrap_or(0));
+                    each(*target, subnet_of(source.into()), rest);
+                }
+            }
+        }
+        self.destinations.drain(..len);
+        self.rests.drain(..len);
+    }
+}
+
+/// An address as a number.
+trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {}
+impl Bits for u32 {}
+impl Bits for u128 {}
+
+/// The ruled targets.
 #[derive(Default)]
 struct Targets {
     plan: u64,
     shards: BTreeMap<IpNet, ShardId>,
-    /// IPv4, then IPv6: each length's mask and table.
-    tables: [Vec<(u128, Table)>; 2],
+    v4: Tables<u32>,
+    v6: Tables<u128>,
 }
 
-type Table = HashMap<u128, IpNet, FixedState>;
+/// A mask and a hash table for each prefix length. There are few lengths, and a miss reads only a table's
+/// control bytes, so the cost does not grow with the number of rules.
+#[derive(Default)]
+struct Tables<A>(Vec<(A, HashMap<A, IpNet, FixedState>)>);
 
 impl Targets {
     fn renew(&self, targets: impl Iterator<Item = IpNet>, plan: &Plan) -> Self {
@@ -143,30 +211,22 @@ impl Targets {
             let find = || Some(plan.shard_of(plan.customers.row(plan.customers.covering(target)?)));
             let Some(shard) = known.or_else(find) else { continue };
             new.shards.insert(target, shard);
-
-            let ((family, network), (_, mask)) = (bits(target.network()), bits(target.netmask()));
-            let tables = &mut new.tables[family];
-            let index = tables.iter().position(|(other, _)| *other == mask).unwrap_or_else(|| {
-                tables.push((mask, Table::default()));
-                tables.len() - 1
-            });
-            tables[index].1.insert(network, target);
+            match target {
+                IpNet::V4(net) => new.v4.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+                IpNet::V6(net) => new.v6.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+            }
         }
         new
     }
-
-    #[inline]
-    fn holding(&self, address: IpAddr) -> impl Iterator<Item = IpNet> {
-        let (family, address) = bits(address);
-        self.tables[family].iter().filter_map(move |(mask, table)| table.get(&(address & mask)).copied())
-    }
 }
 
-#[inline]
-fn bits(address: IpAddr) -> (usize, u128) {
-    match address {
-        IpAddr::V4(address) => (0, address.to_bits().into()),
-        IpAddr::V6(address) => (1, address.to_bits()),
+impl<A: Bits> Tables<A> {
+    fn insert(&mut self, network: A, mask: A, target: IpNet) {
+        let table = match self.0.iter().position(|(other, _)| *other == mask) {
+            Some(index) => &mut self.0[index].1,
+            None => &mut self.0.push_mut((mask, HashMap::default())).1,
+        };
+        table.insert(network, target);
     }
 }
 
@@ -180,12 +240,12 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, exporter: IpAddr, record: &Waiting) {
+    fn add(&mut self, exporter: IpAddr, source_network: IpNet, record: Rest) {
         let volume = Volume { packets: record.packets.round() as u64, bytes: record.bytes.round() as u64 };
         *self.exporters.entry(exporter).or_default() += volume;
-        self.source_networks.add(subnet_of(record.src), volume);
-        if let [source, destination] = record.ports
-            && record.ports != [0, 0]
+        self.source_networks.add(source_network, volume);
+        if let ports @ [source, destination] = record.ports
+            && ports != [0, 0]
         {
             self.source_ports.add(source, volume);
             self.destination_ports.add(destination, volume);

@@ -226,7 +226,7 @@ pub(crate) struct Placer {
 
 impl Placer {
     /// When a record's traffic passed, and whether the record said so believably.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn place(&self, times: FlowTimes) -> (Span, bool) {
         // Far enough to be unbelievable, and near enough that no sum overflows.
         let near = |stamp: i64, header: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);

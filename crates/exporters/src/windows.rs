@@ -156,7 +156,7 @@ pub(crate) struct Outlet<'a, F> {
 
 impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
     /// Returns whether the record is late for a window that closed as complete.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn emit(
         &mut self,
         stream: &StreamId,

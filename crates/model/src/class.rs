@@ -1,6 +1,7 @@
 //! Protocols, and the finer classes of traffic that a rule can match.
 
 use std::fmt;
+use std::hint::select_unpredictable;
 use std::ops::BitOr;
 
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,27 @@ pub enum Class {
     WsDiscovery,
 }
 
+static BY_IP_PROTOCOL: [Class; 256] = {
+    let mut table = [Class::Other; 256];
+    (table[6], table[17], table[47], table[50]) = (Class::Tcp, Class::Udp, Class::Gre, Class::Esp);
+    (table[1], table[58]) = (Class::Icmp, Class::Icmp);
+    table
+};
+
+/// Each reflection class with its port, at the port's low bits.
+static BY_SOURCE_PORT: [(u16, Class); 32] = {
+    let (mut table, mut next) = ([(0, Class::Udp); 32], 0);
+    while next < Class::ALL.len() {
+        if let Some(port) = Class::ALL[next].source_port() {
+            let slot = port as usize % table.len();
+            assert!(table[slot].0 == 0, "two ports share a slot: the table must be larger");
+            table[slot] = (port, Class::ALL[next]);
+        }
+        next += 1;
+    }
+    table
+};
+
 impl Class {
     pub const ALL: [Self; 16] = [
         Self::Tcp,
@@ -89,22 +111,18 @@ impl Class {
     ];
 
     /// Classifies a flow. `later_fragment` is true for fragments after the first.
+    ///
+    /// Protocols and ports follow each other at random, so this has no branch.
     #[inline]
     pub fn of(ip_protocol: u8, src_port: u16, tcp_flags: u8, later_fragment: bool) -> Self {
         const SYN: u8 = 0x02;
         const ACK: u8 = 0x10;
-        match ip_protocol {
-            6 if tcp_flags & (SYN | ACK) == SYN => Self::Syn,
-            6 => Self::Tcp,
-            17 if later_fragment => Self::Fragment,
-            17 => {
-                Self::ALL.into_iter().find(|class| class.source_port() == Some(src_port)).unwrap_or(Self::Udp)
-            }
-            1 | 58 => Self::Icmp,
-            47 => Self::Gre,
-            50 => Self::Esp,
-            _ => Self::Other,
-        }
+        let (port, reflection) = BY_SOURCE_PORT[usize::from(src_port) % BY_SOURCE_PORT.len()];
+        let udp = select_unpredictable(port == src_port, reflection, Self::Udp);
+        let udp = select_unpredictable(later_fragment, Self::Fragment, udp);
+        let tcp = select_unpredictable(tcp_flags & (SYN | ACK) == SYN, Self::Syn, Self::Tcp);
+        let plain = BY_IP_PROTOCOL[usize::from(ip_protocol)];
+        select_unpredictable(plain == Self::Tcp, tcp, select_unpredictable(plain == Self::Udp, udp, plain))
     }
 
     #[inline]

@@ -105,6 +105,16 @@ impl Customers {
         }
     }
 
+    /// The first address and the owner of each range of IPv4 addresses, in order from zero.
+    pub fn v4_ranges(&self) -> impl Iterator<Item = (u32, Option<RowId>)> {
+        self.v4.iter()
+    }
+
+    /// The same for IPv6.
+    pub fn v6_ranges(&self) -> impl Iterator<Item = (u128, Option<RowId>)> {
+        self.v6.iter()
+    }
+
     /// The narrowest row that holds the whole of `target`.
     pub fn covering(&self, target: IpNet) -> Option<RowId> {
         std::iter::successors(Some(target.trunc()), IpNet::supernet)
@@ -187,6 +197,13 @@ impl<K: Copy + Default + Ord> Ranges<K> {
         }
         self.starts.push(start);
         self.owners.push(owner);
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (K, Option<RowId>)> {
+        self.starts
+            .iter()
+            .zip(&self.owners)
+            .map(|(start, owner)| (*start, (*owner != NO_ROW).then_some(*owner)))
     }
 
     /// `candidates` are the ranges among which the address is known to be.

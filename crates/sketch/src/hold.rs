@@ -6,22 +6,24 @@
 
 use std::collections::HashMap;
 use std::hint::black_box;
+use std::net::IpAddr;
 
-use floodwall_model::{Level, Limit, Row, RowId, Volume, subnet_key};
+use floodwall_model::{Count, Level, Limit, Row, RowId, ShardId, Volume, subnet_key};
 use foldhash::fast::FixedState;
 
-use crate::{Entry, LIMIT_SHARE};
+use crate::{Entry, Kind, LIMIT_SHARE, Slices, Tally};
 
 /// The most entries held for one subnet, which bounds the search through them.
 const SUBNET_ENTRIES: usize = 32;
 /// The most subnets held. A wider spray is passed straight on.
 const SUBNETS: usize = 1 << 15;
 
-/// How much of one host, and of one subnet, of a row a collector may keep from the aggregators.
+/// How much of one host, and of one subnet, of a row a collector may keep from the aggregators. Each is
+/// packets and bytes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Leeway {
-    pub(crate) host: Volume,
-    subnet: Volume,
+    host: [u32; 2],
+    subnet: [u32; 2],
 }
 
 impl Leeway {
@@ -32,91 +34,145 @@ impl Leeway {
         };
         let subnet_bits = row.target(Level::Subnet, row.prefix.addr()).prefix_len() - row.prefix.prefix_len();
         let subnet = share(row.limits.subnet, 1).zip(share(row.limits.prefix, 1 << subnet_bits), u64::min);
-        Self { host: share(row.limits.tightest_for_host(), 1).zip(subnet, u64::min), subnet }
+        let host = share(row.limits.tightest_for_host(), 1).zip(subnet, u64::min);
+        let narrow =
+            |volume: Volume| [volume.packets, volume.bytes].map(|n| n.try_into().unwrap_or(u32::MAX));
+        Self { host: narrow(host), subnet: narrow(subnet) }
     }
-}
 
-/// An entry that is light enough to hold.
-#[derive(Clone, Copy)]
-pub(crate) struct Light {
-    pub(crate) row: RowId,
-    pub(crate) leeway: Leeway,
-    pub(crate) entry: Entry,
+    #[inline]
+    pub(crate) fn host(self) -> Volume {
+        Volume { packets: self.host[0].into(), bytes: self.host[1].into() }
+    }
+
+    #[inline]
+    fn subnet(self) -> Volume {
+        Volume { packets: self.subnet[0].into(), bytes: self.subnet[1].into() }
+    }
 }
 
 /// What is held for one window, by row and subnet.
 #[derive(Default)]
 pub(crate) struct Hold {
-    places: HashMap<(RowId, u64), u32, FixedState>,
-    subnets: Vec<Vec<Entry>>,
-    found: Vec<Option<u32>>,
+    places: HashMap<(RowId, u64), Place, FixedState>,
+    subnets: Vec<Subnet>,
+}
+
+/// Where a row's subnet is held.
+#[derive(Clone, Copy)]
+pub(crate) struct Place(u32);
+
+struct Subnet {
+    shard: ShardId,
+    crumbs: Vec<Crumb>,
+}
+
+/// A held entry, in half a cache line.
+#[derive(Clone, Copy)]
+struct Crumb {
+    address: IpAddr,
+    listed: bool,
+    kind: Kind,
+    records: u16,
+    samples: u16,
+    packets: u32,
+    bytes: u32,
+}
+
+impl Crumb {
+    #[inline]
+    fn of(&Entry { address, listed, kind, tally, .. }: &Entry) -> Option<Self> {
+        let (records, samples) = (tally.count.records.try_into().ok()?, tally.samples.try_into().ok()?);
+        let (packets, bytes) = (tally.count.packets.try_into().ok()?, tally.count.bytes.try_into().ok()?);
+        Some(Self { address, listed, kind, records, samples, packets, bytes })
+    }
+
+    #[inline]
+    fn tally(&self) -> Tally {
+        let count =
+            Count { records: self.records.into(), packets: self.packets.into(), bytes: self.bytes.into() };
+        Tally { count, samples: self.samples.into() }
+    }
+
+    #[inline]
+    fn entry(&self, slices: Slices) -> Entry {
+        Entry { address: self.address, listed: self.listed, kind: self.kind, slices, tally: self.tally() }
+    }
 }
 
 impl Hold {
-    /// Holds entries, and releases whatever then exceeds a leeway, dated like the entry that made it so.
-    pub(crate) fn add(&mut self, lights: &[Light], mut release: impl FnMut(RowId, &Entry)) {
-        self.found.clear();
-        for light in lights {
-            let key = (light.row, subnet_key(light.entry.address));
-            self.found.push(self.places.get(&key).copied().or_else(|| {
-                let place = Some(self.subnets.len() as u32).filter(|place| (*place as usize) < SUBNETS)?;
-                self.subnets.push(Vec::new());
-                self.places.insert(key, place);
-                Some(place)
-            }));
-        }
-        // Touching every subnet first lets the cache misses overlap.
-        let subnets = self.found.iter().flatten().map(|place| &self.subnets[*place as usize]);
-        black_box(subnets.clone().fold(0, |sum, held| sum ^ held.len()));
-        black_box(subnets.flatten().fold(false, |sum, held| sum ^ held.listed));
-        for (light, place) in lights.iter().zip(&self.found) {
-            match place {
-                Some(place) => {
-                    hold(&mut self.subnets[*place as usize], light, |entry| release(light.row, entry))
+    /// `None` if the hold is full.
+    #[inline]
+    pub(crate) fn place(&mut self, row: RowId, shard: ShardId, address: IpAddr) -> Option<Place> {
+        let key = (row, subnet_key(address));
+        self.places.get(&key).copied().or_else(|| {
+            let place = (self.subnets.len() < SUBNETS).then_some(Place(self.subnets.len() as u32))?;
+            self.subnets.push(Subnet { shard, crumbs: Vec::new() });
+            self.places.insert(key, place);
+            Some(place)
+        })
+    }
+
+    /// Reads from each place, so that their cache misses overlap.
+    #[inline]
+    pub(crate) fn touch(&self, places: impl Iterator<Item = Place>) {
+        let firsts = places.filter_map(|place| self.subnets[place.0 as usize].crumbs.first());
+        black_box(firsts.fold(0, |sum, crumb| sum ^ crumb.bytes));
+    }
+
+    /// Holds an entry, and releases whatever then exceeds a leeway, dated like this entry.
+    #[inline]
+    pub(crate) fn add(
+        &mut self,
+        place: Place,
+        entry: &Entry,
+        leeway: Leeway,
+        mut release: impl FnMut(&Entry),
+    ) {
+        let crumbs = &mut self.subnets[place.0 as usize].crumbs;
+        let same_place =
+            |other: &Crumb| other.listed == entry.listed && (!entry.listed || other.address == entry.address);
+        let (mut host, mut subnet) = (entry.tally.count.volume(), entry.tally.count.volume());
+        let (mut sum, mut twin) = (*entry, None);
+        for (at, other) in crumbs.iter().enumerate() {
+            subnet += other.tally().count.volume();
+            if same_place(other) {
+                host += other.tally().count.volume();
+                if other.kind == entry.kind {
+                    sum.tally += other.tally();
+                    twin = Some(at);
                 }
-                None => release(light.row, &light.entry),
+            }
+        }
+        let all = (twin.is_none() && crumbs.len() == SUBNET_ENTRIES) || !subnet.within(leeway.subnet());
+        let stays = !all && (!entry.listed || host.within(leeway.host()));
+        match (Crumb::of(&sum).filter(|_| stays), twin) {
+            (Some(crumb), Some(at)) => crumbs[at] = crumb,
+            (Some(crumb), None) => crumbs.push(crumb),
+            (None, _) => {
+                twin.map(|at| crumbs.swap_remove(at));
+                release(&sum);
+                for other in crumbs.extract_if(.., |other| all || same_place(other)) {
+                    release(&other.entry(entry.slices));
+                }
             }
         }
     }
 
-    /// Takes everything that is still held, with its row, in order of address. The subnets' memory stays for a
-    /// later window, unless the table is full.
-    pub(crate) fn drain(&mut self) -> Vec<(RowId, Entry)> {
-        let mut entries = Vec::new();
-        for ((row, _), place) in &self.places {
-            entries.extend(self.subnets[*place as usize].drain(..).map(|entry| (*row, entry)));
+    /// Releases everything that is still held, spread over its second, in order of subnet. The subnets'
+    /// memory stays for a later window, unless the table is full.
+    pub(crate) fn drain(&mut self, mut release: impl FnMut(ShardId, &Entry)) {
+        let holding =
+            self.places.iter().filter(|(_, place)| !self.subnets[place.0 as usize].crumbs.is_empty());
+        let mut order: Vec<_> = holding.map(|((_, subnet), place)| (*subnet, place.0)).collect();
+        order.sort_unstable();
+        for (_, place) in order {
+            let Subnet { shard, crumbs } = &mut self.subnets[place as usize];
+            crumbs.sort_unstable_by_key(|crumb| crumb.address);
+            crumbs.drain(..).for_each(|crumb| release(*shard, &crumb.entry(Slices::WHOLE)));
         }
-        entries.sort_unstable_by_key(|(_, entry)| (entry.address, entry.listed, entry.kind));
         if self.subnets.len() == SUBNETS {
             *self = Self::default();
-        }
-        entries
-    }
-}
-
-#[inline]
-fn hold(held: &mut Vec<Entry>, Light { leeway, entry, .. }: &Light, mut release: impl FnMut(&Entry)) {
-    let same_place =
-        |other: &Entry| other.listed == entry.listed && (!entry.listed || other.address == entry.address);
-    let (mut host, mut subnet) = (entry.tally.count.volume(), entry.tally.count.volume());
-    let mut merged = false;
-    for other in held.iter_mut() {
-        subnet += other.tally.count.volume();
-        if same_place(other) {
-            host += other.tally.count.volume();
-            if other.kind == entry.kind {
-                other.tally += entry.tally;
-                merged = true;
-            }
-        }
-    }
-    if !merged {
-        held.push(*entry);
-    }
-    let all = held.len() > SUBNET_ENTRIES || !subnet.within(leeway.subnet);
-    if all || (entry.listed && !host.within(leeway.host)) {
-        for other in held.extract_if(.., |other| all || same_place(other)) {
-            release(&Entry { slices: entry.slices, ..other });
         }
     }
 }

@@ -10,6 +10,8 @@ mod entry;
 mod gate;
 mod hold;
 mod lanes;
+mod radix;
+mod routes;
 mod sample;
 mod sketcher;
 mod summary;

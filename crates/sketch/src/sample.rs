@@ -24,16 +24,24 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Its window and slices, unless it reaches into several windows.
+    #[inline]
+    pub(crate) fn within_a_second(&self) -> Option<(Epoch, Slices)> {
+        let (start, end) = (self.start.min(self.end), self.end);
+        (start.epoch() == end.epoch())
+            .then(|| (end.epoch(), Slices { first: start.slice(), last: end.slice() }))
+    }
+
     /// Calls `piece` with each second's share. The shares add up exactly, and the last holds the record.
     #[inline]
     pub(crate) fn spread(&self, mut piece: impl FnMut(Epoch, Slices, Tally)) {
         let scale = |amount: u64| amount.saturating_mul(self.rate.into());
         let (packets, bytes) = (scale(self.packets), scale(self.bytes));
-        let (start, end) = (self.start.min(self.end), self.end);
-        if start.epoch() == end.epoch() {
+        if let Some((epoch, slices)) = self.within_a_second() {
             let tally = Tally { count: Count { records: 1, packets, bytes }, samples: self.packets };
-            return piece(end.epoch(), Slices { first: start.slice(), last: end.slice() }, tally);
+            return piece(epoch, slices, tally);
         }
+        let (start, end) = (self.start, self.end);
         let before = |amount: u64, moment: Time| {
             (u128::from(amount) * moment.ms_since(start) as u128 / end.ms_since(start) as u128) as u64
         };

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Count, Epoch, Plan, Plans, Role, RowId, ShardId};
+use floodwall_model::{Count, Epoch, Plan, Plans, ShardId, subnet_of};
 
 use crate::block::BlockWriter;
 use crate::gate::Gate;
-use crate::hold::{Hold, Leeway, Light};
+use crate::hold::{Hold, Leeway, Place};
 use crate::lanes::Lanes;
-use crate::{Block, Entry, GATE_BOUND, Kind, Sample, Slices};
+use crate::routes::{Cursor, Owner, Route, Routes};
+use crate::{Block, Entry, GATE_BOUND, Sample};
 
 /// The most pieces kept unsorted. A longer tick is encoded in several batches.
 const BATCH: usize = 1 << 15;
@@ -30,27 +31,25 @@ pub struct Sketcher {
     released_through: Epoch,
     /// The hold of the last window released, with its plan's version.
     spare: Option<(u64, Hold)>,
-    entries: Vec<Entry>,
-    owners: Vec<Option<(RowId, Route)>>,
-    lights: Vec<Light>,
+    chunk: Chunk,
     writers: Vec<BlockWriter>,
     ready: Vec<(ShardId, Block)>,
 }
 
-/// What a plan says of each row.
-struct Routes {
-    routes: Vec<Route>,
-    leeways: Vec<Leeway>,
+/// What is worked out about a few entries before they are written. Each step is a loop of its own, so that
+/// its cache misses overlap.
+#[derive(Default)]
+struct Chunk {
+    /// Each entry's route and range.
+    routes: Vec<(Route, u32)>,
+    lights: Vec<Light>,
 }
 
-/// What is read for every entry, kept small so that all rows' stay in the cache.
-#[derive(Clone, Copy)]
-struct Route {
-    shard: ShardId,
-    /// A row of one address gains nothing from going unlisted.
-    many_hosts: bool,
-    /// An entry with more packets than this is certainly past the row's leeway.
-    light_packets: u32,
+/// An entry that is to be held.
+struct Light {
+    index: usize,
+    place: Place,
+    leeway: Leeway,
 }
 
 /// What is kept back from one window.
@@ -75,9 +74,7 @@ impl Sketcher {
             held: BTreeMap::new(),
             released_through: Epoch::MIN,
             spare: None,
-            entries: Vec::new(),
-            owners: Vec::new(),
-            lights: Vec::new(),
+            chunk: Chunk::default(),
             writers: Vec::new(),
             ready: Vec::new(),
         }
@@ -89,17 +86,14 @@ impl Sketcher {
     }
 
     pub fn set_plans(&mut self, plans: Plans) {
-        self.routes.retain(|version, _| {
-            plans.iter().chain(self.held.values().map(|held| &held.plan)).any(|plan| plan.version == *version)
-        });
+        self.routes.retain(|version, _| plans.iter().any(|plan| plan.version == *version));
         self.plans = plans;
     }
 
     /// Counts a sample, unless it is for no customer.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, sample: &Sample) {
-        let kind = Kind::new(sample.class, sample.trusted);
-        sample.spread(|epoch, slices, tally| self.lanes.push(epoch, slices, sample.dst, kind, tally));
+        self.lanes.add(sample);
         if self.lanes.len() >= BATCH {
             self.encode_batch();
         }
@@ -111,11 +105,7 @@ impl Sketcher {
         self.released_through = release_through;
         while let Some(oldest) = self.held.first_entry().filter(|oldest| *oldest.key() <= release_through) {
             let (epoch, mut held) = oldest.remove_entry();
-            let routes = &self.routes[&held.plan.version].routes;
-            for (row, entry) in held.hold.drain() {
-                self.writers[usize::from(routes[row as usize].shard)]
-                    .push(&Entry { slices: Slices::WHOLE, ..entry });
-            }
+            held.hold.drain(|shard, entry| self.writers[usize::from(shard)].push(entry));
             finish(&mut self.writers, epoch, held.plan.version, Some(&mut held), &mut self.ready);
             self.spare = Some((held.plan.version, held.hold));
         }
@@ -123,15 +113,15 @@ impl Sketcher {
     }
 
     fn encode_batch(&mut self) {
-        while let Some(epoch) = self.lanes.pop_window(&mut self.entries) {
+        while let Some(epoch) = self.lanes.oldest_window() {
             self.encode_window(epoch);
         }
     }
 
-    /// Encodes `entries`, or holds them.
+    /// Encodes the oldest window of the lanes, or holds its entries.
     fn encode_window(&mut self, epoch: Epoch) {
         let plan = self.plans.at(epoch);
-        let Routes { routes, leeways } = self.routes.entry(plan.version).or_insert_with(|| Routes::of(plan));
+        let routes = &*self.routes.entry(plan.version).or_insert_with(|| Routes::of(plan));
         self.writers.resize_with(self.writers.len().max(plan.shards.into()), BlockWriter::default);
         if !self.exact && epoch > self.released_through && self.held.len() < HELD_WINDOWS {
             self.held.entry(epoch).or_insert_with(|| {
@@ -140,58 +130,29 @@ impl Sketcher {
             });
         }
         let mut held = self.held.get_mut(&epoch).filter(|held| held.plan.version == plan.version);
-
-        let owner =
-            |entry: &Entry| plan.customers.owner(entry.address).map(|row| (row, routes[row as usize]));
-        self.owners.clear();
-        self.owners.extend(self.entries.iter().map(owner));
-        self.lights.clear();
-        let mut total = Count::ZERO;
-        for (entry, owner) in self.entries.iter().zip(&self.owners) {
-            let Some((row, route)) = *owner else { continue };
-            total += entry.tally.count;
-            let volume = entry.tally.count.volume();
-            if held.is_some()
-                && volume.packets <= route.light_packets.into()
-                && volume.within(leeways[row as usize].host)
-            {
-                self.lights.push(Light { row, leeway: leeways[row as usize], entry: *entry });
-            } else {
-                self.writers[usize::from(route.shard)].push(entry);
+        let mut cursor = Cursor::default();
+        self.lanes.pop_window(|entries| {
+            let chunk = &mut self.chunk;
+            chunk.routes.clear();
+            chunk.routes.extend(entries.iter().map(|entry| routes.find(entry.address, &mut cursor)));
+            if let Some(held) = &mut held {
+                held.find_lights(entries, routes, chunk);
             }
-        }
-        if let Some(held) = &mut held {
-            held.total += total;
-            let floor = held.floor();
-            for Light { entry, leeway, .. } in
-                self.lights.iter_mut().filter(|light| routes[light.row as usize].many_hosts)
-            {
-                let floor = Count {
-                    packets: floor.packets.min(leeway.host.packets),
-                    bytes: floor.bytes.min(leeway.host.bytes),
-                    ..floor
-                };
-                entry.listed =
-                    !held.gate.get_or_insert_with(Gate::new).absorb(entry.address, entry.tally.count, floor);
+            let mut lights = chunk.lights.drain(..).peekable();
+            for (index, (entry, (route, _))) in entries.iter().zip(&chunk.routes).enumerate() {
+                if *route == Route::NO_CUSTOMER {
+                    continue;
+                }
+                let writer = &mut self.writers[usize::from(route.shard)];
+                match (lights.next_if(|light| light.index == index), &mut held) {
+                    (Some(Light { place, leeway, .. }), Some(held)) => {
+                        held.hold.add(place, entry, leeway, |entry| writer.push(entry));
+                    }
+                    _ => writer.push(entry),
+                }
             }
-            held.hold.add(&self.lights, |row, entry| {
-                self.writers[usize::from(routes[row as usize].shard)].push(entry)
-            });
-        }
-        finish(&mut self.writers, epoch, plan.version, held, &mut self.ready);
-    }
-}
-
-impl Routes {
-    fn of(plan: &Plan) -> Self {
-        let (rows, collectors) = (plan.customers.rows(), plan.with_role(Role::Collector).count() as u64);
-        let leeways: Vec<_> = rows.iter().map(|row| Leeway::of(row, collectors)).collect();
-        let routes = rows.iter().zip(&leeways).map(|(row, leeway)| Route {
-            shard: plan.shard_of(row),
-            many_hosts: row.prefix.prefix_len() < row.prefix.max_prefix_len(),
-            light_packets: leeway.host.packets.try_into().unwrap_or(u32::MAX),
         });
-        Self { routes: routes.collect(), leeways }
+        finish(&mut self.writers, epoch, plan.version, held, &mut self.ready);
     }
 }
 
@@ -216,6 +177,38 @@ impl Held {
     fn new(plan: &Arc<Plan>, hold: Hold) -> Self {
         let told = vec![Count::ZERO; plan.shards.into()];
         Self { plan: plan.clone(), gate: None, hold, total: Count::ZERO, told }
+    }
+
+    /// Adds entries to the total, unlists those that the gate absorbs, and finds places for the light ones.
+    fn find_lights(&mut self, entries: &mut [Entry], routes: &Routes, chunk: &mut Chunk) {
+        let counted =
+            entries.iter().zip(&chunk.routes).filter(|(_, (route, _))| *route != Route::NO_CUSTOMER);
+        self.total += counted.map(|(entry, _)| entry.tally.count).sum();
+        let (floor, mut cursor) = (self.floor(), Cursor::default());
+        for (index, (entry, &(route, range))) in entries.iter_mut().zip(&chunk.routes).enumerate() {
+            let count = entry.tally.count;
+            if !route.may_be_light(count.packets) || route == Route::NO_CUSTOMER {
+                continue;
+            }
+            let Owner { row, many_hosts, leeway } = routes.owner(range);
+            let host = leeway.host();
+            if !count.volume().within(host) {
+                continue;
+            }
+            let (packets, bytes) = (floor.packets.min(host.packets), floor.bytes.min(host.bytes));
+            let floor = Count { packets, bytes, ..floor };
+            if many_hosts && self.gate.get_or_insert_with(Gate::new).absorb(entry.address, count, floor) {
+                entry.listed = false;
+                // Any address of the same row and subnet will do, and the first is the shortest to write.
+                let first = subnet_of(entry.address).addr();
+                if first.is_ipv6() && routes.find(first, &mut cursor).1 == range {
+                    entry.address = first;
+                }
+            }
+            let place = self.hold.place(row, route.shard, entry.address);
+            chunk.lights.extend(place.map(|place| Light { index, place, leeway }));
+        }
+        self.hold.touch(chunk.lights.iter().map(|light| light.place));
     }
 
     fn floor(&self) -> Count {
