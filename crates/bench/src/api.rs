@@ -14,7 +14,10 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::Agent;
 
+use crate::run::joined;
+
 const ANSWER_MAX: u64 = 256 << 20;
+const NODES_AN_ASKER: usize = 12;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
@@ -115,11 +118,31 @@ impl Api {
         Ok(status["leader"].as_str().context("the controllers have no leader")?.to_owned())
     }
 
-    /// The sum of a metric over its labels, if the node answers and has it.
-    pub(crate) fn metric(&self, node: &Node, name: &str) -> Option<f64> {
-        let text = self.call(node, "/metrics", None).ok()?;
-        let samples = text.lines().filter_map(|line| line.strip_prefix(name));
-        let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
-        samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|a, b| a + b)
+    pub(crate) fn metrics(&self, node: &Node) -> Option<String> {
+        self.call(node, "/metrics", None).ok()
     }
+}
+
+/// The sum of a metric over its labels.
+pub(crate) fn metric(text: &str, name: &str) -> Option<f64> {
+    let samples = text.lines().filter_map(|line| line.strip_prefix(name));
+    let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
+    samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|a, b| a + b)
+}
+
+/// Asks many nodes, several at once, since each may be a long round trip away or not answer at all.
+/// Returns the answers in the nodes' order.
+pub(crate) fn ask_each<T: Send>(nodes: &[&Node], ask: impl Fn(&Node) -> T + Sync) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let take_turns = || {
+        let positions = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        positions.map_while(|position| Some((position, ask(nodes.get(position)?)))).collect::<Vec<_>>()
+    };
+    let mut answers: Vec<_> = std::thread::scope(|scope| {
+        let askers: Vec<_> =
+            (0..nodes.len().div_ceil(NODES_AN_ASKER)).map(|_| scope.spawn(take_turns)).collect();
+        askers.into_iter().flat_map(joined).collect()
+    });
+    answers.sort_by_key(|(position, _)| *position);
+    answers.into_iter().map(|(_, answer)| answer).collect()
 }

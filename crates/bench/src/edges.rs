@@ -1,6 +1,7 @@
 //! The loop between the cluster's edge and the simulated routers: filters come in, and drops go back.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,12 +64,13 @@ pub struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    /// Plays the routers whose first collector's position is in `collectors`.
+    /// Plays the routers whose first collector's position is in `collectors`, all `from` one address if given.
     pub fn start(
         api: &'a Api,
         world: &Arc<World>,
         start: Time,
         collectors: Range<usize>,
+        from: Option<Ipv4Addr>,
         enforcer: Option<&'a Node>,
     ) -> Result<Self> {
         let addresses = api.collectors()?;
@@ -83,8 +85,8 @@ impl<'a> Traffic<'a> {
         let routers: Vec<u32> = (0..world.scenario().routers.count).filter(is_ours).collect();
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-        let sender =
-            Sender::start(world, start, &routers, &addresses).context("cannot open a router's socket")?;
+        let sender = Sender::start(world, start, &routers, from, &addresses)
+            .context("cannot open a router's socket")?;
         let never = Time::default();
         Ok(Self { api, enforcer, sender, sightings: BTreeMap::new(), polled_at: never, reported_at: never })
     }

@@ -15,7 +15,7 @@ use crate::usage::Usage;
 use crate::windows::Answer;
 
 /// Opens the file, and ends in the format's version.
-const MAGIC: &[u8] = b"floodwall recording 1\n";
+const MAGIC: &[u8] = b"floodwall recording 2\n";
 
 /// One rule, as the controllers and every edge gave it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,12 +33,12 @@ pub(crate) struct Rule {
 pub(crate) struct Observations {
     pub(crate) collectors: usize,
     /// Those that were never faulted.
-    pub(crate) enforcers: usize,
+    pub(crate) enforcers: Vec<String>,
     pub(crate) rules: BTreeMap<String, Rule>,
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) answers: Vec<Answer>,
-    /// Questions about windows that no controller answered.
-    pub(crate) unanswered: Vec<String>,
+    /// Questions about windows that no controller answered, and when that was.
+    pub(crate) unanswered: Vec<(Time, String)>,
     pub(crate) dashboard_ms: Vec<f64>,
     pub(crate) dashboard_failures: u64,
     pub(crate) usage: Usage,

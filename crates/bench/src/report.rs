@@ -72,7 +72,10 @@ pub(crate) struct CountScore {
     pub(crate) windows: u64,
     /// Those of them that were complete four seconds after their end.
     pub(crate) complete_windows: u64,
-    pub(crate) first_incomplete: Option<String>,
+    /// Those that were not, but were complete 45 s later.
+    pub(crate) completed_later: u64,
+    /// What each incomplete window lacked first.
+    pub(crate) incomplete: Vec<String>,
     pub(crate) unanswered: Vec<String>,
 }
 
@@ -82,6 +85,10 @@ pub(crate) struct RoleCost {
     pub(crate) cores: f64,
     pub(crate) busiest_node_cores: f64,
     pub(crate) largest_node_mib: f64,
+    /// These three are known only of an attached cluster.
+    pub(crate) sent_messages_per_second: f64,
+    pub(crate) sent_bytes_per_second: f64,
+    pub(crate) most_connections: u32,
 }
 
 /// What the nodes used after the warm-up.
@@ -107,6 +114,7 @@ pub struct Report {
     pub(crate) block_ms: Option<Spread>,
     pub(crate) block_after_crossing_ms: Option<Spread>,
     pub(crate) block_near_fault_ms: Option<Spread>,
+    pub(crate) block_in_outages_ms: Vec<(String, Option<Spread>)>,
     pub(crate) dashboard_ms: Option<Spread>,
     pub(crate) dashboard_failures: u64,
     pub(crate) counts_ms: Option<Spread>,
@@ -145,14 +153,24 @@ impl Report {
         ] {
             spread.iter().try_for_each(|spread| writeln!(f, "{name}: {spread}"))?;
         }
+        for (what, spread) in &self.block_in_outages_ms {
+            spread.iter().try_for_each(|spread| writeln!(f, "block during {what}: {spread}"))?;
+        }
         if self.dashboard_failures > 0 {
             writeln!(f, "dashboard requests failed: {}", self.dashboard_failures)?;
         }
         let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
         writeln!(f, "{missed} missed, {late} late, {false_blocks} false, {over_wide} over-wide")?;
-        let CountScore { checked, violations, windows, complete_windows, first_incomplete, unanswered } =
-            &self.counts;
+        let CountScore {
+            checked,
+            violations,
+            windows,
+            complete_windows,
+            completed_later,
+            incomplete,
+            unanswered,
+        } = &self.counts;
         writeln!(
             f,
             "counts: {checked} checked, {violations} out of bound, {} requests unanswered",
@@ -160,17 +178,27 @@ impl Report {
         )?;
         let share = *complete_windows as f64 * 100.0 / (*windows).max(1) as f64;
         writeln!(f, "complete windows: {complete_windows} of {windows} ({share:.1}%)")?;
-        first_incomplete.iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
+        if *completed_later > 0 {
+            writeln!(f, "completed later: {completed_later}")?;
+        }
+        incomplete.first().into_iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
     }
 
     fn write_cost(&self, f: &mut Formatter<'_>) -> fmt::Result {
         if let Some(Cost { records_per_second, cores, records_per_cpu_second, roles, resident_mib }) =
             &self.cost
         {
-            for (role, RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
+            for (role, cost @ RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
                 let efficiency = records_per_second / cores.max(0.001) / 1e6;
                 write!(f, "{role} x{nodes}: {cores:.2} cores, {efficiency:.1} M records/CPU-s, ")?;
                 writeln!(f, "largest {largest_node_mib:.0} MiB")?;
+                if cost.most_connections > 0 {
+                    let (messages, megabytes) =
+                        (cost.sent_messages_per_second, cost.sent_bytes_per_second / 1e6);
+                    let (busiest, connections) = (cost.busiest_node_cores, cost.most_connections);
+                    write!(f, "  sends {messages:.0} messages/s, {megabytes:.1} MB/s; ")?;
+                    writeln!(f, "one node at most {busiest:.2} cores, {connections} connections")?;
+                }
             }
             let (efficiency, peak) =
                 (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
@@ -186,7 +214,7 @@ fn write_example(f: &mut Formatter<'_>, text: &str) -> fmt::Result {
     writeln!(f, "  {:.EXAMPLE_CHARACTERS_MAX$}", text.replace(char::is_control, " "))
 }
 
-/// Under 2,000 characters, with the verdict last.
+/// With the verdict last. For a cluster of our own, it is under 2,000 characters.
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_load(f)?;

@@ -1,6 +1,7 @@
 //! One benchmark run: plays the routers, and records the cluster's answers on threads beside them.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,8 +15,9 @@ use ipnet::IpNet;
 use nix::sys::signal::Signal;
 use serde::Deserialize;
 
+use crate::api::{ask_each, metric};
 use crate::recording::{Observations, Rule};
-use crate::usage::Usage;
+use crate::usage::{Reading, Usage};
 use crate::windows::{self, WARM_UP_SECONDS};
 use crate::{Api, LocalCluster, Node, Recording, Traffic, dashboards, edges};
 
@@ -23,6 +25,8 @@ use crate::{Api, LocalCluster, Node, Recording, Traffic, dashboards, edges};
 const SWEEP_EVERY_MS: i64 = 30_000;
 /// How long after the routers stop a block may still come.
 const LINGER_MS: i64 = 3000;
+/// How often the nodes of a cluster that is not ours are asked what they use.
+const SCRAPE_EVERY_MS: i64 = 10_000;
 const DELTA_BYTES_METRIC: &str = "floodwall_collector_delta_bytes_total";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,25 +70,28 @@ pub struct Run<'a> {
     pub start: Time,
     /// The positions of the collectors whose routers this process plays.
     pub collectors: Range<usize>,
+    /// The one address from which they all export, in place of the scenario's.
+    pub from: Option<Ipv4Addr>,
     pub dashboards: u32,
     pub fault: Option<Fault>,
     pub interrupted: &'a AtomicBool,
 }
 
 impl Run<'_> {
-    /// Plays the whole scenario. CPU, memory and faults need a `cluster` of our own.
+    /// Plays the whole scenario. Faults need a `cluster` of our own.
     pub fn record(&self, cluster: Option<&mut LocalCluster>) -> Result<Recording> {
         let (api, start) = (self.api, self.start);
         let faulted = self.fault.as_ref().and_then(|fault| self.find(&fault.node));
         let is_spared = |node: &&Node| faulted.is_none_or(|faulted| faulted.name != node.name);
         let enforcers: Vec<&Node> = api.with_role(Role::Enforcer).filter(is_spared).collect();
         let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
-        let mut traffic = Traffic::start(api, self.world, start, self.collectors.clone(), Some(obeyed))?;
+        let mut traffic =
+            Traffic::start(api, self.world, start, self.collectors.clone(), self.from, Some(obeyed))?;
         let deadline = &Deadline { interrupted: self.interrupted, failed: AtomicBool::new(false) };
         let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
         let mut seen = Observations {
             collectors: api.collectors()?.len(),
-            enforcers: enforcers.len(),
+            enforcers: enforcers.iter().map(|node| node.name.clone()).collect(),
             ..Default::default()
         };
         thread::scope(|scope| {
@@ -101,7 +108,13 @@ impl Run<'_> {
                     traffic.step();
                 }
             });
-            let supervised = cluster.map_or(Ok(()), |cluster| self.supervise(cluster, deadline, &mut seen));
+            let supervised = match cluster {
+                Some(cluster) => self.supervise(cluster, deadline, &mut seen),
+                None => {
+                    seen.usage = self.scrape(steady, deadline);
+                    Ok(())
+                }
+            };
             deadline.failed.store(supervised.is_err(), Ordering::Relaxed);
             joined(edge);
             (seen.answers, seen.unanswered) = joined(windows);
@@ -113,8 +126,9 @@ impl Run<'_> {
             supervised
         })?;
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        let collectors: Vec<&Node> = api.with_role(Role::Collector).collect();
         seen.delta_bytes =
-            api.with_role(Role::Collector).map(|node| api.metric(node, DELTA_BYTES_METRIC)).sum();
+            ask_each(&collectors, |node| metric(&api.metrics(node)?, DELTA_BYTES_METRIC)).into_iter().sum();
         let (truth, pace, sightings) = traffic.finish();
         seen.sightings = sightings;
         Ok(Recording {
@@ -138,6 +152,23 @@ impl Run<'_> {
         self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
     }
 
+    /// Asks the nodes what they use, from `due` to the end.
+    fn scrape(&self, mut due: Time, deadline: &Deadline) -> Usage {
+        let nodes: Vec<&Node> = self.api.nodes().iter().collect();
+        let mut usage = Usage::default();
+        while due <= self.end() && deadline.sleep_until(due) {
+            let began = wall_clock();
+            let readings = ask_each(&nodes, |node| Reading::of_metrics(&self.api.metrics(node)?));
+            let readings = nodes.iter().zip(readings);
+            usage.sample(
+                began,
+                readings.filter_map(|(node, reading)| Some((&*node.name, node.role, reading?))),
+            );
+            due = began.plus_ms(SCRAPE_EVERY_MS);
+        }
+        usage
+    }
+
     /// Samples the nodes' use of the machine each second, and makes the fault.
     fn supervise(
         &self,
@@ -154,10 +185,11 @@ impl Run<'_> {
             }
             cluster.check_alive()?;
             if second >= WARM_UP_SECONDS {
+                let read = |node: &Node| Reading::of_process(cluster.pid(&node.name)?);
                 let nodes = self.api.nodes().iter();
                 usage.sample(
                     wall_clock(),
-                    nodes.filter_map(|node| Some((&*node.name, node.role, cluster.pid(&node.name)?))),
+                    nodes.filter_map(|node| Some((&*node.name, node.role, read(node)?))),
                 );
             }
             let Some(Fault { kind, node, during }) = &self.fault else { continue };
@@ -207,8 +239,10 @@ impl Run<'_> {
             if !deadline.sleep_until(due) {
                 break;
             }
-            for (position, enforcer) in (0..).zip(enforcers) {
-                for filter in edges::filters(self.api, enforcer).unwrap_or_default() {
+            let listings =
+                ask_each(enforcers, |enforcer| edges::filters(self.api, enforcer).unwrap_or_default());
+            for (position, filters) in (0..).zip(listings) {
+                for filter in filters {
                     let rule = rules.entry(filter.rule_id).or_insert_with(|| fresh(filter.target));
                     rule.installed_at.entry(position).or_insert(filter.installed_at);
                 }
@@ -224,6 +258,6 @@ impl Run<'_> {
     }
 }
 
-fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+pub(crate) fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -1,4 +1,4 @@
-//! CPU time and memory of the nodes, as the kernel accounts for them.
+//! What the nodes use: CPU time and memory as the kernel accounts for them, and their traffic with each other.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,14 +7,59 @@ use floodwall_model::{Epoch, Role, Time};
 use nix::unistd::{SysconfVar, sysconf};
 use serde::{Deserialize, Serialize};
 
+use crate::api::metric;
+
+/// Amounts that only grow while a process lives.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    /// User and kernel time of all its threads.
+    pub(crate) cpu_seconds: f64,
+    pub(crate) sent_messages: f64,
+    pub(crate) sent_bytes: f64,
+}
+
+/// One look at one process.
+pub(crate) struct Reading {
+    spent: Spent,
+    resident_bytes: u64,
+    peak_bytes: u64,
+    connections: u32,
+}
+
+impl Reading {
+    /// From the kernel, for a process on this machine. That costs the node nothing, but shows no traffic.
+    pub(crate) fn of_process(pid: u32) -> Option<Self> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        Some(Self {
+            spent: Spent { cpu_seconds: cpu_seconds(pid)?, ..Spent::default() },
+            resident_bytes: bytes(&status, "VmRSS:"),
+            peak_bytes: bytes(&status, "VmHWM:"),
+            connections: 0,
+        })
+    }
+
+    /// From the text of a node's `/metrics`.
+    pub(crate) fn of_metrics(text: &str) -> Option<Self> {
+        Some(Self {
+            spent: Spent {
+                cpu_seconds: metric(text, "floodwall_process_cpu_seconds_total")?,
+                sent_messages: metric(text, "floodwall_peer_sent_messages_total")?,
+                sent_bytes: metric(text, "floodwall_peer_sent_bytes_total")?,
+            },
+            resident_bytes: metric(text, "floodwall_process_resident_bytes")? as u64,
+            peak_bytes: metric(text, "floodwall_process_peak_resident_bytes")? as u64,
+            connections: metric(text, "floodwall_peers_connected")? as u32,
+        })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct NodeUsage {
     pub(crate) role: Role,
-    /// User and kernel time of all its threads.
-    pub(crate) cpu_seconds: f64,
+    pub(crate) spent: Spent,
     pub(crate) peak_bytes: u64,
-    /// The process last sampled, and its CPU time then.
-    last: (u32, f64),
+    pub(crate) most_connections: u32,
+    last: Spent,
 }
 
 /// What each node used between the first sample and the last.
@@ -22,25 +67,26 @@ pub(crate) struct NodeUsage {
 pub(crate) struct Usage {
     pub(crate) nodes: BTreeMap<String, NodeUsage>,
     pub(crate) period: Option<(Time, Time)>,
-    /// The resident bytes of all nodes together, in each second.
+    /// The resident bytes of all nodes together, in each second that was sampled.
     pub(crate) resident: BTreeMap<Epoch, u64>,
 }
 
 impl Usage {
-    pub(crate) fn sample<'a>(&mut self, now: Time, processes: impl Iterator<Item = (&'a str, Role, u32)>) {
+    pub(crate) fn sample<'a>(&mut self, now: Time, readings: impl Iterator<Item = (&'a str, Role, Reading)>) {
         let mut resident = 0;
-        for (name, role, pid) in processes {
-            let (Some(cpu), Ok(status)) =
-                (cpu_seconds(pid), fs::read_to_string(format!("/proc/{pid}/status")))
-            else {
-                continue;
-            };
-            let fresh = NodeUsage { role, cpu_seconds: 0.0, peak_bytes: 0, last: (pid, cpu) };
+        for (name, role, reading) in readings {
+            let last = reading.spent;
+            let fresh = NodeUsage { role, spent: Spent::default(), peak_bytes: 0, most_connections: 0, last };
             let node = self.nodes.entry(name.to_owned()).or_insert(fresh);
-            node.cpu_seconds += if node.last.0 == pid { cpu - node.last.1 } else { cpu };
-            node.last = (pid, cpu);
-            node.peak_bytes = node.peak_bytes.max(bytes(&status, "VmHWM:"));
-            resident += bytes(&status, "VmRSS:");
+            let has_restarted = last.cpu_seconds < node.last.cpu_seconds;
+            let before = if has_restarted { Spent::default() } else { node.last };
+            node.spent.cpu_seconds += last.cpu_seconds - before.cpu_seconds;
+            node.spent.sent_messages += last.sent_messages - before.sent_messages;
+            node.spent.sent_bytes += last.sent_bytes - before.sent_bytes;
+            node.last = last;
+            node.peak_bytes = node.peak_bytes.max(reading.peak_bytes);
+            node.most_connections = node.most_connections.max(reading.connections);
+            resident += reading.resident_bytes;
         }
         if resident > 0 {
             self.period = Some((self.period.map_or(now, |(first, _)| first), now));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use floodwall_model::{Count, Epoch, Protocol, Time, subnet_of};
-use floodwall_traffic::{Scenario, World};
+use floodwall_traffic::{Scenario, World, wall_clock};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -17,6 +17,8 @@ use crate::run::Deadline;
 const SETTLE_MS: i64 = 4000;
 /// The most windows that are audited in one run, however long.
 const AUDITS_MAX: i64 = 24;
+/// An incomplete window is asked about again this much later, by when spooled deltas should have come.
+const AGAIN_AFTER_SECONDS: i64 = 45;
 const TARGETS_MAX: usize = 10_000;
 /// Routers' clocks are learned in their first five seconds, and their windows are partial until then.
 pub(crate) const WARM_UP_SECONDS: i64 = 6;
@@ -25,6 +27,8 @@ pub(crate) const WARM_UP_SECONDS: i64 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Question {
     Protocols,
+    /// The same again, some time after the window was found incomplete.
+    Again,
     Customers,
     Prefixes,
     Subnets,
@@ -90,7 +94,7 @@ pub(crate) fn watch(
     world: &World,
     start: Time,
     deadline: &Deadline,
-) -> (Vec<Answer>, Vec<String>) {
+) -> (Vec<Answer>, Vec<(Time, String)>) {
     let scenario = world.scenario();
     let steady = steady_windows(start, scenario);
     let lag_ms = i64::from(scenario.routers.export_lag_ms) + i64::from(scenario.longest_flow()) * 1000;
@@ -98,7 +102,7 @@ pub(crate) fn watch(
     let audited: Vec<Epoch> =
         audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
     let targets = targets(world);
-    let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
+    let (mut answers, mut unanswered, mut complete) = (Vec::new(), Vec::new(), BTreeSet::new());
     for epoch in start.epoch()..steady.end {
         let settled = Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms);
         if !deadline.sleep_until(settled) {
@@ -114,10 +118,17 @@ pub(crate) fn watch(
             ]);
             questions.extend([Question::Counts(None), Question::Counts(Some(Protocol::Udp))]);
         }
-        for question in questions {
+        let earlier = epoch - AGAIN_AFTER_SECONDS;
+        let again =
+            (steady.contains(&earlier) && !complete.contains(&earlier)).then_some((earlier, Question::Again));
+        for (epoch, question) in questions.into_iter().map(|question| (epoch, question)).chain(again) {
             match ask(api, epoch, question, &targets) {
-                Ok(answer) => answers.push(answer),
-                Err(error) => unanswered.push(format!("{error:#}")),
+                Ok(answer) => {
+                    let settles = question == Question::Protocols && answer.window.status == Status::Complete;
+                    complete.extend(settles.then_some(epoch));
+                    answers.push(answer);
+                }
+                Err(error) => unanswered.push((wall_clock(), format!("{error:#}"))),
             }
         }
     }
@@ -136,7 +147,7 @@ fn targets(world: &World) -> Vec<IpNet> {
 fn ask(api: &Api, epoch: Epoch, question: Question, targets: &[IpNet]) -> anyhow::Result<Answer> {
     let by = |key: &str| (format!("/api/v1/windows/{epoch}?by={key}&limit=0"), None);
     let (path, body) = match question {
-        Question::Protocols => by("protocol"),
+        Question::Protocols | Question::Again => by("protocol"),
         Question::Customers => by("customer"),
         Question::Prefixes => by("prefix"),
         Question::Subnets => by("subnet"),

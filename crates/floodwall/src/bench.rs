@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_bench::{Fault, FaultKind, LocalCluster, Recording, Run, Sizes, judge};
+use floodwall_bench::{Fault, FaultKind, LocalCluster, Outage, Recording, Run, Sizes, judge};
 use floodwall_traffic::{FloodSpec, Scenario, World};
 
 use crate::load::{self, Load, Part};
@@ -55,6 +55,9 @@ pub(crate) struct Args {
     /// Play nothing: join the files that `--save` wrote on each machine, and judge them
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
     judge: Vec<PathBuf>,
+    /// A JSON list of the failures that you caused during the run that is judged
+    #[arg(long, value_name = "FILE", requires = "judge")]
+    outages: Option<PathBuf>,
 }
 
 pub(crate) fn run(mut args: Args) -> Result<()> {
@@ -62,13 +65,14 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
     if let [first, others @ ..] = &args.judge[..] {
         let mut recording = Recording::load(first)?;
         others.iter().try_for_each(|path| recording.join(Recording::load(path)?))?;
-        return conclude(&World::new(recording.scenario().clone())?, &recording, json.as_deref());
+        let outages = args.outages.as_deref().map_or(Ok(Vec::new()), Outage::load)?;
+        return conclude(&World::new(recording.scenario().clone())?, &recording, &outages, json.as_deref());
     }
     let (save, is_whole) = (args.part.save.clone(), args.part.is_whole());
     ensure!(is_whole || save.is_some(), "--only needs --save: a part of the truth cannot be judged alone");
     let (world, recording) = record(args)?;
     save.iter().try_for_each(|path| recording.save(path))?;
-    if is_whole { conclude(&world, &recording, json.as_deref()) } else { Ok(()) }
+    if is_whole { conclude(&world, &recording, &[], json.as_deref()) } else { Ok(()) }
 }
 
 fn record(args: Args) -> Result<(Arc<World>, Recording)> {
@@ -104,7 +108,16 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     };
     eprintln!("Playing {} floods over {} s.", world.floods().len(), world.scenario().seconds);
     let (start, collectors, dashboards) = (args.part.start(), args.part.collectors(), args.dashboards);
-    let run = Run { api: &api, world: &world, start, collectors, dashboards, fault, interrupted };
+    let run = Run {
+        api: &api,
+        world: &world,
+        start,
+        collectors,
+        from: args.part.from,
+        dashboards,
+        fault,
+        interrupted,
+    };
     let recording = run.record(cluster.as_mut())?;
     Ok((world, recording))
 }
@@ -119,8 +132,8 @@ fn plan_fault(scenario: &mut Scenario, kind: FaultKind, node: String) -> Fault {
     Fault { kind, node, during: at_ms..at_ms + FAULT_MS }
 }
 
-fn conclude(world: &World, recording: &Recording, json: Option<&Path>) -> Result<()> {
-    let report = judge(world, recording)?;
+fn conclude(world: &World, recording: &Recording, outages: &[Outage], json: Option<&Path>) -> Result<()> {
+    let report = judge(world, recording, outages)?;
     writeln!(stdout(), "{report}")?;
     if let Some(path) = json {
         std::fs::write(path, serde_json::to_vec(&report)?)

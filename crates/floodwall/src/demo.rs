@@ -41,7 +41,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let start = wall_clock().plus_ms(LEAD_MS);
     let mut traffic =
-        Traffic::start(&api, &world, start, 0..usize::MAX, api.with_role(Role::Enforcer).next())?;
+        Traffic::start(&api, &world, start, 0..usize::MAX, None, api.with_role(Role::Enforcer).next())?;
     let mut narrator = Narrator::new(&world, start);
     while !traffic.is_finished() && !is_interrupted() {
         let changes = traffic.step();

@@ -1,5 +1,6 @@
 //! What `sim`, `demo` and `bench` share: choosing a scenario, reaching a cluster, and stopping on a signal.
 
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -150,6 +151,9 @@ pub(crate) struct Part {
     /// Play only the routers of collectors A up to, but not including, B
     #[arg(long, value_name = "A..B", value_parser = parse_range)]
     only: Option<Range<usize>>,
+    /// Export from this one address of the machine, with a port for each router
+    #[arg(long, value_name = "ADDRESS")]
+    pub(crate) from: Option<Ipv4Addr>,
     /// Save what was sent and seen, for `floodwall bench --judge`
     #[arg(long, value_name = "FILE")]
     pub(crate) save: Option<PathBuf>,

@@ -46,7 +46,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let interrupted = load::interruption()?;
     let start = args.part.start();
-    let mut traffic = Traffic::start(&api, &world, start, args.part.collectors(), enforcer)?;
+    let mut traffic = Traffic::start(&api, &world, start, args.part.collectors(), args.part.from, enforcer)?;
     let mut narrator = Narrator::new(&world, start);
     while !traffic.is_finished() && !interrupted.load(Ordering::Relaxed) {
         let changes = traffic.step();

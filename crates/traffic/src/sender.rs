@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, IoSlice};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -108,10 +108,12 @@ pub struct Sender {
 
 impl Sender {
     /// Plays `routers` from `start` by this machine's clock, on as many threads as their load needs.
+    /// With `from`, they share that address and differ by port, like the line cards of one router.
     pub fn start(
         world: &Arc<World>,
         start: Time,
         routers: &[u32],
+        from: Option<Ipv4Addr>,
         collectors: &[SocketAddr],
     ) -> io::Result<Self> {
         let mut sender = Self { shared: Arc::default(), threads: Vec::new() };
@@ -119,7 +121,7 @@ impl Sender {
         for (number, routers) in routers.chunks(routers.len().div_ceil(threads).max(1)).enumerate() {
             let mut routers = routers.to_vec();
             routers.sort_unstable();
-            let sockets = routers.iter().map(|router| connect(world, *router, collectors));
+            let sockets = routers.iter().map(|router| connect(world, *router, from, collectors));
             let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
             let generator = Generator::new(world.clone(), start, routers);
             let shared = sender.shared.clone();
@@ -176,8 +178,13 @@ fn threads_for(world: &World, routers: &[u32]) -> usize {
     ((datagrams / DATAGRAMS_A_THREAD).ceil() as usize).max(1)
 }
 
-fn connect(world: &World, router: u32, collectors: &[SocketAddr]) -> io::Result<Vec<UdpSocket>> {
-    let source = world.router_address(router);
+fn connect(
+    world: &World,
+    router: u32,
+    from: Option<Ipv4Addr>,
+    collectors: &[SocketAddr],
+) -> io::Result<Vec<UdpSocket>> {
+    let source = from.unwrap_or(world.router_address(router));
     let connect = |collector: SocketAddr| {
         let socket =
             UdpSocket::bind((source, 0)).and_then(|socket| socket.connect(collector).map(|()| socket));

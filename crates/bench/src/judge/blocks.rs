@@ -9,9 +9,9 @@ use floodwall_model::Time;
 use floodwall_traffic::{Flood, Truth, World};
 use ipnet::IpNet;
 
-use crate::Sighting;
 use crate::recording::{Observations, Rule};
 use crate::report::{BlockScore, FloodOutcome};
+use crate::{Outage, Sighting};
 
 const BLOCK_WITHIN_MS: i64 = 3000;
 /// Sixty quiet seconds, of which the first may hold the flood's faint end.
@@ -24,9 +24,10 @@ pub(super) fn judge(
     start: Time,
     truth: &Truth,
     seen: &Observations,
+    outages: &[Outage],
     wrong: &mut Vec<String>,
 ) -> (Vec<FloodOutcome>, BlockScore) {
-    let mut judge = Judge { truth, seen, start, score: BlockScore::default(), wrong };
+    let mut judge = Judge { truth, seen, outages, start, score: BlockScore::default(), wrong };
     let mut rules = BTreeMap::<IpNet, Vec<&Rule>>::new();
     seen.rules.values().for_each(|rule| rules.entry(rule.target).or_default().push(rule));
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
@@ -62,6 +63,7 @@ fn first_installed(rule: &Rule) -> Time {
 struct Judge<'a> {
     truth: &'a Truth,
     seen: &'a Observations,
+    outages: &'a [Outage],
     start: Time,
     score: BlockScore,
     wrong: &'a mut Vec<String>,
@@ -113,13 +115,23 @@ impl Judge<'_> {
         }
     }
 
+    /// When the last edge installed a rule, leaving out those that did so as they came back from an outage.
+    fn reached_all_reachable(&self, rule: &Rule) -> Option<Time> {
+        let was_away = |position: u32, at: Time| {
+            let name = &self.seen.enforcers[position as usize];
+            self.outages.iter().any(|outage| outage.touches(at) && outage.enforcers.contains(name))
+        };
+        rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
+    }
+
     /// Judges the first flood on a target by that target's first rule. `None` if it was never played.
     fn flood(&mut self, number: usize, flood: &Flood, rule: Option<&Rule>) -> Option<FloodOutcome> {
         let (target, onset) = (flood.target, self.truth.onset(number)?);
         let exceeded = |times: f64| self.truth.exceeded(number, (flood.limit_pps as f64 * times) as u64);
-        let everywhere = rule
-            .filter(|rule| rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers);
-        let blocked_at = everywhere.and_then(|rule| rule.installed_at.values().copied().max());
+        let everywhere = rule.filter(|rule| {
+            rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
+        });
+        let blocked_at = everywhere.and_then(|rule| self.reached_all_reachable(rule));
         let owed_from = exceeded(1.25).map(|at| if flood.times_limit >= 2.0 { onset } else { at });
         match (rule, blocked_at, owed_from) {
             (Some(rule), ..)

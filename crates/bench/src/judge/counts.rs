@@ -11,6 +11,7 @@ use floodwall_model::{Count, Epoch, Time, subnet_of};
 use floodwall_traffic::{Bounds, Tally, Truth, World};
 use ipnet::IpNet;
 
+use crate::Outage;
 use crate::recording::Observations;
 use crate::report::CountScore;
 use crate::windows::{Answer, Question, Status, Window, steady_windows};
@@ -43,10 +44,12 @@ pub(super) fn judge(
     start: Time,
     truth: &Truth,
     seen: &Observations,
+    outages: &[Outage],
     wrong: &mut Vec<String>,
 ) -> CountScore {
     let steady = steady_windows(start, world.scenario());
-    let mut score = CountScore { unanswered: seen.unanswered.clone(), ..CountScore::default() };
+    let unanswered = seen.unanswered.iter().map(|(_, error)| error.clone()).collect();
+    let mut score = CountScore { unanswered, ..CountScore::default() };
     let mut findings = Findings::default();
     let totals = truth.totals();
     let mut audits = BTreeMap::<Epoch, Vec<&Answer>>::new();
@@ -58,17 +61,24 @@ pub(super) fn judge(
             // A breakdown of one protocol has the same total as any other.
             findings.check(window, "its total", window.total, total, Count::ZERO);
         }
+        if answer.question == Question::Again {
+            score.completed_later += u64::from(window.status == Status::Complete);
+            continue;
+        }
         audits.entry(window.epoch).or_default().push(answer);
         if answer.question == Question::Protocols && steady.contains(&window.epoch) {
             score.complete_windows += u64::from(window.status == Status::Complete);
-            if window.status != Status::Complete && score.first_incomplete.is_none() {
+            if window.status != Status::Complete {
                 let lack = window
                     .missing
                     .first()
                     .map(|lack| format!(": {} {}, {}", lack.kind, lack.name, lack.reason));
                 let second = window.epoch - start.epoch();
-                score.first_incomplete =
-                    Some(format!("second {second} is {:?}{}", window.status, lack.unwrap_or_default()));
+                score.incomplete.push(format!(
+                    "second {second} is {:?}{}",
+                    window.status,
+                    lack.unwrap_or_default()
+                ));
             }
         }
     }
@@ -93,7 +103,9 @@ pub(super) fn judge(
         wrong.push("no window was complete".to_owned());
     }
     if seen.fault.is_none() {
-        wrong.extend(seen.unanswered.iter().cloned());
+        let unexcused =
+            seen.unanswered.iter().filter(|(at, _)| !outages.iter().any(|outage| outage.touches(*at)));
+        wrong.extend(unexcused.map(|(_, error)| error.clone()));
     }
     (score.checked, score.violations) = (findings.checked, findings.violations.len() as u64);
     wrong.append(&mut findings.violations);
@@ -108,7 +120,7 @@ fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Fin
         let mut expected = match question {
             Question::Counts(None) => of_targets(&all, window),
             Question::Counts(protocol) => of_targets(&truth.tally(world, epoch, *protocol), window),
-            Question::Protocols => {
+            Question::Protocols | Question::Again => {
                 all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect()
             }
             Question::Customers => {

@@ -11,31 +11,35 @@ use anyhow::{Context, Result};
 use floodwall_model::Time;
 use floodwall_traffic::{Truth, World};
 
-use crate::Recording;
 use crate::recording::Observations;
 use crate::report::{Cost, Report, RoleCost, Spread};
 use crate::windows::Question;
+use crate::{Outage, Recording};
 
 /// Floods that start this near a fault are reported apart as well.
 const NEAR_FAULT_MS: i64 = 1000;
 
 /// `world` is that of the recording's scenario.
-pub fn judge(world: &World, recording: &Recording) -> Result<Report> {
+pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result<Report> {
     let Recording { scenario, start, truth, pace, observations } = recording;
     let seen = observations.as_ref().context("none of the recordings is from `floodwall bench`")?;
     let mut wrong = Vec::new();
-    let (floods, blocks) = blocks::judge(world, *start, truth, seen, &mut wrong);
-    let counts = counts::judge(world, *start, truth, seen, &mut wrong);
+    let (floods, blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
+    let counts = counts::judge(world, *start, truth, seen, outages, &mut wrong);
 
     let near_fault =
         |onset: Time| seen.fault.as_ref().is_some_and(|(_, at)| onset.ms_since(*at).abs() <= NEAR_FAULT_MS);
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
     let counts_ms = seen.answers.iter().filter(|answer| matches!(answer.question, Question::Counts(_)));
     let records = truth.exported().records;
+    let during = |outage: &Outage| {
+        let times = blocked().filter(|(flood, _)| outage.touches(flood.onset)).map(|(_, ms)| ms);
+        (outage.what.clone(), Spread::of(times))
+    };
     Ok(Report {
         scenario: scenario.clone(),
         collectors: seen.collectors,
-        enforcers: seen.enforcers,
+        enforcers: seen.enforcers.len(),
         records,
         pace: *pace,
         fault: seen.fault.as_ref().map(|(what, _)| what.clone()),
@@ -47,6 +51,7 @@ pub fn judge(world: &World, recording: &Recording) -> Result<Report> {
         block_near_fault_ms: Spread::of(
             blocked().filter(|(flood, _)| near_fault(flood.onset)).map(|(_, ms)| ms),
         ),
+        block_in_outages_ms: outages.iter().map(during).collect(),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
         counts_ms: Spread::of(counts_ms.map(|answer| answer.took_ms)),
@@ -74,8 +79,11 @@ fn cost(truth: &Truth, seen: &Observations) -> Option<Cost> {
     for node in seen.usage.nodes.values() {
         let role = roles.entry(node.role.to_string()).or_default();
         role.nodes += 1;
-        role.cores += node.cpu_seconds / seconds;
-        role.busiest_node_cores = role.busiest_node_cores.max(node.cpu_seconds / seconds);
+        role.cores += node.spent.cpu_seconds / seconds;
+        role.sent_messages_per_second += node.spent.sent_messages / seconds;
+        role.sent_bytes_per_second += node.spent.sent_bytes / seconds;
+        role.most_connections = role.most_connections.max(node.most_connections);
+        role.busiest_node_cores = role.busiest_node_cores.max(node.spent.cpu_seconds / seconds);
         role.largest_node_mib = role.largest_node_mib.max(mebibytes(node.peak_bytes));
     }
     let cores = roles.values().map(|role| role.cores).sum();

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use super::judge;
 use crate::recording::{Observations, Rule};
 use crate::windows::{Answer, Question, Row, Status, Window};
-use crate::{Recording, Report, Sighting};
+use crate::{Outage, Recording, Report, Sighting};
 
 const START: Time = Time(1_800_000_000_000);
 const SCENARIO: &str = "
@@ -45,12 +45,16 @@ fn hosts(seen: &mut Observations) -> &mut Window {
 
 /// Judges what a faultless cluster would have said, after `spoil` has changed it.
 fn judged(spoil: impl FnOnce(&mut Observations, &World)) -> Report {
+    judged_despite(&[], spoil)
+}
+
+fn judged_despite(outages: &[Outage], spoil: impl FnOnce(&mut Observations, &World)) -> Report {
     let world = Arc::new(World::new(Scenario::parse(SCENARIO).unwrap()).unwrap());
     let mut generator = Generator::new(world.clone(), START, 0..16);
     (0..13_010).step_by(5).for_each(|ms| generator.tick(START.plus_ms(ms), |_| {}));
     let truth = generator.take_truth();
 
-    let mut seen = Observations { enforcers: 2, ..Observations::default() };
+    let mut seen = Observations { enforcers: vec!["near".into(), "far".into()], ..Observations::default() };
     add_rule(&mut seen, world.floods()[0].target, START.plus_ms(7550));
     let epoch = START.epoch() + 10;
     let tally = truth.tally(&world, epoch, None);
@@ -75,6 +79,7 @@ fn judged(spoil: impl FnOnce(&mut Observations, &World)) -> Report {
     judge(
         &world,
         &Recording { scenario, start: START, truth, pace: Pace::default(), observations: Some(seen) },
+        outages,
     )
     .unwrap()
 }
@@ -151,4 +156,24 @@ fn a_partial_window_may_be_low_but_not_high() {
     };
     assert!(judged(|seen, _| partial(seen, 0)).passed());
     assert_caught("truth", |seen, _| partial(seen, 5000));
+}
+
+#[test]
+fn an_outage_excuses_only_its_own_edges_and_only_until_they_should_have_caught_up() {
+    let (from, to) = (START.plus_ms(6000), START.plus_ms(20_000));
+    let outage = [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()] }];
+    let installed = |edge: u32, ms: i64| {
+        judged_despite(&outage, |seen, _| _ = first_rule(seen).installed_at.insert(edge, START.plus_ms(ms)))
+    };
+    assert_eq!(installed(1, 21_000).floods[0].block_ms, Some(550));
+    assert_eq!(
+        [(1, 21_000), (1, 30_001), (0, 21_000)].map(|(edge, ms)| installed(edge, ms).passed()),
+        [true, false, false]
+    );
+
+    let passes = |spoil: fn(&mut Observations)| judged_despite(&outage, |seen, _| spoil(seen)).passed();
+    assert!(passes(|seen| seen.unanswered.push((START.plus_ms(8000), "503".into()))));
+    assert!(!passes(|seen| seen.unanswered.push((START.plus_ms(4000), "503".into()))));
+    assert!(!passes(|seen| _ = first_rule(seen).installed_at.remove(&1)));
+    assert!(!passes(|seen| hosts(seen).total.bytes += 1));
 }
