@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use floodwall_testkit::{Cluster, Spec, eventually};
+use floodwall_testkit::{Cluster, Spec, eventually, unix_ms, v5_datagram};
 use serde_json::Value;
 
 const CUSTOMERS: &str = "customer,prefix,host_pps\nacme,198.18.0.0/16,200000\n";
-const RATE: u16 = 1000;
 
 /// Sends a NetFlow v5 datagram every 20 ms, each for an address of its own so that none is flooded.
 #[derive(Default)]
@@ -21,31 +20,6 @@ struct Router {
     flooding: AtomicBool,
     /// The distinct records sent in each second. None is near a boundary.
     sent: Mutex<BTreeMap<u64, u64>>,
-}
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
-}
-
-fn datagram(sequence: u32, uptime: u32, records: &[(u32, u32, u32)]) -> Vec<u8> {
-    let mut words = vec![5 << 16 | records.len() as u32, uptime, 0, 0, sequence, RATE.into()];
-    for &(src, dst, packets) in records {
-        words.extend([
-            src,
-            dst,
-            0,
-            1 << 16 | 2,
-            packets,
-            packets * 100,
-            uptime,
-            uptime,
-            4000 << 16 | 80,
-            17 << 8,
-            0,
-            0,
-        ]);
-    }
-    words.into_iter().flat_map(u32::to_be_bytes).collect()
 }
 
 impl Router {
@@ -71,7 +45,7 @@ impl Router {
                         *router.sent.lock().unwrap().entry(now / 1000).or_default() += u64::from(distinct);
                     }
                     records.extend(router.flooding.load(Ordering::Relaxed).then_some((src, 0xc612_0007, 20)));
-                    let payload = datagram(sequences[destination], uptime, &records);
+                    let payload = v5_datagram(sequences[destination], uptime, &records);
                     sequences[destination] += records.len() as u32;
                     sockets[destination].send_to(&payload, &collectors[destination]).unwrap();
                 }

@@ -95,13 +95,18 @@ impl Cluster {
 
     /// Starts every configured node that is not running, and waits until all serve.
     pub fn start_all(&mut self) {
+        self.launch_all();
+        self.nodes.iter().for_each(|node| self.wait_healthy(&node.name));
+    }
+
+    /// The same without the wait, for nodes that are not yet members.
+    pub fn launch_all(&mut self) {
         self.read_nodes();
         for node in self.nodes.clone() {
             if !self.running.contains_key(&node.name) {
                 self.restart(&node.name);
             }
         }
-        self.nodes.iter().for_each(|node| self.wait_healthy(&node.name));
     }
 
     pub fn dir(&self) -> &Path {

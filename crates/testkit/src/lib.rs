@@ -1,12 +1,14 @@
 //! Free ports and real clusters for tests. Anything that goes wrong here panics.
 
 mod cluster;
+mod netflow;
 mod network;
 mod ports;
 
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node, Spec};
+pub use netflow::{unix_ms, v5_datagram};
 pub use network::{Daemon, Network, shell};
 pub use ports::Ports;
 
