@@ -22,7 +22,7 @@ pub enum FromController {
     Pong(Pong),
     /// The plans in use, oldest first. Sent on connecting, and whenever they change.
     Offer(Vec<PlanId>),
-    /// A plan in postcard form. It is decoded away from the event loop, because it may be large.
+    /// A plan in postcard form, compressed. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
 }
 

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Disk;
 
-/// Values are plans in postcard form, so this rises with any change to [`Plan`].
-const FORMAT: u32 = 1;
+/// Values are plans as they travel, so this rises with any change to [`Plan`].
+const FORMAT: u32 = 2;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 
 pub(super) struct Cache {
@@ -55,7 +55,7 @@ fn read(database: &Database) -> Result<Vec<(PlanDigest, Arc<Plan>)>, redb::Error
     for entry in table.iter()? {
         let (digest, bytes) = entry?;
         if xxh3_64(bytes.value()) == digest.value() {
-            plans.extend(postcard::from_bytes(bytes.value()).ok().map(|plan| (digest.value(), plan)));
+            plans.extend(super::decode(bytes.value()).ok().map(|plan| (digest.value(), plan)));
         }
     }
     Ok(plans)

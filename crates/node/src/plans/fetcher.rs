@@ -17,7 +17,7 @@ use crate::{Clock, Disk, Env, Net, Offloaded};
 const RETRY: Duration = Duration::from_secs(10);
 
 /// A fetched plan's digest and bytes, and what they decode to.
-pub(crate) type Decoded = (PlanDigest, Bytes, postcard::Result<Arc<Plan>>);
+pub(crate) type Decoded = (PlanDigest, Bytes, std::io::Result<Arc<Plan>>);
 
 /// Gets the plans of the newest offer.
 pub(crate) struct Fetcher {
@@ -69,7 +69,7 @@ impl Fetcher {
 
     pub(crate) fn handle_plan(&mut self, bytes: Bytes) {
         if self.decoding.is_none() {
-            let decode = move || (xxh3_64(&bytes), bytes.clone(), postcard::from_bytes(&bytes));
+            let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
             self.decoding = Some(self.disk.offload(decode));
         }
     }

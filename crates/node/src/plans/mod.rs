@@ -1,15 +1,18 @@
 //! Plans, on their way from the controllers to the other nodes.
 //!
-//! A plan can run to tens of megabytes. So controllers only offer its digest, a node fetches it from one of
-//! them, and both encode and decode it away from their event loops.
+//! A plan can run to tens of megabytes, and a thousand nodes want it in the same second. So controllers only
+//! offer its digest, a node fetches it compressed from one of them, and both encode and decode it away from
+//! their event loops.
 
 mod cache;
 mod fetcher;
 mod publisher;
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 
-use floodwall_model::{Member, Plans, Time};
+use floodwall_model::{Member, Plan, Plans, Time};
 
 pub(crate) use fetcher::Fetcher;
 pub(crate) use publisher::Publisher;
@@ -18,6 +21,16 @@ use crate::Net;
 
 /// A retired node stays connected for this many seconds, to finish the windows that it had a part in.
 const RETIREMENT_SECONDS: i64 = 10;
+
+/// A plan as it travels and is cached: postcard, then zstd at its default level.
+fn encode(plan: &Plan) -> Vec<u8> {
+    let bytes = postcard::to_stdvec(plan).expect("every plan has a postcard form");
+    zstd::encode_all(&*bytes, 0).expect("compressing into memory cannot fail")
+}
+
+fn decode(bytes: &[u8]) -> io::Result<Arc<Plan>> {
+    postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(io::Error::other)
+}
 
 /// Keeps the network's members in step with the plans.
 #[derive(Default)]

@@ -19,7 +19,7 @@ pub(crate) struct Encoded {
 
 impl Encoded {
     fn new(plan: &Arc<Plan>) -> Self {
-        let bytes = postcard::to_stdvec(plan).expect("every plan has a postcard form");
+        let bytes = super::encode(plan);
         let id = PlanId { version: plan.version, digest: xxh3_64(&bytes) };
         let frame = Frame::new(&Message::FromController(FromController::Plan(bytes.into())));
         Self { plan: plan.clone(), id, frame }

@@ -1,4 +1,6 @@
-use floodwall_model::{Member, Plans, Role};
+use std::net::{IpAddr, Ipv4Addr};
+
+use floodwall_model::{Action, Limit, Limits, Member, Plan, Plans, Role, Row};
 use floodwall_node::memory::{DiskImage, member};
 
 use crate::{CONTROLLERS, Cluster, members, plan, wait_ms};
@@ -45,6 +47,29 @@ async fn with_no_controller_a_node_starts_on_its_cached_plans_and_a_wiped_one_wa
     wait_ms(1000).await;
     assert_eq!(cluster.plan_versions("edge-1"), [1], "a controller's word outranks the cache");
     assert_eq!(cluster.plan_versions("edge-2"), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    let limit = Limit { pps: 200_000, bps: 2_000_000_000 };
+    let row = |number: u32| Row {
+        customer: format!("customer-{}", number / 10),
+        prefix: IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + number * 7)).into(),
+        limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: Vec::new() },
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    };
+    let customers = (0..10_000).map(row).collect::<Vec<_>>().into();
+    let large = Plans::new(Plan { customers, ..Plan::clone(&plan(2, 0, members())) }.into());
+    cluster.order("ctl-a", |downlink| downlink.publish_plans(large));
+    wait_ms(1000).await;
+    assert_eq!(cluster.seen("edge-1").plans.unwrap().newest().customers.rows().len(), 10_000);
+    let metrics = cluster.nodes["edge-1"].monitor.metrics();
+    let received = metrics.lines().find_map(|line| line.strip_prefix("floodwall_peer_received_bytes_total "));
+    assert!(received.unwrap().parse::<u64>().unwrap() < 8 * 10_000, "{received:?}");
 }
 
 #[tokio::test(start_paused = true)]
