@@ -38,16 +38,17 @@ impl Reading {
         })
     }
 
-    /// From the text of a node's `/metrics`.
+    /// From the text of a node's `/metrics`, which has no peak: that of the samples stands for it.
     pub(crate) fn of_metrics(text: &str) -> Option<Self> {
+        let resident_bytes = metric(text, "floodwall_process_resident_bytes")? as u64;
         Some(Self {
             spent: Spent {
                 cpu_seconds: metric(text, "floodwall_process_cpu_seconds_total")?,
                 sent_messages: metric(text, "floodwall_peer_sent_messages_total")?,
                 sent_bytes: metric(text, "floodwall_peer_sent_bytes_total")?,
             },
-            resident_bytes: metric(text, "floodwall_process_resident_bytes")? as u64,
-            peak_bytes: metric(text, "floodwall_process_peak_resident_bytes")? as u64,
+            resident_bytes,
+            peak_bytes: resident_bytes,
             connections: metric(text, "floodwall_peers_connected")? as u32,
         })
     }
