@@ -13,9 +13,13 @@ use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
 
-/// The time between deltas. Ticks fall at the same true time on every collector, so that an aggregator wakes
+/// The least time between deltas. Ticks fall at the same true time on every collector, so that an aggregator wakes
 /// once for all of them.
 pub(crate) const TICK: Duration = Duration::from_millis(SLICE_MS as u64 / 2);
+/// Messages grow as collectors times shards, and each costs the same however little it holds. So deltas go at
+/// every tick up to this many shards, at every second tick up to twice as many, and then at every fourth.
+const SHARDS_AT_EVERY_TICK: u16 = 8;
+const MOST_TICKS_A_DELTA: u16 = 4;
 /// How long after a slice ends its tick comes, for the datagrams that are on their way.
 const TICK_DELAY_MS: i64 = 1;
 /// The longest that reading may keep the node from its connections and timers.
@@ -42,10 +46,21 @@ pub async fn run(env: Env, socket: impl Socket) {
     uplink.env.monitor.set_ready(true);
 
     let start = now.instant;
-    let (next_tick, next_report, targets_due) = (start, start, Some(start));
-    Driver { uplink, socket, collector, outbox, saver, metrics, next_tick, next_report, targets_due }
-        .run()
-        .await
+    let (next_tick, next_deltas, next_report, targets_due) = (start, start, start, Some(start));
+    Driver {
+        uplink,
+        socket,
+        collector,
+        outbox,
+        saver,
+        metrics,
+        next_tick,
+        next_deltas,
+        next_report,
+        targets_due,
+    }
+    .run()
+    .await
 }
 
 struct Driver<S> {
@@ -56,6 +71,7 @@ struct Driver<S> {
     saver: Saver,
     metrics: Metrics,
     next_tick: Instant,
+    next_deltas: Instant,
     next_report: Instant,
     /// When to tell the collector of rules that have changed.
     targets_due: Option<Instant>,
@@ -68,7 +84,7 @@ impl<S: Socket> Driver<S> {
             let emptied = self.read(&clock);
             let now = moment(&clock);
             if now.instant >= self.next_tick {
-                self.next_tick = tick_after(now);
+                self.next_tick = tick_after(now, TICK);
                 self.tick(now);
             }
             self.send_deltas(now.instant);
@@ -148,7 +164,13 @@ impl<S: Socket> Driver<S> {
             let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
             self.collector.set_targets(filters.map(|filter| filter.target));
         }
-        self.collector.handle_tick();
+        // Half a tick early is on time: true time is known only to the millisecond here.
+        if now.instant + TICK / 2 >= self.next_deltas {
+            let ticks =
+                self.uplink.plans().newest().shards.div_ceil(SHARDS_AT_EVERY_TICK).next_power_of_two();
+            self.next_deltas = tick_after(now, TICK * ticks.min(MOST_TICKS_A_DELTA).into());
+            self.collector.handle_tick();
+        }
 
         let net = &self.uplink.env.net;
         self.outbox.enforce_bounds(now.instant);
@@ -178,9 +200,9 @@ impl<S: Socket> Driver<S> {
     }
 }
 
-fn tick_after(now: Moment) -> Instant {
-    let past_ms = (now.time.0 - TICK_DELAY_MS).rem_euclid(TICK.as_millis() as i64);
-    now.instant + (TICK - Duration::from_millis(past_ms as u64))
+fn tick_after(now: Moment, period: Duration) -> Instant {
+    let past_ms = (now.time.0 - TICK_DELAY_MS).rem_euclid(period.as_millis() as i64);
+    now.instant + (period - Duration::from_millis(past_ms as u64))
 }
 
 fn moment(clock: &Clock) -> Moment {

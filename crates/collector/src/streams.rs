@@ -12,7 +12,8 @@ use floodwall_wire::delta::{Close, Delta, Gap, Incarnation, Sighting};
 use floodwall_wire::dual::{Exports, Folded, Parcel};
 
 /// The longest that a shard goes without a delta. Its detection waits on every collector's progress.
-const HEARTBEAT: Duration = Duration::from_millis(100);
+/// It is a little under the 100 ms that it comes to, so that a tick which is early does not miss it.
+const HEARTBEAT: Duration = Duration::from_millis(90);
 /// How many closed windows' totals are kept. A block for an older window goes without a new close.
 const CLOSED_WINDOWS_KEPT: Epoch = 600;
 

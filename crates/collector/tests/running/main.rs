@@ -5,7 +5,7 @@ mod rig;
 use std::sync::Arc;
 
 use floodwall_model::routers::Router;
-use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Time, Volume};
+use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Row, Time, Volume};
 use floodwall_node::RuleSet;
 use floodwall_node::memory::DiskImage;
 use floodwall_wire::delta::Delta;
@@ -220,4 +220,27 @@ async fn a_silent_router_is_still_missed_after_a_restart_until_a_plan_retires_it
     sleep_ms(100).await;
     rig.play(6).await;
     assert_eq!(rig.notes(0).complete(rig.epoch() - 4), Some(Count::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_complete() {
+    let mut rig = Rig::warm().await;
+    for (version, shards, deltas_a_second) in [(2, 8, 40), (3, 16, 20), (4, 40, 10)] {
+        // The rig has replicas for the first shard only, so the router's row has to stay there.
+        let mut plan = Plan { version, shards, from: rig.epoch() + 1, ..Plan::clone(rig.plans.newest()) };
+        let row = |length| Row {
+            prefix: format!("10.0.0.0/{length}").parse().unwrap(),
+            ..plan.customers.row(0).clone()
+        };
+        let mut row = (7..=30).map(row).find(|row| plan.shard_of(row) == 0).unwrap();
+        // Traffic this far over its limit is never held back.
+        row.limits.host.pps = 1000;
+        plan.customers = vec![row].into();
+        rig.plans.push(Arc::new(plan));
+        assert!(rig.controller.send(Publish::Plans(rig.plans.clone())).is_ok());
+        rig.play(7).await;
+        let (notes, epoch) = (rig.notes(0), rig.epoch() - 4);
+        let deltas = notes.0.iter().filter(|delta| delta.read_at.epoch() == epoch).count();
+        assert_eq!((deltas, notes.complete(epoch)), (deltas_a_second, Some(SECOND)));
+    }
 }
