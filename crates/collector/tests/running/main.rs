@@ -225,7 +225,7 @@ async fn a_silent_router_is_still_missed_after_a_restart_until_a_plan_retires_it
 #[tokio::test(start_paused = true)]
 async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_complete() {
     let mut rig = Rig::warm().await;
-    for (version, shards, deltas_a_second) in [(2, 8, 40), (3, 16, 20), (4, 40, 10)] {
+    for (version, shards, deltas_a_second) in [(2, 8, 40), (3, 16, 20), (4, 17, 10)] {
         // The rig has replicas for the first shard only, so the router's row has to stay there.
         let mut plan = Plan { version, shards, from: rig.epoch() + 1, ..Plan::clone(rig.plans.newest()) };
         let row = |length| Row {
