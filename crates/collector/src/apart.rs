@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_exporters::Flow;
+use floodwall_exporters::{Flow, Sending};
 use floodwall_flow::{FlowTimes, Record};
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Block, Sample, Sketcher};
@@ -47,8 +47,8 @@ pub(crate) struct Apart {
     /// Bounded by the collector's limit on streams.
     sources: Vec<(Source, Tracked)>,
     index: BTreeMap<Source, usize>,
-    /// The place of the last record's source, which is nearly always that of the next.
-    current: usize,
+    /// The place of the source whose records are coming, if it is kept apart.
+    current: Option<usize>,
     acknowledged_at: Instant,
     now: Instant,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Apart {
 impl Apart {
     pub(crate) fn new(plans: Plans, now: Instant) -> Self {
         let (sketcher, sources, index) = (Sketcher::exact(plans), Vec::new(), BTreeMap::new());
-        Self { sketcher, sources, index, current: 0, acknowledged_at: now, now }
+        Self { sketcher, sources, index, current: None, acknowledged_at: now, now }
     }
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
@@ -66,24 +66,18 @@ impl Apart {
     /// Takes a sample if its source is kept apart. Otherwise it belongs in the common sketch.
     #[inline(always)]
     pub(crate) fn take(&mut self, flow: &Flow, sample: &Sample) -> bool {
-        if self.sources.get(self.current).is_none_or(|(source, _)| *source != flow.sending.source) {
-            self.select(flow);
-        }
-        let tracked = &mut self.sources[self.current].1;
-        let sent = Stretch { from: flow.sending.earliest, to: flow.sending.latest };
-        tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
-        if !tracked.folded {
-            tracked.keep(flow.record, flow.sending.sequence, *sample);
-        }
-        !tracked.folded
+        let Some(place) = self.current else { return false };
+        self.sources[place].1.keep(flow.record, flow.sending.sequence, *sample);
+        true
     }
 
+    /// Notes the source of the records that follow.
     #[inline(never)]
-    fn select(&mut self, flow: &Flow) {
-        self.current = *self.index.entry(flow.sending.source).or_insert_with(|| {
+    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) {
+        let place = *self.index.entry(sending.source).or_insert_with(|| {
             let tracked = Tracked {
-                exporter: flow.stream.source.ip(),
-                since: flow.sending.latest,
+                exporter,
+                since: sending.latest,
                 contested_at: self.now,
                 active_at: self.now,
                 folded: false,
@@ -91,9 +85,13 @@ impl Apart {
                 samples: Vec::new(),
                 prints: Vec::new(),
             };
-            self.sources.push((flow.sending.source, tracked));
+            self.sources.push((sending.source, tracked));
             self.sources.len() - 1
         });
+        let (tracked, sent) =
+            (&mut self.sources[place].1, Stretch { from: sending.earliest, to: sending.latest });
+        tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
+        self.current = (!tracked.folded).then_some(place);
     }
 
     /// `shared` lists the sources that a replica also has from another collector.

@@ -16,7 +16,7 @@ use ipnet::IpNet;
 use crate::Received;
 use crate::absent::Absent;
 use crate::apart::Apart;
-use crate::sightings::{Observation, Sightings};
+use crate::sightings::Sightings;
 use crate::streams::{Progress, Streams};
 use crate::trusted::Trusted;
 
@@ -79,6 +79,10 @@ impl Counter {
     #[inline(always)]
     fn count(&mut self, flow: &Flow, arrived: Instant) {
         let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
+        if flow.first {
+            self.apart.begin(flow.stream.source.ip(), flow.sending);
+            self.sightings.begin(flow.stream.source.ip(), arrived, end.epoch());
+        }
         let trusted = self.trusted.contains(record.src);
         let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
         let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
@@ -87,14 +91,7 @@ impl Counter {
             self.sketcher.add(&sample);
         }
         if !trusted {
-            self.sightings.add(Observation {
-                record,
-                exporter: flow.stream.source.ip(),
-                arrived,
-                start,
-                end,
-                rate,
-            });
+            self.sightings.add(record, start, end, rate);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! edge stops exporting what it drops, no more will come. So every record waits in a queue for a second, and
 //! is checked against the rules as it leaves. With no rules, the queue is dropped unread.
 //!
-//! That is 200,000 records, so each is cut down to 20 bytes (IPv6: 36), of which only the destination is read
+//! That is 200,000 records, so each is cut down to 21 bytes (IPv6: 36), of which only the destination is read
 //! again unless a rule holds it.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -20,10 +20,10 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 const DELAY: Duration = Duration::from_secs(1);
-/// 5 MiB of IPv4, and 9 MiB of IPv6. Above this many records a second, they wait less than `DELAY`.
+/// Under 6 MiB of IPv4, and 9 MiB of IPv6. Above this many records a second, they wait less than `DELAY`.
 const MAX_WAITING: usize = 1 << 18;
-/// Of each family.
-const LONGEST_RUN: u16 = 1 << 10;
+/// A datagram has under 64 kB, and a record at least an address.
+const LONGEST_RUN: usize = 1 << 14;
 /// 2.5 MiB.
 const MAX_RUNS: usize = 1 << 16;
 /// The most pairs of second and target being summed. Past it, all are sent early.
@@ -56,13 +56,13 @@ struct Rest {
     /// Both zero for a protocol without ports.
     ports: [u16; 2],
     /// Seconds from the run's epoch to the flow's last.
-    epoch_offset: i8,
+    epoch_offset: i16,
     /// Scaled, and for a long flow one second's share.
     packets: f32,
     bytes: f32,
 }
 
-/// Records that arrived together from one exporter.
+/// The records of one datagram.
 struct Run {
     exporter: IpAddr,
     arrived: Instant,
@@ -71,58 +71,46 @@ struct Run {
     lens: [u16; 2],
 }
 
-/// A record, and what the collector has worked out about it.
-pub(crate) struct Observation<'a> {
-    pub(crate) record: &'a Record,
-    pub(crate) exporter: IpAddr,
-    pub(crate) arrived: Instant,
-    pub(crate) start: Time,
-    pub(crate) end: Time,
-    pub(crate) rate: u32,
-}
-
 impl Sightings {
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) {
         self.targets = self.targets.renew(targets, plan);
     }
 
+    /// Notes where the records that follow come from, and makes room for them. They end within hours of `epoch`.
+    #[inline(never)]
+    pub(crate) fn begin(&mut self, exporter: IpAddr, arrived: Instant, epoch: Epoch) {
+        let room = MAX_WAITING - LONGEST_RUN;
+        while self.v4.rests.len() + self.v6.rests.len() > room || self.runs.len() == MAX_RUNS {
+            self.examine_oldest_run();
+        }
+        self.runs.push_back(Run { exporter, arrived, epoch, lens: [0; 2] });
+    }
+
     #[inline(always)]
-    pub(crate) fn add(&mut self, Observation { record, exporter, arrived, start, end, rate }: Observation) {
-        let family = usize::from(record.dst.is_ipv6());
-        let continues = |run: &Run| {
-            let near = i8::try_from(end.epoch() - run.epoch).is_ok();
-            run.arrived == arrived && run.exporter == exporter && near && run.lens[family] < LONGEST_RUN
-        };
-        let run = match self.runs.back_mut() {
-            Some(run) if continues(run) => run,
-            _ => self.begin_run(Run { exporter, arrived, epoch: end.epoch(), lens: [0; 2] }),
-        };
-        run.lens[family] += 1;
+    pub(crate) fn add(&mut self, record: &Record, start: Time, end: Time, rate: u32) {
+        let Some(run) = self.runs.back_mut() else { return };
         let span_ms = end.ms_since(start);
         let scale = if span_ms > 1000 { rate as f32 * 1000.0 / span_ms as f32 } else { rate as f32 };
         let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
         let rest = Rest {
             ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)),
-            epoch_offset: (end.epoch() - run.epoch) as i8,
+            epoch_offset: (end.epoch() - run.epoch) as i16,
             packets: record.packets as f32 * scale,
             bytes: record.bytes as f32 * scale,
         };
-        match (record.dst, record.src) {
-            (IpAddr::V4(dst), IpAddr::V4(src)) => self.v4.push(dst.to_bits(), &src.octets(), rest),
-            (IpAddr::V6(dst), IpAddr::V6(src)) => self.v6.push(dst.to_bits(), &src.octets(), rest),
+        let family = match (record.dst, record.src) {
+            (IpAddr::V4(dst), IpAddr::V4(src)) => {
+                self.v4.push(dst.to_bits(), &src.octets(), rest);
+                0
+            }
+            (IpAddr::V6(dst), IpAddr::V6(src)) => {
+                self.v6.push(dst.to_bits(), &src.octets(), rest);
+                1
+            }
             // No format pairs addresses of different families.
-            _ => run.lens[family] -= 1,
-        }
-    }
-
-    /// Makes room for the whole run first.
-    #[inline(never)]
-    fn begin_run(&mut self, run: Run) -> &mut Run {
-        let room = MAX_WAITING - 2 * usize::from(LONGEST_RUN);
-        while self.v4.rests.len() + self.v6.rests.len() > room || self.runs.len() == MAX_RUNS {
-            self.examine_oldest_run();
-        }
-        self.runs.push_back_mut(run)
+            _ => return,
+        };
+        run.lens[family] += 1;
     }
 
     /// Examines the records that have waited long enough, and gives out the seconds that are finished.

@@ -2,19 +2,26 @@
 //!
 //! An equal sequence number proves nothing: template-only messages share theirs with the next, and some
 //! exporters always send zero. So this remembers a 64-bit hash of each datagram's source address and bytes.
+//!
+//! A hash table of them all would miss the cache several times for each datagram. But a copy has the same
+//! sequence number as its original, so a datagram whose number is the highest yet of its stream is certainly
+//! new. Nearly all are, and they are only appended to a log.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
+use floodwall_flow::numbering;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 
-/// A generation ends at either limit. Two are kept, about 4 MiB each when full.
+/// A generation ends at either limit. Two are kept, about 3 MiB each when full.
 const GENERATION: (usize, Ms) = (200_000, 120 * SECOND);
+/// Further streams have no log.
+const LOGS: usize = 8_192;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Seen {
     Never,
     FromThisPort,
@@ -23,8 +30,8 @@ pub(crate) enum Seen {
 }
 
 pub(crate) struct Duplicates {
-    current: HashMap<u64, u16, FixedState>,
-    previous: HashMap<u64, u16, FixedState>,
+    current: Generation,
+    previous: Generation,
     current_since: Ms,
     previous_since: Ms,
 }
@@ -41,20 +48,107 @@ impl Duplicates {
     }
 
     pub(crate) fn check(&mut self, source: SocketAddr, payload: &[u8], arrived: Ms) -> Seen {
-        if self.current.len() >= GENERATION.0 || arrived - self.current_since >= GENERATION.1 {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
+        if self.current.len >= GENERATION.0 || arrived - self.current_since >= GENERATION.1 {
+            self.previous = std::mem::take(&mut self.current);
             (self.previous_since, self.current_since) = (self.current_since, arrived);
         }
         let address: u64 = match source.ip() {
             IpAddr::V4(address) => address.to_bits().into(),
             IpAddr::V6(address) => xxh3_64(&address.octets()),
         };
-        let hash = xxh3_64(payload) ^ address;
-        match self.current.insert(hash, source.port()).or_else(|| self.previous.get(&hash).copied()) {
+        let (domain, sequence) = numbering(payload).unwrap_or_default();
+        let stream = address ^ u64::from(domain) << 32;
+        let print = Print { sequence, hash: xxh3_64(payload) ^ address, port: source.port() };
+        match self.current.insert(stream, print).or_else(|| self.previous.port_of(stream, print)) {
             None => Seen::Never,
             Some(port) if port == source.port() => Seen::FromThisPort,
             Some(_) => Seen::FromAnotherPort,
         }
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(2))]
+struct Print {
+    sequence: u32,
+    hash: u64,
+    /// Where it last came from.
+    port: u16,
+}
+
+#[derive(Default)]
+struct Generation {
+    /// For each stream, the datagrams that had its highest number when they came.
+    logs: HashMap<u64, Vec<Print>, FixedState>,
+    /// The port of each other datagram, by hash.
+    others: HashMap<u64, u16, FixedState>,
+    len: usize,
+}
+
+impl Generation {
+    /// Returns the port from which the same datagram came before.
+    fn insert(&mut self, stream: u64, print: Print) -> Option<u16> {
+        let has_log = self.logs.len() < LOGS || self.logs.contains_key(&stream);
+        let earlier = match has_log.then(|| self.logs.entry(stream).or_default()) {
+            Some(log) if is_ahead(log, print) => {
+                log.push(print);
+                None
+            }
+            Some(log) if let Some(at) = place_in(log, print) => {
+                Some(std::mem::replace(&mut log[at], print).port)
+            }
+            _ => self.others.insert(print.hash, print.port),
+        };
+        self.len += usize::from(earlier.is_none());
+        earlier
+    }
+
+    fn port_of(&self, stream: u64, print: Print) -> Option<u16> {
+        match self.logs.get(&stream) {
+            Some(log) if is_ahead(log, print) => None,
+            Some(log) if let Some(at) = place_in(log, print) => Some(log[at].port),
+            _ => self.others.get(&{ print.hash }).copied(),
+        }
+    }
+}
+
+fn is_ahead(log: &[Print], print: Print) -> bool {
+    log.last().is_none_or(|last| last.sequence < print.sequence)
+}
+
+fn place_in(log: &[Print], print: Print) -> Option<usize> {
+    log.binary_search_by_key(&{ print.sequence }, |other| other.sequence)
+        .ok()
+        .filter(|at| log[*at].hash == print.hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ipfix(domain: u32, sequence: u32, body: u32) -> Vec<u8> {
+        [0x000a_0014, 0, sequence, domain, body].map(u32::to_be_bytes).concat()
+    }
+
+    fn port(port: u16) -> SocketAddr {
+        SocketAddr::from(([192, 0, 2, 1], port))
+    }
+
+    #[test]
+    fn a_copy_is_known_in_both_generations_however_its_original_was_numbered() {
+        let numbers = [5, 6, 6, 9, 7, 0, u32::MAX, 1];
+        let originals = (0..).zip(numbers).map(|(body, sequence)| ipfix(0, sequence, body));
+        let past_the_logs = (1..=LOGS as u32 + 1).map(|domain| ipfix(domain, 1, 0));
+        let all: Vec<_> = originals.chain(past_the_logs).chain([vec![1, 2, 3]]).collect();
+        let mut duplicates = Duplicates::new();
+        let mut check = |from, arrived, expected| {
+            for payload in &all {
+                assert_eq!(duplicates.check(port(from), payload, arrived), expected, "{payload:?}");
+            }
+        };
+        check(1, 0, Seen::Never);
+        check(1, 0, Seen::FromThisPort);
+        check(2, 0, Seen::FromAnotherPort);
+        check(2, GENERATION.1, Seen::FromThisPort);
     }
 }

@@ -27,6 +27,8 @@ const FURTHEST_BEHIND: Ms = 2 * SECOND;
 pub struct Flow<'a> {
     pub stream: &'a StreamId,
     pub sending: &'a Sending,
+    /// It is the first of some records that come in a row, with the same `stream` and `sending`.
+    pub first: bool,
     pub record: &'a Record,
     /// In true time, and no further before `end` than the exporter's active timeout.
     pub start: Time,

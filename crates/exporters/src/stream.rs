@@ -209,9 +209,10 @@ impl Stream {
             let Some(rate) = record.sampling_rate else { continue };
             let (span, timed) = placer.place(record.times);
             earliest = earliest.min(span.from);
-            placed += 1;
             untimed += u64::from(!timed);
-            late += u64::from(cx.outlet.emit(&datagram.header.stream, &sending, record, span, rate.get()));
+            let (stream, first) = (&datagram.header.stream, placed == 0);
+            late += u64::from(cx.outlet.emit(stream, &sending, first, record, span, rate.get()));
+            placed += 1;
         }
         cx.counters.records += placed;
         cx.counters.untimed_records += untimed;

@@ -161,6 +161,7 @@ impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
         &mut self,
         stream: &StreamId,
         sending: &Sending,
+        first: bool,
         record: &Record,
         span: Span,
         rate: u32,
@@ -168,7 +169,7 @@ impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
         let windows = &mut *self.windows;
         let (start, end) = (Time(span.from + windows.shift), Time(span.to + windows.shift));
 
-        (self.count)(&Flow { stream, sending, record, start, end, rate });
+        (self.count)(&Flow { stream, sending, first, record, start, end, rate });
         start.0 < windows.next * SECOND && windows.reopen(start, end)
     }
 }

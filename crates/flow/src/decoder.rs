@@ -31,6 +31,21 @@ pub struct Decoder {
     skipped: [u64; Skip::ALL.len()],
 }
 
+/// A datagram's domain and sequence number, read without decoding it.
+pub fn numbering(payload: &[u8]) -> Option<(u32, u32)> {
+    let word = |offset: usize| Some(u32::from_be_bytes(*payload.get(offset..)?.first_chunk()?));
+    match payload {
+        [0, 5, ..] => Some((word(20)? >> 16, word(16)?)),
+        [0, 9, ..] => Some((word(16)?, word(12)?)),
+        [0, 10, ..] => Some((word(12)?, word(8)?)),
+        [0, 0, 0, 5, ..] => {
+            let after_agent = [8, 12, 24].get(word(4)? as usize)?;
+            Some((word(*after_agent)?, word(after_agent + 4)?))
+        }
+        _ => None,
+    }
+}
+
 impl Decoder {
     /// Decodes one UDP payload into `out`. After an error, `out` holds nothing of use.
     pub fn decode(&mut self, source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Result<(), Refused> {

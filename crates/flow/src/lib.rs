@@ -20,5 +20,5 @@ mod times;
 mod v5;
 
 pub use datagram::{Datagram, Format, Header, SampleSource, Skip, Skips, StreamId, Timeouts};
-pub use decoder::{Decoder, Refused};
+pub use decoder::{Decoder, Refused, numbering};
 pub use record::{Direction, FlowTimes, Record};

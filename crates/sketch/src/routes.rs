@@ -4,20 +4,25 @@
 //! cache lines an answer touches. Here it is one: a leaf holds the starts of a few ranges together with
 //! their routes, and the addresses come in order, so the leaf is found by walking a short array.
 
+use std::hint::black_box;
 use std::net::IpAddr;
 
-use floodwall_model::{Plan, Role, RowId, ShardId};
+use floodwall_model::{Plan, Role, RowId, ShardId, subnet_of};
 
+use crate::Entry;
 use crate::hold::Leeway;
 
 /// Ranges in a leaf. Those of IPv4 fill a cache line.
 const LEAF: usize = 8;
+/// A row of one host shares its place in the hold with nobody, so an entry waits there only if this many like
+/// it could. Otherwise finding the place costs more than sending the entry.
+const WORTH_HOLDING: u64 = 4;
 
 /// What is read for every entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Route {
     pub(crate) shard: ShardId,
-    /// The packets of a host's leeway, rounded up, as the high half of an `f32`.
+    /// The most packets in an entry that may be held, rounded up, as the high half of an `f32`.
     light_packets: u16,
 }
 
@@ -28,7 +33,7 @@ impl Route {
         Self { shard, light_packets: (light_packets as f32).to_bits().div_ceil(1 << 16) as u16 }
     }
 
-    /// False if an entry with this many packets is certainly past its host's leeway.
+    /// False if an entry with this many packets is certainly not to be held.
     #[inline]
     pub(crate) fn may_be_light(self, packets: u64) -> bool {
         packets.min(u32::MAX.into()) as u32 as f32 <= f32::from_bits(u32::from(self.light_packets) << 16)
@@ -51,10 +56,6 @@ pub(crate) struct Routes {
     owners: Vec<Owner>,
 }
 
-/// The leaves in which the last addresses of each family were found.
-#[derive(Default)]
-pub(crate) struct Cursor([usize; 2]);
-
 impl Routes {
     pub(crate) fn of(plan: &Plan) -> Self {
         let collectors = plan.with_role(Role::Collector).count() as u64;
@@ -63,7 +64,8 @@ impl Routes {
             .map(|(id, row)| {
                 let leeway = Leeway::of(row, collectors);
                 let many_hosts = row.prefix.prefix_len() < row.prefix.max_prefix_len();
-                (Route::new(plan.shard_of(row), leeway.host().packets), Owner { row: id, many_hosts, leeway })
+                let light_packets = leeway.host().packets / if many_hosts { 1 } else { WORTH_HOLDING };
+                (Route::new(plan.shard_of(row), light_packets), Owner { row: id, many_hosts, leeway })
             })
             .collect();
         let mut owners = Vec::new();
@@ -73,13 +75,28 @@ impl Routes {
         Self { v4, v6, owners }
     }
 
-    /// An address's route, and the number of its range. Any order of addresses works; ascending is quickest.
+    /// Replaces `found` with each entry's route and the number of its range. Any order of addresses works, and
+    /// ascending is quickest.
     #[inline]
-    pub(crate) fn find(&self, address: IpAddr, cursor: &mut Cursor) -> (Route, u32) {
-        match address {
-            IpAddr::V4(address) => self.v4.find(address.to_bits(), &mut cursor.0[0]),
-            IpAddr::V6(address) => self.v6.find(address.to_bits(), &mut cursor.0[1]),
+    pub(crate) fn find(&self, entries: &[Entry], found: &mut Vec<(Route, u32)>) {
+        found.clear();
+        for family in entries.chunk_by(|a, b| a.address.is_ipv4() == b.address.is_ipv4()) {
+            let addresses = family.iter().map(|entry| match entry.address {
+                IpAddr::V4(address) => address.to_bits().into(),
+                IpAddr::V6(address) => address.to_bits(),
+            });
+            match family[0].address {
+                IpAddr::V4(_) => self.v4.find(addresses.map(|address| address as u32), found),
+                IpAddr::V6(_) => self.v6.find(addresses, found),
+            }
         }
+    }
+
+    /// The first address of a host's /48, if that is in the same range. It is the shortest to write.
+    pub(crate) fn start_of_subnet(&self, host: IpAddr, range: u32) -> Option<IpAddr> {
+        let IpAddr::V6(first) = subnet_of(host).addr() else { return None };
+        let range = range as usize - self.v6.first_range;
+        (self.v6.leaves[range / LEAF].starts[range % LEAF] <= first.to_bits()).then_some(first.into())
     }
 
     #[inline]
@@ -101,7 +118,7 @@ struct Leaf<K> {
     routes: [Route; LEAF],
 }
 
-impl<K: Copy + Ord> Table<K> {
+impl<K: Copy + Default + Ord> Table<K> {
     fn new(
         ranges: impl Iterator<Item = (K, Option<RowId>)>,
         by_row: &[(Route, Owner)],
@@ -122,18 +139,43 @@ impl<K: Copy + Ord> Table<K> {
         Self { firsts: leaves.iter().map(|leaf| leaf.starts[0]).collect(), leaves, first_range }
     }
 
-    /// No branch depends on what is in the leaf, so the misses of successive calls overlap.
+    /// Appends to `found`, where the leaves' numbers wait meanwhile.
     #[inline]
-    fn find(&self, address: K, cursor: &mut usize) -> (Route, u32) {
-        let passed = |starts: &[K]| starts.iter().filter(|start| **start <= address).count();
-        *cursor = match self.firsts[*cursor..].first_chunk::<{ 2 * LEAF }>() {
-            Some(near @ [first, .., last]) if *first <= address && address < *last => *cursor + passed(near),
-            _ => self.firsts.partition_point(|first| *first <= address),
-        } - 1;
-        let leaf = &self.leaves[*cursor];
-        let at = passed(&leaf.starts[1..]);
-        (leaf.routes[at], (self.first_range + *cursor * LEAF + at) as u32)
+    fn find(&self, addresses: impl Iterator<Item = K> + Clone, found: &mut Vec<(Route, u32)>) {
+        let (before, mut leaf) = (found.len(), 0);
+        found.extend(addresses.clone().map(|address| {
+            leaf = self.leaf_of(address, leaf);
+            (Route::NO_CUSTOMER, leaf as u32)
+        }));
+        let found = &mut found[before..];
+        // Only a loop this short has many cache misses under way at once.
+        let ends = found.iter().map(|(_, leaf)| &self.leaves[*leaf as usize]);
+        black_box(ends.fold((K::default(), 0), |(start, shard), leaf| {
+            (start.max(leaf.starts[0]), shard ^ leaf.routes[0].shard)
+        }));
+        for (address, (route, number)) in addresses.zip(found) {
+            let leaf = &self.leaves[*number as usize];
+            let at = passed(&leaf.starts[1..], address);
+            (*route, *number) = (leaf.routes[at], (self.first_range + *number as usize * LEAF + at) as u32);
+        }
     }
+
+    #[inline]
+    fn leaf_of(&self, address: K, last: usize) -> usize {
+        let after = match self.firsts[last..].first_chunk::<{ 2 * LEAF }>() {
+            Some(near @ [first, .., end]) if *first <= address && address < *end => {
+                last + passed(near, address)
+            }
+            _ => self.firsts.partition_point(|first| *first <= address),
+        };
+        after - 1
+    }
+}
+
+/// How many of some starts are at or before an address. It has no branch.
+#[inline]
+fn passed<K: Ord>(starts: &[K], address: K) -> usize {
+    starts.iter().map(|start| u32::from(*start <= address)).sum::<u32>() as usize
 }
 
 #[cfg(test)]
@@ -159,9 +201,10 @@ mod tests {
             if ascending {
                 addresses.sort_unstable();
             }
-            let mut cursor = 0;
-            for address in addresses {
-                let (route, range) = table.find(address, &mut cursor);
+            let mut found = Vec::new();
+            table.find(addresses.iter().copied(), &mut found);
+            prop_assert_eq!(found.len(), addresses.len());
+            for (address, (route, range)) in addresses.into_iter().zip(found) {
                 let found = (route != Route::NO_CUSTOMER).then(|| (route.shard.into(), owners[range as usize].row));
                 let expected = ranges.range(..=address).next_back().unwrap().1.map(|row| (row, row));
                 prop_assert_eq!(found, expected);

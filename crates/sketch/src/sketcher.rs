@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Count, Epoch, Plan, Plans, ShardId, subnet_of};
+use floodwall_model::{Count, Epoch, Plan, Plans, ShardId};
 
 use crate::block::BlockWriter;
 use crate::gate::Gate;
-use crate::hold::{Hold, Leeway, Place};
+use crate::hold::{Hold, Place};
 use crate::lanes::Lanes;
-use crate::routes::{Cursor, Owner, Route, Routes};
+use crate::routes::{Owner, Route, Routes};
 use crate::{Block, Entry, GATE_BOUND, Sample};
 
 /// The most pieces kept unsorted. A longer tick is encoded in several batches.
@@ -45,11 +45,11 @@ struct Chunk {
     lights: Vec<Light>,
 }
 
-/// An entry that is to be held.
+/// An entry that is light enough to hold.
 struct Light {
     index: usize,
-    place: Place,
-    leeway: Leeway,
+    owner: Owner,
+    place: Option<Place>,
 }
 
 /// What is kept back from one window.
@@ -130,11 +130,9 @@ impl Sketcher {
             });
         }
         let mut held = self.held.get_mut(&epoch).filter(|held| held.plan.version == plan.version);
-        let mut cursor = Cursor::default();
         self.lanes.pop_window(|entries| {
             let chunk = &mut self.chunk;
-            chunk.routes.clear();
-            chunk.routes.extend(entries.iter().map(|entry| routes.find(entry.address, &mut cursor)));
+            routes.find(entries, &mut chunk.routes);
             if let Some(held) = &mut held {
                 held.find_lights(entries, routes, chunk);
             }
@@ -145,8 +143,8 @@ impl Sketcher {
                 }
                 let writer = &mut self.writers[usize::from(route.shard)];
                 match (lights.next_if(|light| light.index == index), &mut held) {
-                    (Some(Light { place, leeway, .. }), Some(held)) => {
-                        held.hold.add(place, entry, leeway, |entry| writer.push(entry));
+                    (Some(Light { place: Some(place), owner, .. }), Some(held)) => {
+                        held.hold.add(place, entry, owner.leeway, |entry| writer.push(entry));
                     }
                     _ => writer.push(entry),
                 }
@@ -184,31 +182,30 @@ impl Held {
         let counted =
             entries.iter().zip(&chunk.routes).filter(|(_, (route, _))| *route != Route::NO_CUSTOMER);
         self.total += counted.map(|(entry, _)| entry.tally.count).sum();
-        let (floor, mut cursor) = (self.floor(), Cursor::default());
-        for (index, (entry, &(route, range))) in entries.iter_mut().zip(&chunk.routes).enumerate() {
-            let count = entry.tally.count;
-            if !route.may_be_light(count.packets) || route == Route::NO_CUSTOMER {
-                continue;
+        let Chunk { routes: found, lights } = chunk;
+        for (index, (entry, &(route, _))) in entries.iter().zip(&*found).enumerate() {
+            if route.may_be_light(entry.tally.count.packets) && route != Route::NO_CUSTOMER {
+                lights.push(Light { index, owner: Owner::default(), place: None });
             }
-            let Owner { row, many_hosts, leeway } = routes.owner(range);
-            let host = leeway.host();
-            if !count.volume().within(host) {
-                continue;
-            }
-            let (packets, bytes) = (floor.packets.min(host.packets), floor.bytes.min(host.bytes));
-            let floor = Count { packets, bytes, ..floor };
-            if many_hosts && self.gate.get_or_insert_with(Gate::new).absorb(entry.address, count, floor) {
-                entry.listed = false;
-                // Any address of the same row and subnet will do, and the first is the shortest to write.
-                let first = subnet_of(entry.address).addr();
-                if first.is_ipv6() && routes.find(first, &mut cursor).1 == range {
-                    entry.address = first;
-                }
-            }
-            let place = self.hold.place(row, route.shard, entry.address);
-            chunk.lights.extend(place.map(|place| Light { index, place, leeway }));
         }
-        self.hold.touch(chunk.lights.iter().map(|light| light.place));
+        lights.iter_mut().for_each(|light| light.owner = routes.owner(found[light.index].1));
+        lights.retain(|light| entries[light.index].tally.count.volume().within(light.owner.leeway.host()));
+
+        let floor = self.floor();
+        for light in lights.iter().filter(|light| light.owner.many_hosts) {
+            let (entry, host) = (&mut entries[light.index], light.owner.leeway.host());
+            let (packets, bytes) = (floor.packets.min(host.packets), floor.bytes.min(host.bytes));
+            let gate = self.gate.get_or_insert_with(Gate::new);
+            if gate.absorb(entry.address, entry.tally.count, Count { packets, bytes, ..floor }) {
+                entry.listed = false;
+                entry.address =
+                    routes.start_of_subnet(entry.address, found[light.index].1).unwrap_or(entry.address);
+            }
+        }
+        for Light { index, owner, place } in lights.iter_mut() {
+            *place = self.hold.place(owner.row, found[*index].0.shard, entries[*index].address);
+        }
+        self.hold.touch(lights.iter().filter_map(|light| light.place));
     }
 
     fn floor(&self) -> Count {

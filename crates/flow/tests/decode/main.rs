@@ -5,6 +5,7 @@ mod fields;
 mod frames;
 mod garbage;
 mod netflow_v5;
+mod numbering;
 mod rates;
 mod sflow;
 mod templates;
