@@ -85,3 +85,28 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) {
     }
     queue.push_back(item);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn progress(hooks: &[(&str, u64)], others: u64) -> Progress {
+        Progress { hooks: hooks.iter().map(|(hook, through)| (hook.to_string(), *through)).collect(), others }
+    }
+
+    #[test]
+    fn a_late_report_takes_no_hook_back_and_an_unnamed_hook_keeps_its_place() {
+        let mut journal = Journal::default();
+        journal.delivered(&progress(&[("old", 2), ("noc", 7)], 2));
+        journal.delivered(&progress(&[("noc", 9)], 9));
+        journal.delivered(&progress(&[("noc", 8)], 8));
+        assert_eq!(["old", "noc", "new"].map(|hook| journal.progress.of(hook)), [2, 9, 9]);
+    }
+
+    #[test]
+    fn an_unnamed_hook_is_forgotten_once_its_next_event_is_gone() {
+        let mut journal = Journal { sequence: 5, progress: progress(&[("old", 4)], 4), ..Journal::default() };
+        journal.delivered(&progress(&[], 5));
+        assert_eq!(journal.progress, progress(&[], 5));
+    }
+}
