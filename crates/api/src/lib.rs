@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
-use axum::routing::get;
+use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use floodwall_config::Config;
 use floodwall_controller::Handle;
@@ -71,6 +71,7 @@ impl Api {
             .protect(routes)
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))
             .route("/api/v1/openapi.json", get(Json(Arc::new(document))))
+            .route("/api/{*unknown}", any(|| async { Error::NotFound("the API has no such path".into()) }))
             .layer(DefaultBodyLimit::max(BODY_LIMIT))
             .layer(middleware::map_response(error::as_json))
             .with_state(self)
