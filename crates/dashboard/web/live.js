@@ -6,7 +6,7 @@
 import { describe, send } from "./api.js";
 
 /** Under five seconds, by enough for the page's timer and its drawing. */
-export const STALE_AFTER_MS = 4500;
+const STALE_AFTER_MS = 4500;
 export const KEPT_SECONDS = 120;
 /** A connection that has brought nothing for this long is given up for a new one. */
 const SILENCE_MS = 3000;
@@ -49,11 +49,15 @@ class Live {
     return this.#heardAt > 0;
   }
 
-  get isSilent() {
+  get isStale() {
+ return this.ageMs() > STALE_AFTER_MS || (this.hasTime && performance.now() - this.#heardAt > SILENCE_MS);
+}
+
+get isSilent() {
     return this.errors.has("stream") || performance.now() - this.#heardAt > SILENCE_MS;
   }
 
-  /** The age of the oldest thing on the page. A topic that has brought nothing is as old as the wait for it. */
+  /** How far behind the slowest topic is. A topic that has brought nothing is as old as the wait for it. */
   ageMs() {
     const waited = performance.now() - this.#watchedSince;
     return Math.max(

@@ -23,13 +23,12 @@ export function span(points, from, to, step) {
 
 /**
  * The point that figures and tables describe. An open second is still filling, and would read low, so a
- * recent settled one is better.
+ * recent settled one is better, or else the fullest. None is so old as to be stale while a newer one is not.
  * @param {Span} span
  */
 export function current({ points }) {
-  const newest = points.findLastIndex(Boolean);
-  const recent = points.slice(Math.max(0, newest + 1 - SETTLING_SECONDS), newest + 1);
-  return recent.findLast((point) => point && point.status !== "open") ?? recent.find(Boolean);
+  const recent = points.slice(-SETTLING_SECONDS);
+  return recent.findLast((point) => point && point.status !== "open") ?? recent.find(Boolean) ?? points.findLast(Boolean);
 }
 
 /** Gives the heaviest keys a colour each, and lets each keep it for as long as it stays among them. */

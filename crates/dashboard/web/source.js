@@ -30,7 +30,6 @@ export function liveSpan(topic) {
 const epochOf = (text) => (text && /^\d{1,10}$/.test(text) ? Number(text) : undefined);
 
 export class Source {
-  #scope;
   #filters;
   #seconds;
   #end;
@@ -44,7 +43,7 @@ export class Source {
     this.range = query.range && RANGES.has(query.range) ? query.range : "";
     this.isLive = this.range === "";
     this.at = epochOf(query.at);
-    this.#scope = scope;
+    this.scope = scope;
     this.#filters = { by, protocol };
     this.#seconds = RANGES.get(this.range)?.seconds ?? KEPT_SECONDS;
     this.#end = epochOf(query.end);
@@ -64,26 +63,26 @@ export class Source {
   /** @returns {Span} */
   span() {
     if (this.isLive) return liveSpan("traffic");
-    const [end, canAsk] = [this.end() ?? 0, live.hasTime && (!this.#scope.within || this.#scope.owner)];
+    const [end, canAsk] = [this.end() ?? 0, live.hasTime && (!this.scope.within || this.scope.owner)];
     return (canAsk && this.#history.value) || span(new Map(), end - this.#seconds, end, 60);
   }
 
   /** Whether the charts show exactly the scope. Series of minutes go no narrower than a row. */
   isOfScope() {
-    const { within, owner } = this.#scope;
+    const { within, owner } = this.scope;
     return this.isLive || !within || owner?.prefix === within;
   }
 
   remark() {
     if (this.isLive) return "";
     if (this.#history.error) return `The saved minutes cannot be read: ${this.#history.error}.`;
-    const { owner, name } = this.#scope;
+    const { owner, name } = this.scope;
     const charted = this.isOfScope()
       ? "Each minute's mean."
       : owner
         ? `The charts show all of ${owner.prefix}.`
         : "No one prefix holds all of this network.";
-    return `${charted} Click a minute for the breakdown of ${this.#scope.level === "carrier" ? "it" : name}.`;
+    return `${charted} Click a minute for the breakdown of ${this.scope.level === "carrier" ? "it" : name}.`;
   }
 
   /** @returns {Moment} */
@@ -100,7 +99,7 @@ export class Source {
   }
 
   #loadHistory() {
-    const [{ customer, owner }, end] = [this.#scope, this.end() ?? 0];
+    const [{ customer, owner }, end] = [this.scope, this.end() ?? 0];
     const subject = {
       customer: owner?.customer ?? customer,
       prefix: owner?.prefix,
@@ -121,7 +120,7 @@ export class Source {
 
   /** @param {string} path @param {number} step @returns {Promise<Moment>} */
   async #loadPeriod(path, step) {
-    const ask = (/** @type {Query} */ filters) => call("GET", path, { ...this.#scope.query, ...filters });
+    const ask = (/** @type {Query} */ filters) => call("GET", path, { ...this.scope.query, ...filters });
     /** @type {WindowReport[]} */
     const [report, { rows: protocols }] = await Promise.all([ask(this.#filters), ask({ by: "protocol" })]);
     const counted = protocols.filter(({ key }) => key === (this.#filters.protocol ?? key));

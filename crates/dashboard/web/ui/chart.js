@@ -132,7 +132,7 @@ class Chart {
       padding: [0.6 * this.#rem, this.#rem, 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "time" } },
-      scales: { y: { range: (_, _least, most) => [0, 1.08 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
+      scales: { y: { range: (_, _least, most) => [0, 1.12 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
       series: [{}, ...layers],
       axes: [
         {

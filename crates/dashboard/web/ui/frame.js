@@ -3,7 +3,7 @@
 import { token } from "../api.js";
 import { byId, h, patch } from "../dom.js";
 import { duration, whole, zonedTime } from "../format.js";
-import { STALE_AFTER_MS, live } from "../live.js";
+import { live } from "../live.js";
 import { current } from "../route.js";
 import { askToPause } from "./actions.js";
 import { chip } from "./parts.js";
@@ -12,8 +12,7 @@ const THEME = "floodwall.theme";
 
 /** @param {string} title */
 export function drawFrame(title) {
-  const [age, { pulse }] = [live.ageMs(), live];
-  const isStale = age > STALE_AFTER_MS;
+  const [age, { pulse, isStale }] = [live.ageMs(), live];
   document.title = `${isStale ? "STALE · " : ""}${title} · floodwall`;
   document.body.classList.toggle("stale", isStale);
   byId("block").hidden = !live.operator;
@@ -25,7 +24,7 @@ export function drawFrame(title) {
       ? h("span.state.bad", null, "Stale")
       : h(
           "span.state.good",
-          { title: "The age of the oldest data shown" },
+          { title: "The time since the newest second ended" },
           live.hasTime ? `Live · ${(age / 1000).toFixed(1)} s` : "Connecting",
         ),
   );

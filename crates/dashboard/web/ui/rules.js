@@ -2,9 +2,13 @@
 
 import { h } from "../dom.js";
 import { UNKNOWN, si, target } from "../format.js";
+import { live } from "../live.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { bar, state } from "./parts.js";
+
+/** Until a rule is this old, its readings and drops are of seconds that the flood did not fill. */
+const FIRST_READING_MS = 4000;
 
 const STATES = /** @type {const} */ ({
   installed: ["good", "blocked"],
@@ -41,14 +45,16 @@ export function matched({ protocols, signatures, rate_limit_bps }) {
   return rate_limit_bps ? `${what} over ${si(rate_limit_bps, "bit/s")}` : what;
 }
 
-/** The least that is being sent at the target. Some routers export what they drop, so the two cannot be added. @param {Rule} rule */
-export function offered({ live }) {
-  return (
-    live && {
-      packets: Math.max(live.seen.packets, live.dropping.packets),
-      bytes: Math.max(live.seen.bytes, live.dropping.bytes),
-    }
-  );
+/**
+ * The least that is being sent at the target. Some routers export what they drop, so the two cannot be added.
+ * @param {Rule} rule
+ */
+export function offered({ live: now, measured, detected_at }) {
+  if (!now) return null;
+  const isNew = live.now() - detected_at < FIRST_READING_MS;
+  const volumes = [now.seen, now.dropping, ...(isNew && measured ? [measured] : [])];
+  const most = (/** @type {Unit} */ unit) => Math.max(...volumes.map((volume) => volume[unit]));
+  return { packets: most("packets"), bytes: most("bytes") };
 }
 
 /** Traffic as a multiple of a limit. @param {Volume | null | undefined} volume @param {Rate | null | undefined} limit */
@@ -58,7 +64,7 @@ export function load(volume, limit) {
     volume.packets / (limit.pps ?? Infinity),
     (8 * volume.bytes) / (limit.bps ?? Infinity),
   );
-  return h(times >= 1 ? "span.bad" : "span.muted", null, `${times.toFixed(times < 10 ? 1 : 0)}×`);
+  return h(times >= 1 ? "span" : "span.muted", null, `${times.toFixed(times < 10 ? 1 : 0)}×`);
 }
 
 /** The countdown to a rule's end, or why there is none. @param {Rule} rule */

@@ -28,6 +28,7 @@ const ORIGINS = {
 /** How much is charted before and after an attack that is long over, and the most in all. */
 const MARGIN_SECONDS = 900;
 const LONGEST_SECONDS = 86_400;
+const MOST_SHARES = 4;
 
 /** @param {Record<string, string | undefined>} query @returns {View} */
 export function attackView({ id = "?" }) {
@@ -246,7 +247,7 @@ function evidencePanel(rule) {
     .map(([heading, shares]) => {
       // Ports and networks are the heaviest of the second that the routers' shares add up to.
       const total = Math.max(sum(shares), shares === rule.classes ? 1 : sum(rule.exporters));
-      return table(shares, [
+      return table(shares.slice(0, MOST_SHARES), [
         [heading, (share) => share.key, "fill"],
         ["Packets", (share) => rate(share, "packets"), "num"],
         ["Share", (share) => percent(share.packets / total), "num"],

@@ -105,7 +105,7 @@ function pager(page, pages) {
     h("a", { href: to >= 0 && to < pages && changed({ page: to || null }), "aria-label": title }, label);
   return (
     pages > 1 && [
-      `page ${page + 1} of ${pages}`,
+      h("span", null, `page ${page + 1} of ${pages}`),
       h(".choice", null, step(page - 1, "‹", "Previous page"), step(page + 1, "›", "Next page")),
     ]
   );
@@ -144,7 +144,7 @@ function currentPanel(tabs, page, order) {
   ]);
   return mainPanel(
     tabs,
-    [`${whole(page.tally.rules + page.tally.alerts)} match`, pager(page.page, page.pages)],
+    [`${whole(page.tally.rules + page.tally.alerts)} in all`, pager(page.page, page.pages)],
     content,
   );
 }
@@ -177,7 +177,7 @@ function pastPanel(tabs, past, selection) {
     ],
     ["Why it ended", outlook, "fill"],
   ]);
-  const count = `${whole(rules.length)}${all?.length === MOST_PAST ? ` of the latest ${whole(MOST_PAST)}` : ""} match`;
+  const count = `${whole(rules.length)}${all?.length === MOST_PAST ? ` of the latest ${whole(MOST_PAST)}` : " in all"}`;
   return mainPanel(tabs, [count, pager(page, pages)], content);
 }
 

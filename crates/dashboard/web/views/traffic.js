@@ -6,7 +6,7 @@ import { UNKNOWN, limit, percent, period, rate, si, target, whole } from "../for
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
-import { PROTOCOLS, Palette, explain, rest } from "../series.js";
+import { PROTOCOLS, Palette, REST_COLOR, explain, rest } from "../series.js";
 import { RANGES, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
 import {
@@ -18,8 +18,7 @@ import {
   figure,
   mainPanel,
   panel,
-  slot,
-  swatch,
+  slot, sparkline, swatch,
   table,
 } from "../ui/parts.js";
 import { load, matched, offered, ruleLink, ruleState } from "../ui/rules.js";
@@ -72,7 +71,7 @@ export function trafficView(query) {
       legend,
       source.remark(),
     );
-    rows.draw(rowsPanel(scope, by, moment, palette, source.at !== undefined));
+    rows.draw(rowsPanel(source, by, moment, palette));
     side.draw(
       scope.level !== "carrier" && ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
       by !== "protocol" && protocolsPanel(moment, protocol),
@@ -167,12 +166,11 @@ function headline({ point, step }) {
       atLeast + rate(count, "bytes", step),
       count && `from ${si(count.records / step)} records a second`,
     ),
-    figure(
-      "Rules in force",
+    figure("Rules in force now",
       tally ? whole(tally.rules) : UNKNOWN,
-      tally && `${whole(tally.pending)} not yet at every edge`,
+      tally && (tally.pending ? `${whole(tally.pending)} not yet at every edge` : "none pending"),
     ),
-    figure("Dropped at the edge", rate(tally?.dropping, "packets"), tally && rate(tally.dropping, "bytes")),
+    figure("Dropped at the edge now", rate(tally?.dropping, "packets"), tally && rate(tally.dropping, "bytes")),
     figure(
       "Floods not blocked",
       tally ? whole(tally.alerts) : UNKNOWN,
@@ -188,18 +186,22 @@ function headline({ point, step }) {
   ];
 }
 
-/** @param {Scope} scope @param {string} by @param {Moment} moment @param {Palette} palette @param {boolean} isPinned */
-function rowsPanel(scope, by, { point, step, error }, palette, isPinned) {
+/** @param {Source} source @param {string} by @param {Moment} moment @param {Palette} palette */
+function rowsPanel(source, by, { point, step, error }, palette) {
+ const { points } = source.span();
+/** @param {Row} row */
+const trend = ({ key }) => sparkline(points.map((point) => point?.rows?.find((row) => row.key === key)?.packets), palette.color(key).replace(REST_COLOR, "var(--muted)"));
   const [rows, total] = [point?.rows ?? [], point?.count?.packets || 1];
   const [meaning, ...missing] = explain(point);
   const aside = point?.status && [
-    `${step === 1 ? "second" : "minute"} ${period(point.epoch, step)}`,
+    h("span", null, `${step === 1 ? "second" : "minute"} ${period(point.epoch, step)}`),
     chip(TONES[point.status], point.status, meaning),
   ];
   /** @param {Row} row */
   const name = ({ key }) => h("a", { href: drill(key, by), title: key }, swatch(palette.color(key)), key);
   const content = table(rows, [
     [NOUNS[by], name, "fill"],
+ source.isLive && ["Last two minutes", trend],
     ["Packets", (row) => rate(row, "packets", step), "num"],
     ["Bits", (row) => rate(row, "bytes", step), "num"],
     [
@@ -208,7 +210,7 @@ function rowsPanel(scope, by, { point, step, error }, palette, isPinned) {
       "num",
     ],
     ["Share", (row) => percent(Math.min(row.packets / total, 1)), "num"],
-    ["", (row) => bar(row.packets / (rows[0].packets || 1), palette.color(row.key)), "meter"],
+    ["", (row) => bar(row.packets / total, palette.color(row.key)), "meter"],
   ]);
   const nothing =
     by === "host" && point?.count?.packets
@@ -218,9 +220,9 @@ function rowsPanel(scope, by, { point, step, error }, palette, isPinned) {
     choice(
       "by",
       by,
-      scope.breakdowns.map((by) => [by, NOUNS[by]]),
+      source.scope.breakdowns.map((by) => [by, NOUNS[by]]),
     ),
-    [aside, isPinned && h("a", { href: changed({ at: null }) }, "Unpin")],
+    [aside, source.at !== undefined && h("a", { href: changed({ at: null }) }, "Unpin")],
     point?.status === "partial" &&
       h(".notice.warn", null, meaning, " Missing: ", missing.join("; ") || "the rest of the minute"),
     rows.length > 0 ? content : empty(point ? nothing : error || "No data yet."),
@@ -229,10 +231,7 @@ function rowsPanel(scope, by, { point, step, error }, palette, isPinned) {
 
 /** @param {Moment} moment @param {string | undefined} chosen */
 function protocolsPanel({ protocols, step }, chosen) {
-  const [palette, total] = [
-    new Palette(PROTOCOLS),
-    protocols.reduce((sum, row) => sum + row.packets, 0) || 1,
-  ];
+  const total = protocols.reduce((sum, row) => sum + row.packets, 0) || 1;
   /** @param {Row} row */
   const name = ({ key }) => h("a", { href: changed({ protocol: key === chosen ? null : key }) }, key);
   const content = table(protocols, [
@@ -240,7 +239,7 @@ function protocolsPanel({ protocols, step }, chosen) {
     ["Packets", (row) => rate(row, "packets", step), "num"],
     ["Bits", (row) => rate(row, "bytes", step), "num"],
     ["Share", (row) => percent(row.packets / total), "num"],
-    ["", (row) => bar(row.packets / total, step === 1 ? undefined : palette.color(row.key)), "meter"],
+    ["", (row) => bar(row.packets / total), "meter"],
   ]);
   return protocols.length > 0 && h("section.panel", null, content);
 }

@@ -1,0 +1,51 @@
+// The arithmetic between the API and the screen. It needs no browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { si } from "../web/format.js";
+import { subnetOf } from "../web/scope.js";
+import { Palette, current, rest } from "../web/series.js";
+
+/** @param {Record<string, number>} packets @param {Status} status @returns {Point} */
+function point(packets, status = "complete", total = 100) {
+  const rows = Object.entries(packets).map(([key, packets]) => ({ key, packets, bytes: 0, records: 0 }));
+  return { epoch: 0, status, missing: [], count: { packets: total, bytes: 0, records: 0 }, rows };
+}
+
+/** @param {(Point | undefined)[]} points */
+const span = (...points) => ({ from: 0, step: 1, points });
+
+test("a gap stays a gap in every layer, and a key that is not listed is left in the rest", () => {
+  const seconds = span(point({ a: 30 }), undefined, point({}), point({ a: 101 }));
+  const layers = new Palette().layers(seconds);
+  const packets = [...layers, rest(seconds, layers)].map(({ volumes }) => volumes.map((volume) => volume?.packets));
+  assert.deepEqual(packets, [[30, undefined, undefined, 101], [70, undefined, 100, 0]]);
+});
+
+test("a newcomer takes the lightest key's colour, and the others keep theirs", () => {
+  const [palette, usual] = [new Palette(), { a: 60, b: 50, c: 40, d: 30, e: 20, f: 10 }];
+  const colors = (/** @type {string} */ keys) => [...keys].map((key) => palette.color(key));
+  palette.layers(span(point(usual)));
+  const before = colors("abcdef");
+  palette.layers(span(point({ ...usual, g: 11 })));
+  assert.deepEqual(colors("abcdef"), before);
+  palette.layers(span(point({ ...usual, g: 900 })));
+  assert.deepEqual(colors("abcdeg"), before);
+});
+
+test("figures come from a settled second only while it is recent", () => {
+  const [settled, older, newer] = [point({}), point({}, "open"), point({}, "open")];
+  assert.equal(current(span(settled, older, newer)), settled);
+  assert.equal(current(span(settled, older, newer, undefined)), older);
+  assert.equal(current(span(settled, older, newer, undefined, undefined, undefined)), newer);
+});
+
+test("a rate has three figures, and rounds up into the next prefix", () => {
+  const rates = [0, 0.25, 999, 999.6, 12_345, 999_499, 999_500, null].map((value) => si(value, "pps"));
+  assert.deepEqual(rates, ["0 pps", "0.250 pps", "999 pps", "1.00 kpps", "12.3 kpps", "999 kpps", "1.00 Mpps", "–"]);
+});
+
+test("an address's subnet is spelt as the API spells it", () => {
+  const subnets = ["198.18.3.7", "2001:db8:1:2::9", "2001:db8::1", "3fff:0:ca80::", "2001::5:6:7:8:9:a"].map(subnetOf);
+  assert.deepEqual(subnets, ["198.18.3.0/24", "2001:db8:1::/48", "2001:db8::/48", "3fff:0:ca80::/48", "2001:0:5::/48"]);
+});
