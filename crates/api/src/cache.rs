@@ -98,6 +98,11 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
         self.slots.lock().unwrap().clear();
     }
 
+    /// Makes the next reader of `key` wait for a new load.
+    pub(crate) fn forget(&self, key: &K) {
+        self.slots.lock().unwrap().remove(key);
+    }
+
     /// When the cache is full, the quarter that was read longest ago goes, so eviction is cheap on average.
     fn slot(&self, key: &K) -> Arc<Mutex<Slot<V>>> {
         let mut slots = self.slots.lock().unwrap();

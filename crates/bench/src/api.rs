@@ -1,6 +1,7 @@
 //! A running cluster, as its commands and its HTTP API show it.
 
 use std::ffi::OsStr;
+use std::io::{BufRead, BufReader, Lines};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::process::Command;
@@ -90,6 +91,20 @@ impl Api {
         let text = answer.body_mut().with_config().limit(ANSWER_MAX).read_to_string()?;
         ensure!(answer.status().is_success(), "{url}: {} {text}", answer.status());
         Ok(text)
+    }
+
+    /// The lines of an answer that does not end by itself, for at most `span`.
+    pub(crate) fn stream(
+        &self,
+        node: &Node,
+        path: &str,
+        span: Duration,
+    ) -> Result<Lines<impl BufRead + use<>>> {
+        let request =
+            self.agent.get(format!("{}{path}", node.http)).config().timeout_global(Some(span)).build();
+        let answer = request.header("Authorization", format!("Bearer {}", self.token)).call()?;
+        ensure!(answer.status().is_success(), "{path}: {}", answer.status());
+        Ok(BufReader::new(answer.into_body().into_reader()).lines())
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {

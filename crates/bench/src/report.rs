@@ -148,7 +148,7 @@ impl Report {
             ("time to block", self.block_ms),
             ("block after the truth crossed", self.block_after_crossing_ms),
             ("block within 1 s of the fault", self.block_near_fault_ms),
-            ("dashboard request", self.dashboard_ms),
+            ("dashboard data age", self.dashboard_ms),
             ("counts request", self.counts_ms),
         ] {
             spread.iter().try_for_each(|spread| writeln!(f, "{name}: {spread}"))?;
@@ -157,7 +157,7 @@ impl Report {
             spread.iter().try_for_each(|spread| writeln!(f, "block during {what}: {spread}"))?;
         }
         if self.dashboard_failures > 0 {
-            writeln!(f, "dashboard requests failed: {}", self.dashboard_failures)?;
+            writeln!(f, "dashboard connections lost: {}", self.dashboard_failures)?;
         }
         let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;

@@ -43,15 +43,22 @@ async function open(hash, prepare) {
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => offences.push(`${error.stack}`));
   page.on("dialog", (dialog) => offences.push(`a dialog: ${dialog.message()}`));
-  page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && offences.push(line.text()));
-  page.on("request", (request) => urls.some((url) => request.url().startsWith(url)) || offences.push(request.url()));
+  page.on(
+    "console",
+    (line) => /Content Security Policy|Trusted/.test(line.text()) && offences.push(line.text()),
+  );
+  page.on(
+    "request",
+    (request) => urls.some((url) => request.url().startsWith(url)) || offences.push(request.url()),
+  );
   await prepare?.(page);
   await page.goto(cluster.url(SERVER) + hash);
   return page;
 }
 
 /** @param {string} [view] @param {(page: Page) => Promise<unknown>} [prepare] */
-const signedIn = (view = "", prepare) => open(`#/${view}${view.includes("?") ? "&" : "?"}token=${cluster.token()}`, prepare);
+const signedIn = (view = "", prepare) =>
+  open(`#/${view}${view.includes("?") ? "&" : "?"}token=${cluster.token()}`, prepare);
 /** @param {Page} page @param {string | RegExp} text */
 const see = (page, text, where = "body") => page.locator(where).getByText(text).first().waitFor();
 /** @param {Page} page @param {string} name */
@@ -60,19 +67,26 @@ const follow = (page, name) => page.locator("td").getByRole("link", { name, exac
 const press = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
 /** @param {Page} page */
 const isLive = (page) => see(page, /^Live · /, "#freshness");
-const filtered = async () => (await cluster.get("enforcer-0", "filters")).filters.map((/** @type {Rule} */ filter) => filter.target);
+const filtered = async () =>
+  (await cluster.get("enforcer-0", "filters")).filters.map((/** @type {Rule} */ filter) => filter.target);
 
-/** Causes a fault, and asserts that the page flags it within five seconds. @param {Page} page @param {() => unknown} fault */
-async function flagsInTime(page, fault) {
+/**
+ * Causes a fault, and asserts that the page flags it within five seconds.
+ * @param {Page} page @param {() => unknown} fault
+ * @param {() => Promise<number>} [since] when those seconds began, if not with the fault
+ */
+async function flagsInTime(page, fault, since) {
   await isLive(page);
   await page.evaluate(() => {
-    const note = () => document.getElementById("stale") && (document.body.dataset.staleAt ??= `${Date.now()}`);
+    const note = () =>
+      document.getElementById("stale") && (document.body.dataset.staleAt ??= `${Date.now()}`);
     delete document.body.dataset.staleAt;
     new MutationObserver(note).observe(document.body, { childList: true, subtree: true });
   });
   const failedAt = Date.now();
   await fault();
-  const took = Number(await page.locator("body[data-stale-at]").getAttribute("data-stale-at")) - failedAt;
+  const flaggedAt = Number(await page.locator("body[data-stale-at]").getAttribute("data-stale-at"));
+  const took = flaggedAt - (since ? await since() : failedAt);
   assert.ok(took <= 5000, `the flag took ${took} ms`);
   assert.match(await page.title(), /^STALE/);
   return `flagged after ${took} ms`;
@@ -109,7 +123,13 @@ test("drilling from the carrier reaches an address, whose link opens the same vi
   await page.goto(`${cluster.url("controller-1")}${new URL(page.url()).hash}&token=${cluster.token()}`);
   await see(page, "not blocked: its traffic is at most");
   await see(page, "198.18.3.0/24", ".trail");
-  assert.deepEqual(await page.locator(".trail > *").allTextContents(), ["All customers", "acme", "198.18.0.0/16", "198.18.3.0/24", "198.18.3.7"]);
+  assert.deepEqual(await page.locator(".trail > *").allTextContents(), [
+    "All customers",
+    "acme",
+    "198.18.0.0/16",
+    "198.18.3.0/24",
+    "198.18.3.7",
+  ]);
 });
 
 test("a pinned second shows the API's own counts", async () => {
@@ -120,7 +140,11 @@ test("a pinned second shows the API's own counts", async () => {
   const page = await signedIn(`?at=${epoch}`);
   const row = page.locator("tr", { hasText: "acme" });
   await row.waitFor();
-  assert.deepEqual((await row.locator(".num").allTextContents()).slice(0, 3), [rate(rows[0], "packets"), rate(rows[0], "bytes"), "500 B"]);
+  assert.deepEqual((await row.locator(".num").allTextContents()).slice(0, 3), [
+    rate(rows[0], "packets"),
+    rate(rows[0], "bytes"),
+    "500 B",
+  ]);
 });
 
 test("a second that lost records is partial, and names the router", async () => {
@@ -152,7 +176,10 @@ test("a customer named with markup stays text in search, charts, rules and dialo
     assert.equal(await page.locator("#injected, img[src=x]").count(), 0);
   };
   await staysText(".keys");
-  await page.locator(".u-over").first().hover({ position: { x: 580, y: 50 } });
+  await page
+    .locator(".u-over")
+    .first()
+    .hover({ position: { x: 580, y: 50 } });
   await staysText(".tip");
   await page.getByLabel("Search").fill("<img");
   await staysText("#found");
@@ -201,7 +228,13 @@ test("a flood shows with its evidence and timeline, and counts down once it stop
   const page = await signedIn("attacks");
   cluster.traffic.set("198.18.7.7", 500);
   await follow(page, "198.18.7.7");
-  for (const text of ["the host limit of 200 kpps", "installed at every edge", "the flood goes on", "192.0.2.0/24"]) await see(page, text);
+  for (const text of [
+    "the host limit of 200 kpps",
+    "installed at every edge",
+    "the flood goes on",
+    "192.0.2.0/24",
+  ])
+    await see(page, text);
   cluster.traffic.delete("198.18.7.7");
   await see(page, /quiet, ends in \d+ s/);
 });
@@ -213,8 +246,11 @@ test("a read-only token sees the rules, and no way to change them", async () => 
 });
 
 test("a saved minute is charted and broken down", async () => {
-  
-  await eventually("a minute is saved", async () => (await cluster.get(SERVER, "series/minutes")).points?.some((/** @type {Point} */ point) => point.count?.packets));
+  await eventually("a minute is saved", async () =>
+    (await cluster.get(SERVER, "series/minutes")).points?.some(
+      (/** @type {Point} */ point) => point.count?.packets,
+    ),
+  );
   const page = await signedIn("?range=1h");
   await see(page, /^minute /, ".aside");
   await see(page, "udp", ".keys");
@@ -247,11 +283,12 @@ test("a dead server is flagged within five seconds, another is offered, and the 
   await cluster.ready();
 });
 
-test("a live server with no new traffic is flagged too", async (t) => {
+test("a live server that hears of no new second is flagged before its newest is five seconds old", async (t) => {
   const page = await signedIn();
   await see(page, "acme", "main");
   t.after(() => cluster.signal("collector-0", "SIGCONT"));
-  t.diagnostic(await flagsInTime(page, () => cluster.signal("collector-0", "SIGSTOP")));
+  const newestEnd = async () => 1000 * ((await cluster.get(SERVER, "windows/latest")).epoch + 1);
+  t.diagnostic(await flagsInTime(page, () => cluster.signal("collector-0", "SIGSTOP"), newestEnd));
   cluster.signal("collector-0", "SIGCONT");
   await recovers(page);
 });

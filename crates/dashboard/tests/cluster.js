@@ -34,7 +34,10 @@ async function freePorts() {
       const server = createServer().on("error", () => resolve(false));
       server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
     });
-  return (await Promise.all(Array.from({ length: PORTS }, (_, offset) => isFree(base + offset)))).every(Boolean) && base;
+  return (
+    (await Promise.all(Array.from({ length: PORTS }, (_, offset) => isFree(base + offset)))).every(Boolean) &&
+    base
+  );
 }
 
 export class Cluster {
@@ -55,7 +58,13 @@ export class Cluster {
   async start(customers) {
     const file = join(this.#folder, "customers.csv");
     writeFileSync(file, customers);
-    this.#command("init", "--customers", file, "--base-port", `${await eventually("ports are free", freePorts)}`);
+    this.#command(
+      "init",
+      "--customers",
+      file,
+      "--base-port",
+      `${await eventually("ports are free", freePorts)}`,
+    );
     this.#nodes = JSON.parse(this.#command("nodes", "--json"));
     this.#nodes.forEach(({ name }) => this.run(name));
     await this.ready();
@@ -72,7 +81,12 @@ export class Cluster {
 
   async ready() {
     for (const { name, http } of this.#nodes) {
-      await eventually(`${name} is healthy`, () => fetch(`${http}/healthz`).then(({ ok }) => ok, () => false));
+      await eventually(`${name} is healthy`, () =>
+        fetch(`${http}/healthz`).then(
+          ({ ok }) => ok,
+          () => false,
+        ),
+      );
     }
   }
 
@@ -88,7 +102,9 @@ export class Cluster {
 
   /** @param {string} name @param {string} path @returns {Promise<any>} */
   async get(name, path) {
-    return (await fetch(`${this.url(name)}api/v1/${path}`, { headers: { authorization: `Bearer ${this.token()}` } })).json();
+    return (
+      await fetch(`${this.url(name)}api/v1/${path}`, { headers: { authorization: `Bearer ${this.token()}` } })
+    ).json();
   }
 
   /** @param {string} name */
@@ -125,12 +141,16 @@ export class Cluster {
     const uptime = 1_000_000 + now - Math.floor(performance.timeOrigin);
     bytes.writeUInt16BE(5, 0);
     bytes.writeUInt16BE(this.traffic.size, 2);
-    [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) => bytes.writeUInt32BE(word, 4 + 4 * index));
+    [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) =>
+      bytes.writeUInt32BE(word, 4 + 4 * index),
+    );
     bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
     [...this.traffic].forEach(([address, packets], index) => {
       const record = bytes.subarray(24 + 48 * index);
       record.set([192, 0, 2, 1, ...address.split(".").map(Number)]);
-      [packets, 500 * packets, uptime, uptime].forEach((word, index) => record.writeUInt32BE(word, 16 + 4 * index));
+      [packets, 500 * packets, uptime, uptime].forEach((word, index) =>
+        record.writeUInt32BE(word, 16 + 4 * index),
+      );
       record.writeUInt16BE(40_000, 32);
       record.writeUInt16BE(443, 34);
       record[38] = 17;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { si } from "../web/format.js";
 import { subnetOf } from "../web/scope.js";
-import { Palette, current, rest } from "../web/series.js";
+import { Palette, current, rest, trend } from "../web/series.js";
 
 /** @param {Record<string, number>} packets @param {Status} status @returns {Point} */
 function point(packets, status = "complete", total = 100) {
@@ -18,8 +18,18 @@ const span = (...points) => ({ from: 0, step: 1, points });
 test("a gap stays a gap in every layer, and a key that is not listed is left in the rest", () => {
   const seconds = span(point({ a: 30 }), undefined, point({}), point({ a: 101 }));
   const layers = new Palette().layers(seconds);
-  const packets = [...layers, rest(seconds, layers)].map(({ volumes }) => volumes.map((volume) => volume?.packets));
-  assert.deepEqual(packets, [[30, undefined, undefined, 101], [70, undefined, 100, 0]]);
+  const packets = [...layers, rest(seconds, layers)].map(({ volumes }) =>
+    volumes.map((volume) => volume?.packets),
+  );
+  assert.deepEqual(packets, [
+    [30, undefined, undefined, 101],
+    [70, undefined, 100, 0],
+  ]);
+});
+
+test("a key that is not listed had no traffic only if the listed ones had all of it", () => {
+  const seconds = span(point({ a: 30 }), point({ b: 100 }), point({ b: 60 }), undefined);
+  assert.deepEqual(trend(seconds, "a"), [30, 0, undefined, undefined]);
 });
 
 test("a newcomer takes the lightest key's colour, and the others keep theirs", () => {
@@ -42,10 +52,27 @@ test("figures come from a settled second only while it is recent", () => {
 
 test("a rate has three figures, and rounds up into the next prefix", () => {
   const rates = [0, 0.25, 999, 999.6, 12_345, 999_499, 999_500, null].map((value) => si(value, "pps"));
-  assert.deepEqual(rates, ["0 pps", "0.250 pps", "999 pps", "1.00 kpps", "12.3 kpps", "999 kpps", "1.00 Mpps", "–"]);
+  assert.deepEqual(rates, [
+    "0 pps",
+    "0.250 pps",
+    "999 pps",
+    "1.00 kpps",
+    "12.3 kpps",
+    "999 kpps",
+    "1.00 Mpps",
+    "–",
+  ]);
 });
 
 test("an address's subnet is spelt as the API spells it", () => {
-  const subnets = ["198.18.3.7", "2001:db8:1:2::9", "2001:db8::1", "3fff:0:ca80::", "2001::5:6:7:8:9:a"].map(subnetOf);
-  assert.deepEqual(subnets, ["198.18.3.0/24", "2001:db8:1::/48", "2001:db8::/48", "3fff:0:ca80::/48", "2001:0:5::/48"]);
+  const subnets = ["198.18.3.7", "2001:db8:1:2::9", "2001:db8::1", "3fff:0:ca80::", "2001::5:6:7:8:9:a"].map(
+    subnetOf,
+  );
+  assert.deepEqual(subnets, [
+    "198.18.3.0/24",
+    "2001:db8:1::/48",
+    "2001:db8::/48",
+    "3fff:0:ca80::/48",
+    "2001:0:5::/48",
+  ]);
 });

@@ -13,7 +13,9 @@ const SVG = "http://www.w3.org/2000/svg";
 export function h(selector, attributes, ...children) {
   const [tag, ...classes] = selector.split(".");
   const isDrawing = tag === "svg" || tag === "path";
- const element = /** @type {HTMLElement} */ (isDrawing ? document.createElementNS(SVG, tag) : document.createElement(tag || "div"));
+  const element = /** @type {HTMLElement} */ (
+    isDrawing ? document.createElementNS(SVG, tag) : document.createElement(tag || "div")
+  );
   element.classList.add(...classes.filter(Boolean));
   for (const [name, value] of Object.entries(attributes ?? {})) {
     if (typeof value === "function") element.onclick = value;
@@ -40,7 +42,8 @@ export function patch(parent, ...children) {
     const old = parent.childNodes[index];
     if (!old) parent.append(node);
     else if (old.nodeName !== node.nodeName) old.replaceWith(node);
-    else if (old instanceof Element) imitate(/** @type {HTMLElement} */ (old), /** @type {HTMLElement} */ (node));
+    else if (old instanceof Element)
+      imitate(/** @type {HTMLElement} */ (old), /** @type {HTMLElement} */ (node));
     else if (old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();

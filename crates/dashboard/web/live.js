@@ -5,11 +5,11 @@
 
 import { describe, send } from "./api.js";
 
-/** Under five seconds, by enough for the page's timer and its drawing. */
-const STALE_AFTER_MS = 4500;
+/** Under five seconds, by enough for a busy browser to draw the flag. */
+const STALE_AFTER_MS = 4000;
 export const KEPT_SECONDS = 120;
 /** A connection that has brought nothing for this long is given up for a new one. */
-const SILENCE_MS = 3000;
+const SILENCE_MS = 2500;
 const RETRY_MS = 500;
 /** A new connection sets the clock again, so drift never adds up. */
 const LONGEST_CONNECTION_MS = 600_000;
@@ -35,6 +35,7 @@ class Live {
   #wanted = "";
   #watchedSince = 0;
   #heardAt = 0;
+  #filledFrom = Infinity;
   #clock = { server: Date.now(), steady: performance.now(), wall: Date.now() };
   #stop = new AbortController();
 
@@ -50,10 +51,15 @@ class Live {
   }
 
   get isStale() {
- return this.ageMs() > STALE_AFTER_MS || (this.hasTime && performance.now() - this.#heardAt > SILENCE_MS);
-}
+    return this.ageMs() > STALE_AFTER_MS || (this.hasTime && performance.now() - this.#heardAt > SILENCE_MS);
+  }
 
-get isSilent() {
+  /** Whether a new chart's earlier seconds are still on their way. */
+  get isFillingIn() {
+    return this.#filledFrom > this.now() / 1000 - KEPT_SECONDS + 5;
+  }
+
+  get isSilent() {
     return this.errors.has("stream") || performance.now() - this.#heardAt > SILENCE_MS;
   }
 
@@ -75,6 +81,7 @@ get isSilent() {
       this.#wanted = JSON.stringify(parameters);
       this.#watchedSince = performance.now();
       this.latest = {};
+      this.#filledFrom = Infinity;
       Object.values(this.seconds).forEach((points) => points.clear());
       for (const topic of topics) [this.#asOf, this.errors].forEach((known) => known.delete(topic));
     }
@@ -129,6 +136,8 @@ get isSilent() {
   /** @param {string} topic @param {{ at: number, value?: any, error?: string }} data @param {{ steady: number, wall: number }} asked */
   #handle(topic, { at, value, error }, asked) {
     this.#heardAt = performance.now();
+    // True time has stepped forward, or this machine's timers run slow.
+    this.#clock.server += Math.max(0, at - this.now());
     if (topic === "hello") {
       // The server read its clock after it was asked, so this errs on the side of calling data old.
       this.#clock = { server: at, ...asked };
@@ -149,6 +158,7 @@ get isSilent() {
   /** @param {string} topic @param {Point} point */
   #handleSecond(topic, point) {
     const [points, end] = [this.seconds[topic], (point.epoch + 1) * 1000];
+    if (topic === "traffic") this.#filledFrom = Math.min(this.#filledFrom, point.epoch);
     if (point.status === null) return;
     points.set(point.epoch, point);
     for (const epoch of points.keys()) if (epoch < point.epoch - KEPT_SECONDS) points.delete(epoch);

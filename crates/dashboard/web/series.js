@@ -28,7 +28,11 @@ export function span(points, from, to, step) {
  */
 export function current({ points }) {
   const recent = points.slice(-SETTLING_SECONDS);
-  return recent.findLast((point) => point && point.status !== "open") ?? recent.find(Boolean) ?? points.findLast(Boolean);
+  return (
+    recent.findLast((point) => point && point.status !== "open") ??
+    recent.find(Boolean) ??
+    points.findLast(Boolean)
+  );
 }
 
 /** Gives the heaviest keys a colour each, and lets each keep it for as long as it stays among them. */
@@ -86,6 +90,16 @@ function weigh(points) {
     weights.set(key, Math.max(weights.get(key) ?? 0, packets));
   }
   return weights;
+}
+
+/** One key's packets at each point. One that is not listed had none only if the rows leave none over. @param {Span} span @param {string} key */
+export function trend({ points }, key) {
+  return points.map((point) => {
+    const { rows, count } = point ?? {};
+    if (!rows || !count) return undefined;
+    const isWhole = () => rows.reduce((sum, row) => sum + row.packets, 0) === count.packets;
+    return rows.find((row) => row.key === key)?.packets ?? (isWhole() ? 0 : undefined);
+  });
 }
 
 /** What is left of each point's count after `layers`. @param {Span} span @param {Layer[]} layers @returns {Layer} */

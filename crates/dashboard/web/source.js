@@ -76,13 +76,13 @@ export class Source {
   remark() {
     if (this.isLive) return "";
     if (this.#history.error) return `The saved minutes cannot be read: ${this.#history.error}.`;
-    const { owner, name } = this.scope;
+    const { owner } = this.scope;
     const charted = this.isOfScope()
       ? "Each minute's mean."
       : owner
         ? `The charts show all of ${owner.prefix}.`
         : "No one prefix holds all of this network.";
-    return `${charted} Click a minute for the breakdown of ${this.scope.level === "carrier" ? "it" : name}.`;
+    return `${charted} Click a minute to break it down.`;
   }
 
   /** @returns {Moment} */

@@ -27,6 +27,8 @@ use crate::{Origin, Rule};
 pub(crate) const REVISABLE_SECONDS: Epoch = 140;
 /// A second's readings and drops have normally arrived this long after its start.
 const DUE_SECONDS: Epoch = 5;
+/// Each second's drops are kept as long as its window, to be shown beside it.
+const SHOWN_SECONDS: Epoch = 120;
 
 /// Why a rule's count of quiet seconds is not running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,8 +99,8 @@ pub(crate) struct Tally {
     pub(crate) shares: Vec<Share>,
     /// The newest second with a reading, and the traffic seen in it.
     pub(crate) seen: (Epoch, Volume),
-    /// The drops of the two newest seconds that had any. The newer is still being added up.
-    drops: [(Epoch, Volume); 2],
+    /// The drops of the recent seconds that had any, oldest first. The newest is still being added up.
+    pub(crate) drops: VecDeque<(Epoch, Volume)>,
     pub(crate) quiet_seconds: u32,
     pub(crate) held: Option<Held>,
 }
@@ -153,13 +155,13 @@ impl Tally {
         }
         let share = &mut self.shares[edge];
         *share = Share { peak: share.peak.zip(dropped.rate, u64::max), total: share.total + dropped.added };
-        if epoch > self.drops[1].0 {
-            self.drops = [self.drops[1], (epoch, Volume::ZERO)];
+        if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
+            self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);
+            self.drops.push_back((epoch, Volume::ZERO));
         }
-        self.drops
-            .iter_mut()
-            .filter(|(second, _)| *second == epoch)
-            .for_each(|(_, sum)| *sum += dropped.rate);
+        if let Some((_, sum)) = self.drops.iter_mut().rfind(|(second, _)| *second == epoch) {
+            *sum += dropped.rate;
+        }
         if let Some(second) = self.second(epoch) {
             second.drops += dropped.rate;
         }
@@ -171,7 +173,7 @@ impl Tally {
 
     /// What the edges dropped in the newest second that all have had time to report.
     pub(crate) fn drop_rate(&self, now: Epoch) -> Volume {
-        self.drops.iter().find(|(epoch, _)| *epoch == now - 2).map_or(Volume::ZERO, |(_, sum)| *sum)
+        self.drops.iter().rfind(|(epoch, _)| *epoch == now - 2).map_or(Volume::ZERO, |(_, sum)| *sum)
     }
 
     /// Counts again. `unheard` names the silent edges that may have been dropping the flood in a second, and

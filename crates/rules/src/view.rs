@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use floodwall_model::{Limit, NodeName, Time, Volume};
+use floodwall_model::{Epoch, Limit, NodeName, Time, Volume};
 use serde::{Deserialize, Serialize};
 
 use crate::{Context, Decider, Held, Rule, quiet};
@@ -106,6 +106,12 @@ impl Decider {
             edges: (0, self.edges.by_name.len()),
         };
         context.ledger.alerts().map(view).collect()
+    }
+
+    /// What all edges dropped for a rule in each recent second that had drops and that all have had time to report.
+    pub fn drops(&self, rule: &Rule, context: Context<'_>) -> Vec<(Epoch, Volume)> {
+        let seconds = self.watch_of(rule).into_iter().flat_map(|watch| &watch.tally.drops);
+        seconds.copied().filter(|(epoch, _)| *epoch < context.now.epoch() - 1).collect()
     }
 
     /// A rule's state and drops at each edge.

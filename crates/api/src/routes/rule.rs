@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Action, Class, Level, Limit, Protocol, RuleId, Time, Volume};
+use floodwall_model::{Action, Class, Epoch, Level, Limit, Protocol, RuleId, Time, Volume};
 use floodwall_rules::{EdgeView, Origin, RuleView, State};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -196,6 +196,9 @@ pub struct Story {
     /// Each enforcer's `name`, `state`, `installed_at`, `trouble`, `dropped` and `peak`.
     #[schema(value_type = Vec<Object>)]
     pub edges: Vec<EdgeView>,
+    /// Pairs of a second and what the edges dropped in it, over the last two minutes.
+    #[schema(value_type = Vec<(i64, schema::Volume)>)]
+    pub drops: Vec<(Epoch, Volume)>,
     /// The proving second's traffic, by signature or plain protocol.
     pub classes: Vec<Share>,
     /// The routers that carried one second of the flood, and its heaviest ports and source networks.
@@ -224,6 +227,7 @@ impl Story {
         record: &Arc<floodwall_rules::Rule>,
         view: Option<RuleView>,
         edges: Vec<EdgeView>,
+        drops: Vec<(Epoch, Volume)>,
     ) -> Self {
         let traffic = record.evidence.iter().flat_map(|crossing| &crossing.traffic);
         let classes: Vec<_> =
@@ -237,6 +241,7 @@ impl Story {
                 .map(|step| Step { at: step.at, what: step.change.to_string() })
                 .collect(),
             edges,
+            drops,
             classes: shares(&classes),
             exporters: shares(&record.detail.exporters),
             source_ports: shares(&record.detail.source_ports),

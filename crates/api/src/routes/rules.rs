@@ -105,17 +105,16 @@ pub(super) async fn history(
 pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<Story>, Error> {
     let read = api.controller.read(|decider, context| {
         let mut views = decider.rules(context).into_iter().chain(decider.alerts(context));
-        match views.find(|view| **view.rule.id() == *id) {
-            Some(view) if view.rule.is_alert() => Some((view.rule.clone(), Vec::new(), Some(view))),
-            Some(view) => Some((view.rule.clone(), decider.edges(&view.rule, context), Some(view))),
-            None => {
-                Some((context.ledger.history().find(|rule| **rule.id() == *id)?.clone(), Vec::new(), None))
-            }
-        }
+        let view = views.find(|view| **view.rule.id() == *id);
+        let ended = || context.ledger.history().find(|rule| **rule.id() == *id);
+        let record = view.as_ref().map(|view| &view.rule).or_else(ended)?.clone();
+        let at_edges = (view.is_some() && !record.is_alert())
+            .then(|| (decider.edges(&record, context), decider.drops(&record, context)));
+        Some((record, view, at_edges.unwrap_or_default()))
     });
-    let (record, edges, view) =
+    let (record, view, (edges, drops)) =
         read.await?.ok_or_else(|| Error::NotFound(format!("there is no rule {id}")))?;
-    Ok(Json(Story::new(&record, view, edges)))
+    Ok(Json(Story::new(&record, view, edges, drops)))
 }
 
 /// With neither `protocols` nor `signatures`, it matches everything.

@@ -67,6 +67,15 @@ impl<A: Aggregators> Traffic<A> {
         Series { step: 1, points: points.collect().await }
     }
 
+    /// A second's point, for a caller that decides for itself when to ask again: only a complete one is kept.
+    pub(crate) async fn point_once(self: &Arc<Self>, breakdown: &Breakdown, epoch: Epoch) -> Arc<Point> {
+        let point = self.point(breakdown, epoch).await;
+        if point.status != Some(Status::Complete) {
+            self.points.forget(&(breakdown.clone(), epoch));
+        }
+        point
+    }
+
     async fn point(self: &Arc<Self>, breakdown: &Breakdown, epoch: Epoch) -> Arc<Point> {
         let load = |_| {
             let (traffic, breakdown, period) = (self.clone(), breakdown.clone(), Period::Window(epoch));

@@ -123,6 +123,7 @@ class Chart {
       stroke: paint("var(--muted)"),
       font: `${Math.round(0.8 * this.#rem)}px ${paint("var(--font)")}`,
       ticks: { show: false },
+      gap: 0.5 * this.#rem,
     };
     const layers = Array.from({ length: MOST_LAYERS }, (_, index) => {
       const color = () => paint(this.#picture.layers[MOST_LAYERS - 1 - index]?.color ?? "var(--line)");

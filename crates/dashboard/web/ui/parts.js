@@ -24,12 +24,14 @@ export function bar(share, color = "var(--accent)") {
   );
 }
 
-/** A line from zero to its own peak, broken where a value is unknown. @param {(number | undefined)[]} values @param {string} color */
+/** Columns from zero to their own peak. A known zero is a thin line, and an unknown value is nothing. @param {(number | undefined)[]} values @param {string} color */
 export function sparkline(values, color) {
   const peak = Math.max(1, ...values.map((value) => value ?? 0));
-  const strokes = values.map((value, x) => value !== undefined ? `${values[x - 1] === undefined ? "M" : "L"}${x} ${Math.round(100 - (100 * value) / peak)}h1` : "");
+  const columns = values.map((value, x) =>
+    value === undefined ? "" : `M${x} 100h1V${Math.round(92 - (92 * value) / peak)}h-1`,
+  );
   const box = { viewBox: `0 0 ${values.length} 100`, preserveAspectRatio: "none", "aria-hidden": "true" };
-  return h("svg.sparkline", box, h("path", { d: strokes.join(""), style: `stroke: ${color};` }));
+  return h("svg.sparkline", box, h("path", { d: columns.join(""), style: `fill: ${color};` }));
 }
 
 /** @param {string} color */

@@ -6,7 +6,7 @@ import { UNKNOWN, limit, percent, period, rate, si, target, whole } from "../for
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
-import { PROTOCOLS, Palette, REST_COLOR, explain, rest } from "../series.js";
+import { PROTOCOLS, Palette, explain, rest, trend } from "../series.js";
 import { RANGES, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
 import {
@@ -18,7 +18,9 @@ import {
   figure,
   mainPanel,
   panel,
-  slot, sparkline, swatch,
+  slot,
+  sparkline,
+  swatch,
   table,
 } from "../ui/parts.js";
 import { load, matched, offered, ruleLink, ruleState } from "../ui/rules.js";
@@ -63,6 +65,7 @@ export function trafficView(query) {
     const legend = [
       layers.map((layer) => key(layer, source.isLive ? by : "protocol")),
       hasOthers && restKey(others, showsRest),
+      source.isLive && live.isFillingIn && h("span.muted", null, "loading earlier seconds…"),
     ];
     heading.draw(trail(scope), controls(source, protocol));
     figures.draw(headline(moment));
@@ -166,11 +169,16 @@ function headline({ point, step }) {
       atLeast + rate(count, "bytes", step),
       count && `from ${si(count.records / step)} records a second`,
     ),
-    figure("Rules in force now",
+    figure(
+      "Rules in force now",
       tally ? whole(tally.rules) : UNKNOWN,
       tally && (tally.pending ? `${whole(tally.pending)} not yet at every edge` : "none pending"),
     ),
-    figure("Dropped at the edge now", rate(tally?.dropping, "packets"), tally && rate(tally.dropping, "bytes")),
+    figure(
+      "Dropped at the edge now",
+      rate(tally?.dropping, "packets"),
+      tally && rate(tally.dropping, "bytes"),
+    ),
     figure(
       "Floods not blocked",
       tally ? whole(tally.alerts) : UNKNOWN,
@@ -188,9 +196,7 @@ function headline({ point, step }) {
 
 /** @param {Source} source @param {string} by @param {Moment} moment @param {Palette} palette */
 function rowsPanel(source, by, { point, step, error }, palette) {
- const { points } = source.span();
-/** @param {Row} row */
-const trend = ({ key }) => sparkline(points.map((point) => point?.rows?.find((row) => row.key === key)?.packets), palette.color(key).replace(REST_COLOR, "var(--muted)"));
+  const [span, isCharted] = [source.span(), source.isLive || by === "protocol"];
   const [rows, total] = [point?.rows ?? [], point?.count?.packets || 1];
   const [meaning, ...missing] = explain(point);
   const aside = point?.status && [
@@ -198,10 +204,11 @@ const trend = ({ key }) => sparkline(points.map((point) => point?.rows?.find((ro
     chip(TONES[point.status], point.status, meaning),
   ];
   /** @param {Row} row */
-  const name = ({ key }) => h("a", { href: drill(key, by), title: key }, swatch(palette.color(key)), key);
+  const name = ({ key }) =>
+    h("a", { href: drill(key, by), title: key }, isCharted && swatch(palette.color(key)), key);
   const content = table(rows, [
     [NOUNS[by], name, "fill"],
- source.isLive && ["Last two minutes", trend],
+    source.isLive && ["Last two minutes", ({ key }) => sparkline(trend(span, key), palette.color(key))],
     ["Packets", (row) => rate(row, "packets", step), "num"],
     ["Bits", (row) => rate(row, "bytes", step), "num"],
     [
@@ -210,7 +217,11 @@ const trend = ({ key }) => sparkline(points.map((point) => point?.rows?.find((ro
       "num",
     ],
     ["Share", (row) => percent(Math.min(row.packets / total, 1)), "num"],
-    ["", (row) => bar(row.packets / total, palette.color(row.key)), "meter"],
+    [
+      "",
+      (row) => bar(row.packets / (rows[0].packets || 1), isCharted ? palette.color(row.key) : undefined),
+      "meter",
+    ],
   ]);
   const nothing =
     by === "host" && point?.count?.packets

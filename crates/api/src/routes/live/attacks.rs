@@ -1,54 +1,25 @@
 //! The rules and alerts, read once a second for all viewers, and the pages of them that viewers ask for.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use floodwall_model::{Epoch, RuleId, Volume};
+use floodwall_model::{Epoch, Volume};
 use floodwall_sketch::Scope;
 use serde::{Deserialize, Serialize};
 
-use super::KEPT_SECONDS;
 use crate::cache::{Cache, Life};
 use crate::routes::rule::{Rule, Source, Stage, Story};
 use crate::routes::rules::{self, Rules, Suppression};
 use crate::{Api, Error};
 
 const PAGE: usize = 100;
-/// A rule's `dropping` is of the newest second that every edge has had time to report.
-const DROPS_LAG: i64 = 2;
-/// Long enough for every feed of one tick, and over by the next.
+/// Long enough for every feed of one tick.
 const READING_LIFE: Life = Life::millis(500, 500);
 
-pub(super) struct Attacks {
-    /// Rules and alerts together.
-    reading: Cache<(), Result<Arc<Rules>, Error>>,
-    /// What the edges dropped for each rule in the recent seconds during which there was a viewer.
-    drops: Mutex<BTreeMap<RuleId, VecDeque<(Epoch, Volume)>>>,
-}
-
-impl Default for Attacks {
-    fn default() -> Self {
-        Self { reading: Cache::new(1), drops: Mutex::default() }
-    }
-}
-
-impl Attacks {
-    fn note_drops(&self, rules: &[Rule], epoch: Epoch) {
-        let mut drops = self.drops.lock().unwrap();
-        for (rule, live) in rules.iter().filter_map(|rule| Some((rule, rule.live.as_ref()?))) {
-            let seconds = drops.entry(rule.id.clone()).or_default();
-            seconds.pop_back_if(|(last, _)| *last == epoch);
-            seconds.push_back((epoch, live.dropping));
-        }
-        drops.retain(|_, seconds| {
-            seconds.retain(|(at, _)| (epoch - KEPT_SECONDS..=epoch).contains(at));
-            !seconds.is_empty()
-        });
-    }
-}
+/// Rules and alerts together, by the second in which they were read.
+pub(super) type Readings = Cache<Epoch, Result<Arc<Rules>, Error>>;
 
 async fn read(api: &Api) -> Result<Arc<Rules>, Error> {
     let load = |_| {
@@ -56,14 +27,13 @@ async fn read(api: &Api) -> Result<Arc<Rules>, Error> {
         async move {
             let both = tokio::try_join!(rules::list(State(api.clone())), rules::alerts(State(api.clone())));
             let all = both.map(|(Json(mut all), Json(alerts))| {
-                api.live.attacks.note_drops(&all.rules, api.controller.now().epoch() - DROPS_LAG);
                 all.rules.extend(alerts.alerts);
                 Arc::new(all)
             });
             (all, READING_LIFE)
         }
     };
-    api.live.attacks.reading.get(&(), load).await
+    api.live.readings.get(&api.controller.now().epoch(), load).await
 }
 
 #[derive(Debug, Serialize)]
@@ -177,21 +147,10 @@ impl Selection {
     }
 }
 
-#[derive(Debug, Serialize)]
-pub(super) struct Watched {
-    #[serde(flatten)]
-    story: Story,
-    /// Pairs of a second and what the edges dropped in it.
-    drops: VecDeque<(Epoch, Volume)>,
-}
-
 /// `None` if there is no such rule.
-pub(super) async fn watched(api: &Api, id: &str) -> Result<Option<Watched>, Error> {
-    read(api).await?;
-    let story = match rules::show(State(api.clone()), Path(id.into())).await {
-        Err(Error::NotFound(_)) => return Ok(None),
-        story => story?.0,
-    };
-    let drops = api.live.attacks.drops.lock().unwrap().get(&story.rule.id).cloned().unwrap_or_default();
-    Ok(Some(Watched { story, drops }))
+pub(super) async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
+    match rules::show(State(api.clone()), Path(id.into())).await {
+        Err(Error::NotFound(_)) => Ok(None),
+        story => Ok(Some(story?.0)),
+    }
 }

@@ -8,6 +8,7 @@ mod feed;
 mod health;
 mod seconds;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,9 +24,10 @@ use floodwall_sketch::By;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::Mutex;
 use utoipa::IntoParams;
 
-use self::attacks::{Attacks, Only, Order, Selection};
+use self::attacks::{Only, Order, Readings, Selection};
 use self::feed::{Feed, Feeds, event};
 use self::seconds::Seconds;
 use super::cluster::Exporters;
@@ -36,23 +38,26 @@ use crate::{Api, Error};
 
 /// How long after a second's end the feeds tick. Collectors report every 100 ms at the least.
 const TICK_MS: i64 = 150;
-/// Windows are kept for two minutes.
-const KEPT_SECONDS: i64 = 120;
+/// The most rows in a second of a chart.
 const ROWS: usize = 40;
 
 /// What the viewers of one controller share.
 pub(crate) struct Live {
     feeds: Feeds<Topic>,
-    attacks: Attacks,
+    readings: Readings,
     exporters: Cache<(), Arc<Exporters>>,
     /// Held while any chart's past is being filled in.
-    filling: tokio::sync::Mutex<()>,
+    filling: Mutex<()>,
 }
 
 impl Default for Live {
     fn default() -> Self {
-        let (feeds, attacks, filling) = Default::default();
-        Self { feeds, attacks, exporters: Cache::new(1), filling }
+        Self {
+            feeds: Feeds::default(),
+            readings: Cache::new(1),
+            exporters: Cache::new(1),
+            filling: Mutex::new(()),
+        }
     }
 }
 
@@ -77,7 +82,7 @@ impl Topic {
                 Self::Pulse => event("pulse", at, Ok(health::pulse(&api).await)),
                 Self::Health => event("health", at, Ok(health::health(&api).await)),
                 Self::Rules(selection) => event("rules", at, selection.page(&api).await),
-                Self::Rule(id) => event("rule", at, attacks::watched(&api, id).await),
+                Self::Rule(id) => event("rule", at, attacks::story(&api, id).await),
             };
             feed.put(0, event);
             next_tick(&api, at).await;
@@ -154,7 +159,7 @@ pub(super) async fn watch(
     Query(query): Query<LiveQuery>,
 ) -> Result<Response, Error> {
     let topics = query.topics.split(',').map(|name| query.topic(name));
-    let feeds = topics.collect::<Result<std::collections::BTreeSet<_>, _>>()?.into_iter().map(|topic| {
+    let feeds = topics.collect::<Result<BTreeSet<_>, _>>()?.into_iter().map(|topic| {
         api.live.feeds.watch(topic.clone(), |feed| topic.produce(api.clone(), feed)).map(StreamExt::boxed)
     });
     let feeds = stream::select_all(feeds.collect::<Result<Vec<_>, _>>()?);

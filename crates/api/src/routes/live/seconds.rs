@@ -13,15 +13,17 @@ use floodwall_wire::query::Status;
 use tokio::time::{Instant, sleep};
 
 use super::feed::{Feed, event};
-use super::{KEPT_SECONDS, next_tick};
+use super::next_tick;
 use crate::traffic::Breakdown;
 use crate::{Api, Error};
 
+/// Windows are kept for two minutes.
+const KEPT_SECONDS: i64 = 120;
 /// An undisturbed window settles within this many seconds.
 const FOLLOWED: i64 = 4;
 /// How often, and how far apart, a tick asks again for a second that the shards have not yet begun to report.
-const RETRIES: u32 = 4;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const RETRIES: u32 = 16;
+const RETRY_AFTER: Duration = Duration::from_millis(40);
 
 pub(super) struct Seconds {
     api: Api,
@@ -94,15 +96,14 @@ impl Seconds {
     }
 
     async fn look_at(&self, epoch: Epoch) {
-        for point in self.api.traffic.seconds(&self.breakdown, epoch..epoch + 1).await.points {
-            let now = self.api.traffic.now();
-            let is_final = point.status == Some(Status::Complete);
-            let due = if is_final { Epoch::MAX } else { epoch + 2 * (now.epoch() - epoch) + 1 };
-            let is_first_look = self.due.lock().unwrap().insert(epoch, due).is_none();
-            // What was once known of a second is better than a gap.
-            if is_first_look || point.status.is_some() {
-                self.feed.put(epoch, event(self.name, now, Ok(point)));
-            }
+        let point = self.api.traffic.point_once(&self.breakdown, epoch).await;
+        let now = self.api.traffic.now();
+        let is_final = point.status == Some(Status::Complete);
+        let due = if is_final { Epoch::MAX } else { epoch + 2 * (now.epoch() - epoch) + 1 };
+        let is_first_look = self.due.lock().unwrap().insert(epoch, due).is_none();
+        // What was once known of a second is better than a gap.
+        if is_first_look || point.status.is_some() {
+            self.feed.put(epoch, event(self.name, now, Ok(point)));
         }
     }
 }
