@@ -283,12 +283,23 @@ test("a dead server is flagged within five seconds, another is offered, and the 
   await cluster.ready();
 });
 
-test("a live server that hears of no new second is flagged before its newest is five seconds old", async (t) => {
+test("with one collector frozen the figures are lower bounds, and say which is missing", async (t) => {
   const page = await signedIn();
   await see(page, "acme", "main");
   t.after(() => cluster.signal("collector-0", "SIGCONT"));
+  cluster.signal("collector-0", "SIGSTOP");
+  await see(page, /Missing: collector collector-0/, ".notice");
+  await see(page, "≥ 0 pps", ".figures");
+});
+
+test("with every collector frozen the flag is up before the newest second is five seconds old", async (t) => {
+  const page = await signedIn();
+  await see(page, "acme", "main");
+  const signal = (/** @type {"SIGSTOP" | "SIGCONT"} */ signal) =>
+    ["collector-0", "collector-1"].forEach((name) => cluster.signal(name, signal));
   const newestEnd = async () => 1000 * ((await cluster.get(SERVER, "windows/latest")).epoch + 1);
-  t.diagnostic(await flagsInTime(page, () => cluster.signal("collector-0", "SIGSTOP"), newestEnd));
-  cluster.signal("collector-0", "SIGCONT");
+  t.after(() => signal("SIGCONT"));
+  t.diagnostic(await flagsInTime(page, () => signal("SIGSTOP"), newestEnd));
+  signal("SIGCONT");
   await recovers(page);
 });

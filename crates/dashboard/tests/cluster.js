@@ -62,6 +62,8 @@ export class Cluster {
       "init",
       "--customers",
       file,
+      "--collectors",
+      "2",
       "--base-port",
       `${await eventually("ports are free", freePorts)}`,
     );

@@ -118,13 +118,20 @@ export function rest({ points }, layers) {
   return { label: "all others", color: REST_COLOR, volumes };
 }
 
+/** Whether something is known to be missing, as it can be from an open point too. @param {Pick<Point, "status" | "missing"> | undefined} point */
+export function isLacking(point) {
+  return point?.status === "partial" || !!point?.missing.length;
+}
+
 /** What a status means, and what is missing. @param {Pick<Point, "status" | "missing"> | undefined} point @returns {string[]} */
 export function explain(point) {
   const missing = point?.missing.map(({ kind, name, reason }) => `${kind} ${name}: ${reason}`) ?? [];
   const listed = missing.length > 4 ? [...missing.slice(0, 3), `and ${missing.length - 3} more`] : missing;
   const meaning = {
     complete: "Complete: every exporter is counted.",
-    open: "Open: more records may arrive.",
+    open: isLacking(point)
+      ? "Open, and held up: the real traffic may be higher."
+      : "Open: more records may arrive.",
     partial: "Partial: the real traffic may be higher.",
     gap: "No data, which does not mean no traffic.",
   };

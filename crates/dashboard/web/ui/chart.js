@@ -2,7 +2,7 @@
 
 import { h, patch } from "../dom.js";
 import { UNITS, UNKNOWN, day, minute, period, rate, si, time } from "../format.js";
-import { explain } from "../series.js";
+import { explain, isLacking } from "../series.js";
 import { swatch } from "./parts.js";
 
 /** @import { Layer, Span } from "../series.js" */
@@ -118,7 +118,7 @@ class Chart {
 
   /** @returns {Omit<import("uplot").Options, "width" | "height">} */
   #options() {
-    const line = { stroke: paint("var(--line)"), width: 1 };
+    const line = { stroke: paint("var(--grid)"), width: 1 };
     const axis = {
       stroke: paint("var(--muted)"),
       font: `${Math.round(0.8 * this.#rem)}px ${paint("var(--font)")}`,
@@ -132,6 +132,7 @@ class Chart {
     return {
       padding: [0.6 * this.#rem, this.#rem, 0, 0],
       legend: { show: false },
+      drawOrder: /** @type {import("uplot").DrawOrderKey[]} */ (["series", "axes"]),
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "time" } },
       scales: { y: { range: (_, _least, most) => [0, 1.12 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
       series: [{}, ...layers],
@@ -173,7 +174,7 @@ class Chart {
       gap: hatch(ctx, "var(--hatch-gap)"),
     };
     points.forEach((point, index) => {
-      const status = point?.status ?? "gap";
+      const status = isLacking(point) ? "partial" : (point?.status ?? "gap");
       if (status === "complete") return;
       const [left, width] = [x(index), Math.max(x(index + 1) - x(index), status === "partial" ? 1 : 0)];
       ctx.fillStyle = fills[status];
@@ -237,7 +238,7 @@ class Chart {
         h("strong", null, rate(point?.count, this.#unit, span.step)),
       ),
       point && layers.toReversed().map(line),
-      explain(point).map((words) => h(point?.status === "partial" ? ".warn" : ".muted", null, words)),
+      explain(point).map((words) => h(isLacking(point) ? ".warn" : ".muted", null, words)),
     );
     this.#tip.classList.toggle("left", index > span.points.length / 2);
   }

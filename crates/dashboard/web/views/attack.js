@@ -2,7 +2,7 @@
 
 import { Answer } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, day, delay, duration, instant, limit, percent, rate, si, target, time } from "../format.js";
+import { UNKNOWN, day, delay, duration, instant, limit, rate, si, target, time } from "../format.js";
 import { minuteOf, minutes } from "../history.js";
 import { KEPT_SECONDS, live } from "../live.js";
 import { link } from "../route.js";
@@ -242,21 +242,21 @@ function evidencePanel(rule) {
     ["Router", rule.exporters],
   ];
   const sum = (/** @type {Share[]} */ shares) => shares.reduce((sum, share) => sum + share.packets, 0);
+  // Each list has only its heaviest, so the flood is at least as large as any list's sum.
+  const total = Math.max(1, ...kinds.map(([, shares]) => sum(shares)));
   const tables = kinds
     .filter(([, shares]) => shares.length > 0)
-    .map(([heading, shares]) => {
-      // Ports and networks are the heaviest of the second that the routers' shares add up to.
-      const total = Math.max(sum(shares), shares === rule.classes ? 1 : sum(rule.exporters));
-      return table(shares.slice(0, MOST_SHARES), [
+    .map(([heading, shares]) =>
+      table(shares.slice(0, MOST_SHARES), [
         [heading, (share) => share.key, "fill"],
         ["Packets", (share) => rate(share, "packets"), "num"],
-        ["Share", (share) => percent(share.packets / total), "num"],
+        ["Bits", (share) => rate(share, "bytes"), "num"],
         ["", (share) => bar(share.packets / total), "meter"],
-      ]);
-    });
+      ]),
+    );
   return mainPanel(
     "Evidence",
-    tables.length > 0 && "one second of the flood",
+    tables.length > 0 && "the heaviest in one second",
     tables.length > 0 ? tables : empty("No flood was measured for this rule."),
   );
 }

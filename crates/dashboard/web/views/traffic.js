@@ -6,7 +6,7 @@ import { UNKNOWN, limit, percent, period, rate, si, target, whole } from "../for
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
-import { PROTOCOLS, Palette, explain, rest, trend } from "../series.js";
+import { PROTOCOLS, Palette, explain, isLacking, rest, trend } from "../series.js";
 import { RANGES, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
 import {
@@ -67,19 +67,27 @@ export function trafficView(query) {
       hasOthers && restKey(others, showsRest),
       source.isLive && live.isFillingIn && h("span.muted", null, "loading earlier seconds…"),
     ];
-    heading.draw(trail(scope), controls(source, protocol));
+    heading.draw(
+      trail(scope),
+      source.at !== undefined &&
+        h(
+          "a.button.warn",
+          { href: changed({ at: null }) },
+          `Pinned to ${period(source.at, source.isLive ? 1 : 60)} ✕`,
+        ),
+      controls(source, protocol),
+    );
     figures.draw(headline(moment));
     charts.draw(
       { ...picture, limit: source.isOfScope() && !protocol ? scope.limit : null },
       legend,
       source.remark(),
     );
-    rows.draw(rowsPanel(source, by, moment, palette));
-    side.draw(
+    rows.draw(
+      rowsPanel(source, by, moment, palette),
       scope.level !== "carrier" && ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
-      by !== "protocol" && protocolsPanel(moment, protocol),
-      attacksPanel(scope),
     );
+    side.draw(by !== "protocol" && protocolsPanel(moment, protocol), attacksPanel(scope));
   }
 
   return {
@@ -159,7 +167,7 @@ function headline({ point, step }) {
   const [count, tally, { pulse }] = [point?.count, live.latest.rules?.tally, live];
   const isWell = pulse && pulse.nodes_ready === pulse.nodes && pulse.exporters_live === pulse.exporters;
   const [atLeast, when] = [
-    point?.status === "partial" ? "≥ " : "",
+    isLacking(point) ? "≥ " : "",
     point && `${period(point.epoch, step)}, ${point.status}`,
   ];
   return [
@@ -226,15 +234,15 @@ function rowsPanel(source, by, { point, step, error }, palette) {
   const nothing =
     by === "host" && point?.count?.packets
       ? "No address here is heavy enough to be listed. Search for one to see its count."
-      : "No traffic was exported.";
+      : "No traffic was counted.";
   return mainPanel(
     choice(
       "by",
       by,
       source.scope.breakdowns.map((by) => [by, NOUNS[by]]),
     ),
-    [aside, source.at !== undefined && h("a", { href: changed({ at: null }) }, "Unpin")],
-    point?.status === "partial" &&
+    aside,
+    isLacking(point) &&
       h(".notice.warn", null, meaning, " Missing: ", missing.join("; ") || "the rest of the minute"),
     rows.length > 0 ? content : empty(point ? nothing : error || "No data yet."),
   );
