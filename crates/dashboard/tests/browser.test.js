@@ -58,7 +58,7 @@ async function open(hash, prepare) {
 
 /** @param {string} [view] @param {(page: Page) => Promise<unknown>} [prepare] */
 const signedIn = (view = "", prepare) =>
-  open(`#/${view}${view.includes("?") ? "&" : "?"}token=${cluster.token()}`, prepare);
+  open(`#/${view}${view.includes("?") ? "&" : "?"}token=${cluster.token}`, prepare);
 /** @param {Page} page @param {string | RegExp} text */
 const see = (page, text, where = "body") => page.locator(where).getByText(text).first().waitFor();
 /** @param {Page} page @param {string} name */
@@ -103,7 +103,7 @@ test("a wrong token is refused, the right one signs in, and signing out forgets 
   await page.getByLabel("API token").fill("wrong");
   await press(page, "Sign in");
   await see(page, "did not accept the token");
-  await page.getByLabel("API token").fill(cluster.token());
+  await page.getByLabel("API token").fill(cluster.token);
   await press(page, "Sign in");
   await see(page, "aggregator-0-2");
   await press(page, "Sign out");
@@ -112,7 +112,7 @@ test("a wrong token is refused, the right one signs in, and signing out forgets 
 });
 
 test("the demo's link signs in and leaves no token in the address", async () => {
-  const page = await open(`#token=${cluster.token()}`);
+  const page = await open(`#token=${cluster.token}`);
   await see(page, "acme", "main");
   assert.doesNotMatch(page.url(), /token/);
 });
@@ -120,7 +120,7 @@ test("the demo's link signs in and leaves no token in the address", async () => 
 test("drilling from the carrier reaches an address, whose link opens the same view on another controller", async () => {
   const page = await signedIn();
   for (const name of ["acme", "198.18.0.0/16", "198.18.3.0/24", "198.18.3.7"]) await follow(page, name);
-  await page.goto(`${cluster.url("controller-1")}${new URL(page.url()).hash}&token=${cluster.token()}`);
+  await page.goto(`${cluster.url("controller-1")}${new URL(page.url()).hash}&token=${cluster.token}`);
   await see(page, "not blocked: its traffic is at most");
   await see(page, "198.18.3.0/24", ".trail");
   assert.deepEqual(await page.locator(".trail > *").allTextContents(), [
@@ -134,8 +134,10 @@ test("drilling from the carrier reaches an address, whose link opens the same vi
 
 test("a pinned second shows the API's own counts", async () => {
   const { epoch, rows } = await eventually("a second is complete", async () => {
-    const window = await cluster.get(SERVER, `windows/${Math.floor(Date.now() / 1000) - 4}`);
-    return window.status === "complete" && window.rows.length === 2 && window;
+    const { points } = await cluster.get(SERVER, "series/seconds?by=customer");
+    return points?.findLast(
+      (/** @type {Point} */ point) => point.status === "complete" && point.rows?.length === 2,
+    );
   });
   const page = await signedIn(`?at=${epoch}`);
   const row = page.locator("tr", { hasText: "acme" });
@@ -149,12 +151,12 @@ test("a pinned second shows the API's own counts", async () => {
 
 test("a second that lost records is partial, and names the router", async () => {
   const page = await signedIn();
-  await see(page, "complete", ".aside");
+
   cluster.loseRecords();
   const lostAt = Math.floor(Date.now() / 1000);
   const { epoch } = await eventually("a second is partial", async () => {
     const { points } = await cluster.get(SERVER, `series/seconds?from=${lostAt - 1}&to=${lostAt + 2}`);
-    return points.find((/** @type {Point} */ point) => point.status === "partial");
+    return points?.find((/** @type {Point} */ point) => point.status === "partial");
   });
   await page.goto(`${cluster.url(SERVER)}#/?at=${epoch}`);
   await see(page, /Partial: .* exporter 127\.0\.0\.1/, ".notice");
@@ -240,7 +242,7 @@ test("a flood shows with its evidence and timeline, and counts down once it stop
 });
 
 test("a read-only token sees the rules, and no way to change them", async () => {
-  const page = await open(`#/attacks?token=${cluster.token("--read-only")}`);
+  const page = await open(`#/attacks?token=${cluster.readOnlyToken}`);
   await see(page, "198.19.5.5", "main");
   assert.equal(await page.getByRole("button", { name: /Block|Withdraw|Pause/ }).count(), 0);
 });

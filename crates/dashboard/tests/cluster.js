@@ -49,6 +49,8 @@ export class Cluster {
   #nodes = [];
   #socket = createSocket("udp4");
   #sequence = 0;
+  token = "";
+  readOnlyToken = "";
   /** @type {NodeJS.Timeout | undefined} */
   #exporting;
   /** The sampled packets that each datagram reports for each address. @type {Map<string, number>} */
@@ -68,6 +70,8 @@ export class Cluster {
       `${await eventually("ports are free", freePorts)}`,
     );
     this.#nodes = JSON.parse(this.#command("nodes", "--json"));
+    this.token = this.#command("token").trim();
+    this.readOnlyToken = this.#command("token", "--read-only").trim();
     this.#nodes.forEach(({ name }) => this.run(name));
     await this.ready();
     const [host, port] = `${this.#nodes.find((node) => node.flows)?.flows}`.split(":");
@@ -92,11 +96,6 @@ export class Cluster {
     }
   }
 
-  /** @param {string[]} options */
-  token(...options) {
-    return this.#command("token", ...options).trim();
-  }
-
   /** @param {string} name */
   url(name) {
     return `${this.#nodes.find((node) => node.name === name)?.http}/`;
@@ -105,7 +104,7 @@ export class Cluster {
   /** @param {string} name @param {string} path @returns {Promise<any>} */
   async get(name, path) {
     return (
-      await fetch(`${this.url(name)}api/v1/${path}`, { headers: { authorization: `Bearer ${this.token()}` } })
+      await fetch(`${this.url(name)}api/v1/${path}`, { headers: { authorization: `Bearer ${this.token}` } })
     ).json();
   }
 

@@ -83,13 +83,13 @@ export class Palette {
   }
 }
 
-/** Each key's busiest point, so that a short flood gets a colour at once. @param {Span["points"]} points */
+/** Between a key's mean and its peak: a short flood gets a colour at once, but a few cannot take them all. @param {Span["points"]} points */
 function weigh(points) {
   const weights = /** @type {Map<string, number>} */ (new Map());
   for (const { key, packets } of points.flatMap((point) => point?.rows ?? [])) {
-    weights.set(key, Math.max(weights.get(key) ?? 0, packets));
+    weights.set(key, (weights.get(key) ?? 0) + packets ** 3);
   }
-  return weights;
+  return new Map([...weights].map(([key, cubes]) => [key, Math.cbrt(cubes)]));
 }
 
 /** One key's packets at each point. One that is not listed had none only if the rows leave none over. @param {Span} span @param {string} key */

@@ -242,8 +242,8 @@ function evidencePanel(rule) {
     ["Router", rule.exporters],
   ];
   const sum = (/** @type {Share[]} */ shares) => shares.reduce((sum, share) => sum + share.packets, 0);
-  // Each list has only its heaviest, so the flood is at least as large as any list's sum.
-  const total = Math.max(1, ...kinds.map(([, shares]) => sum(shares)));
+  // The lists after the first are of another second, and hold only its heaviest.
+  const sighted = Math.max(1, ...kinds.slice(1).map(([, shares]) => sum(shares)));
   const tables = kinds
     .filter(([, shares]) => shares.length > 0)
     .map(([heading, shares]) =>
@@ -251,7 +251,7 @@ function evidencePanel(rule) {
         [heading, (share) => share.key, "fill"],
         ["Packets", (share) => rate(share, "packets"), "num"],
         ["Bits", (share) => rate(share, "bytes"), "num"],
-        ["", (share) => bar(share.packets / total), "meter"],
+        ["", (share) => bar(share.packets / (shares === rule.classes ? sum(shares) : sighted)), "meter"],
       ]),
     );
   return mainPanel(

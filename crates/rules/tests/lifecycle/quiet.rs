@@ -40,6 +40,16 @@ fn drops_that_are_not_exported_hold_the_rule_and_edges_add_up() {
 }
 
 #[test]
+fn the_last_two_minutes_of_drops_are_kept_second_by_second() {
+    let mut rig = Rig::flooded();
+    rig.pass(200, &Second::quiet().dropped([Some(600), Some(700)]));
+    let drops = rig.drops(&rig.rule(VICTIM));
+    let seconds: Vec<_> =
+        drops.iter().map(|(epoch, volume)| (rig.now.epoch() - epoch, volume.packets)).collect();
+    assert_eq!(seconds, (2..=120).rev().map(|age| (age, 1300)).collect::<Vec<_>>());
+}
+
+#[test]
 fn traffic_both_exported_and_dropped_counts_once_and_unmatched_traffic_adds() {
     let drops = [Some(800), Some(0)];
     assert_goes_on_time(&mut Rig::flooded(), &Second::seen(&[(Class::Udp, 800)]).dropped(drops));

@@ -211,6 +211,10 @@ impl Rig {
         self.decider.edges(rule, context!(self))
     }
 
+    pub(crate) fn drops(&self, rule: &Rule) -> Vec<(Epoch, Volume)> {
+        self.decider.drops(rule, context!(self))
+    }
+
     /// Edges report a second as it ends, and replicas two seconds later.
     pub(crate) fn pass(&mut self, seconds: u32, second: &Second) {
         for _ in 0..seconds {
