@@ -75,7 +75,7 @@ function staleBanner(age) {
     h(
       "span",
       null,
-      `Nothing new for ${duration(age)}: ${why ?? "a shard is not hearing from any collector"}.`,
+      `${live.isSilent ? "This" : "Some of this"} page is ${duration(age)} old: ${why ?? "a shard is not hearing from any collector"}.`,
     ),
     live.isSilent && others.map(moveTo),
   );

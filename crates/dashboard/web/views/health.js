@@ -63,7 +63,7 @@ function headline({ nodes, exporters, leader, plan }) {
     ready("controller", "Controllers", leader ? `${leader} leads` : "no leader"),
     ready("aggregator", "Aggregators", plan === null ? "catching up" : `configuration ${plan}`),
     ready("collector", "Collectors", `${si(records)} records a second`),
-    ready("enforcer", "Enforcers", `${nodes.filter((node) => node.detail?.trouble).length} in trouble`),
+    ready("enforcer", "Enforcers", `${nodes.filter((node) => node.detail?.trouble).length} cannot install`),
     figure(
       "Exporters live",
       `${active.length} / ${exporters.length}`,
@@ -126,9 +126,9 @@ function remarks({ name, role, up, plan, detail }, health) {
   const all = [
     name === health.leader && "leader",
     detail?.trouble ?? detail?.archive?.failure,
-    detail?.filters !== undefined && `${whole(detail.filters)} filters`,
-    exporters !== undefined && `${exporters} exporters`,
-    detail?.silent_collectors && `${detail.silent_collectors} silent collectors`,
+    detail?.filters !== undefined && `filters: ${whole(detail.filters)}`,
+    exporters !== undefined && `exporters: ${exporters}`,
+    detail?.silent_collectors && `collectors not heard: ${detail.silent_collectors}`,
     plan !== null && plan !== health.plan && `on configuration ${plan}`,
   ];
   const words = all.filter(Boolean).join(" · ");
@@ -197,7 +197,11 @@ function exportersPanel({ exporters, unheard }, text) {
       : empty(
           text
             ? "None."
-            : "No router has exported yet. `floodwall nodes DIR` lists the collectors' addresses.",
+            : [
+                "No router has exported yet. ",
+                h("code", null, "floodwall nodes DIR"),
+                " lists the collectors' addresses.",
+              ],
         ),
   );
 }

@@ -194,9 +194,9 @@ function headline({ point, step }) {
       tally?.alerts ? "bad" : "plain",
     ),
     figure(
-      "Exporters live",
-      pulse ? `${pulse.exporters_live} / ${pulse.exporters}` : UNKNOWN,
-      pulse && `${pulse.nodes_ready} / ${pulse.nodes} nodes ready`,
+      "Nodes ready",
+      pulse ? `${pulse.nodes_ready} / ${pulse.nodes}` : UNKNOWN,
+      pulse && `${pulse.exporters_live} / ${pulse.exporters} exporters live`,
       !pulse || isWell ? "plain" : "warn",
     ),
   ];
