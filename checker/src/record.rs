@@ -38,6 +38,8 @@ pub(crate) struct Sent {
     pub lost: Vec<f64>,
     /// For each second, how far the routers fell behind the plan at worst.
     pub lateness: Vec<f64>,
+    /// The longest time in which no datagram left within 20 ms of its due time.
+    pub longest_behind: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Debug, Serialize)]
@@ -152,6 +154,8 @@ pub(crate) struct Rule {
     pub protocols: Vec<String>,
     pub except: Vec<IpNet>,
     pub detected_at: Option<f64>,
+    /// Only controllers give it.
+    pub state: Option<String>,
 }
 
 /// An unbroken run of listings that held a rule unchanged.

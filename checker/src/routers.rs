@@ -12,6 +12,8 @@ use crate::plan::{Format, Plan, Router, TICKS, tick};
 use crate::record::{Clock, Sent};
 
 const TICK_MS: i64 = 1000 / TICKS;
+/// floodwall takes a router's quickest datagrams to arrive within this time.
+const PROMPT: f64 = 0.02;
 
 pub(crate) fn address(router: usize) -> Ipv4Addr {
     Ipv4Addr::from((127 << 24) + (1 << 16) + 1 + router as u32)
@@ -50,6 +52,7 @@ pub(crate) fn play(
         });
     }
     let mut sent = Sent { lateness: vec![0.0; plan.seconds as usize + 1], ..Sent::default() };
+    let mut last_prompt = 0.0;
     for now in 0..tick(plan.seconds) {
         let due = now as f64 / TICKS as f64;
         clock.sleep_until(due);
@@ -70,6 +73,10 @@ pub(crate) fn play(
         for exporter in &mut exporters {
             exporter.export(due, clock, &mut sent)?;
         }
+        if clock.now() - due < PROMPT {
+            last_prompt = due;
+        }
+        sent.longest_behind = sent.longest_behind.max(due - last_prompt);
         let worst = &mut sent.lateness[due as usize];
         *worst = worst.max(clock.now() - due);
     }

@@ -310,6 +310,7 @@ impl Run {
         for thread in self.routers {
             let (part, sent) = (thread.join().map_err(panicked)??, &mut self.record.sent);
             sent.records += part.records;
+            sent.longest_behind = sent.longest_behind.max(part.longest_behind);
             sent.lost.extend(part.lost);
             sent.lateness.iter_mut().zip(part.lateness).for_each(|(worst, late)| *worst = worst.max(late));
         }

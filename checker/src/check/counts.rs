@@ -33,6 +33,9 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         let mut found = Vec::new();
         for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
+            // In a router's first five seconds its records may land next door, in windows that are not complete.
+            let warming = (*start < 6 && end - start == 1)
+                .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
             // A revised window was low until its last record came.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
             for (answer, body) in answers {
@@ -41,7 +44,8 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
                     "{:?} {query:?} from {} at {:.2}",
                     answer.period, answer.node, answer.during.start
                 );
-                let findings = numbers(&truth, body, *query, whole).or_else(|| order(record, body, *query));
+                let truth = warming.as_ref().filter(|_| body.status != Status::Complete).unwrap_or(&truth);
+                let findings = numbers(truth, body, *query, whole).or_else(|| order(record, body, *query));
                 found.extend(
                     findings.map(|(promise, text)| (promise, format!("{place}, {:?}: {text}", body.status))),
                 );

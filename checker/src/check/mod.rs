@@ -14,7 +14,7 @@ use crate::record::Record;
 /// How many pieces of evidence are printed for each broken promise.
 const SHOWN: usize = 6;
 
-/// Routers that fall this many seconds behind void the run.
+/// Routers that stay behind for this many seconds void the run: no collector could measure their clocks.
 const STARVED: f64 = 5.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
@@ -63,8 +63,9 @@ pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) {
     periods::check(plan, record, report);
     rules::check(plan, record, report);
     let worst = record.sent.lateness.iter().copied().fold(0.0, f64::max);
-    if worst > STARVED {
-        let evidence = format!("they fell {worst:.1} s behind, so the plan is not what was sent");
+    let behind = record.sent.longest_behind;
+    if behind > STARVED {
+        let evidence = format!("they were behind for {behind:.1} s on end, so the plan is not what was sent");
         report.add(Kind::Vacuous, "the checker's routers keep up", evidence);
     }
     let rate = record.sent.records as f64 / plan.seconds;

@@ -22,6 +22,7 @@ const RECONCILING: f64 = 10.0;
 struct View<'a> {
     of: &'a Listings,
     is_edge: bool,
+    /// While it was in force.
     sightings: Vec<&'a Sighting>,
 }
 
@@ -47,6 +48,10 @@ impl View<'_> {
 }
 
 const UNREACHABLE: [Harm; 3] = [Harm::Down, Harm::Paused, Harm::Cut];
+
+fn is_withdrawing(sighting: &Sighting) -> bool {
+    sighting.rule.state.as_deref() == Some("withdrawing")
+}
 
 pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
     let wanted: BTreeSet<IpNet> = plan.blocks.iter().map(|block| block.target).collect();
@@ -81,7 +86,11 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
             .map(|(of, is_edge)| View {
                 of,
                 is_edge,
-                sightings: of.sightings.iter().filter(|s| s.rule.target == block.target).collect(),
+                sightings: of
+                    .sightings
+                    .iter()
+                    .filter(|s| s.rule.target == block.target && !is_withdrawing(s))
+                    .collect(),
             })
             .collect();
         let mut judge = Judge { record, block, views: &views, report };
@@ -214,6 +223,17 @@ impl Judge<'_> {
         let due = self.block.ended.map_or(quiet_from + LATEST_WITHDRAWAL, |ended| ended + 3.0);
         let acknowledged = self.acknowledged();
         for view in self.views {
+            let target = self.block.target;
+            let listed = view.of.sightings.iter().filter(|sighting| sighting.rule.target == target);
+            let last = listed.map(|sighting| view.of.polls[sighting.polls.end - 1].start).next_back();
+            let ended = view.sightings.last().and_then(|sighting| view.of.polls.get(sighting.polls.end));
+            if last.zip(ended).is_some_and(|(last, ended)| last > ended.end + RECONCILING) {
+                self.say(
+                    Kind::Late,
+                    "a rule is withdrawing for 10 s at most",
+                    format!("{} until {last:.2?}", view.of.node),
+                );
+            }
             let orphaned =
                 view.first_seen().filter(|_| acknowledged.is_none()).map(|first| first + RECONCILING);
             let holding = view.polls(orphaned.unwrap_or(due)..f64::INFINITY, true);

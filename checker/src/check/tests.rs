@@ -53,7 +53,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
 /// A listing each second, with the flood's rule in those of `polls`.
 fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
     let (target, protocols) = (plan.blocks[0].target, vec!["udp".into()]);
-    let rule = Rule { id: "r".into(), target, protocols, except: Vec::new(), detected_at: None };
+    let rule = Rule { id: "r".into(), target, protocols, except: Vec::new(), detected_at: None, state: None };
     let sightings = vec![Sighting { rule, polls }];
     let polls = (0..90).map(|second| f64::from(second)..f64::from(second)).collect();
     vec![Listings { polls, sightings, ..Listings::default() }]

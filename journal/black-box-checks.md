@@ -1,0 +1,132 @@
+# Black-box checks
+
+[`checker/`](../checker/README.md) was written from the promises and the user docs, without reading floodwall's
+code. All runs below were on a 32-vCPU virtual machine that other work held at a load average of 50 to 220. Most
+were run 16 to 20 at a time.
+
+## How it knows the truth
+
+Logging 12 M records a second was never an option, so traffic is a pure function of a plan: a rate and a table of
+samples for each stream. The routers and the truth read the same function. A datagram lost on purpose stays in the
+truth, so an unreported loss shows as a low complete count with no special check.
+
+A record within 50 ms of a boundary may land on either side. At steady traffic that leaves 10% of doubt, a hundred
+times the bound under test. So everyday traffic keeps clear of the boundaries, and its totals must match to the
+byte. That alone would leave no datagram near a tick of a whole-second clock, so each router also sends a record
+every 10 ms to nobody's address.
+
+The price is that the plan is the truth only while the routers keep to it. They record how late they run, and a run
+in which they stay behind for 5 s is void: it fails, but its counts prove nothing.
+
+## What it found
+
+| | promise | what happened | state |
+| --- | --- | --- | --- |
+| A | `complete` and `saved` are final | One controller said complete, and another, asked 0.3 ms later, said open from its cache. Saved minutes did the same. It failed nearly every run. | fixed in 829a768 |
+| B | F2, P1 | Queries during an IPv6 spray froze all three replicas of a shard for seconds. In one run three floods were never blocked. | `carpets` passes since e6c237f |
+| C | P1; a 503 only when no right answer exists | Asking for a minute that has just ended stalls every replica. With 10,000 rows it took 1.5 s or gave a 503 at 20,000 records/s, and blocks took up to 7.5 s at 100,000. | still seen at e6c237f; not run since |
+| D | The dashboard is at `/` | 404: it was not built yet. | passes at 7cbf1b2 |
+| E | A window settles within 4 s | Around a collector's restart in `collector-cut`, one is still open after 4.05 to 4.15 s, with routers 11 to 101 ms late. Soaks and `dead-collector` had some too. | still seen at 7cbf1b2 |
+
+## Every scripted run
+
+A time in brackets is how late the routers ran at worst, where that was 250 ms or more. The last column is seed 1
+with `--no-deadlines`, but seed 2 with deadlines for `dual-export`, `edges` and `late-bursts`.
+
+| scenario | 44c2e99, seed 1 | 56d0214, seed 1 (`pauses` also 2) | e6c237f, seed 2 | 7cbf1b2 |
+| --- | --- | --- | --- | --- |
+| `api` | FAIL: A, D |  | FAIL: A | pass |
+| `bad-datagrams` | FAIL: A |  | FAIL: A | pass |
+| `budget` | FAIL: A |  | FAIL: A |  |
+| `busy-minutes` |  | FAIL: A, late block, late withdrawal, 503, open past 4 s (0.3 s) | FAIL: void, late block, late withdrawal, 503, unsettled, open past 4 s (6.5 s) |  |
+| `carpets` | FAIL: A, 503, unsettled | FAIL: missed flood, late block, 503, unsettled | pass |  |
+| `clock-steps` | FAIL: A |  | FAIL: A |  |
+| `coarse-exporter` | FAIL: A |  | FAIL: A |  |
+| `cold-start` | FAIL: A |  | FAIL: A |  |
+| `collector-cut` | FAIL: A, open past 4 s |  | FAIL: A, open past 4 s | pass: open past 4 s |
+| `collector-restarts` | FAIL: A |  | FAIL: A (0.4 s) |  |
+| `coming-back` | FAIL: A |  | FAIL: A | pass |
+| `commands` | pass |  | pass |  |
+| `dead-collector` | FAIL: A, open past 4 s |  | FAIL: A (0.6 s) |  |
+| `dual-export` | FAIL: A |  | FAIL: counts, A, late block, open past 4 s (2.5 s) | pass |
+| `edges` | FAIL: A |  | FAIL: A, late withdrawal (0.3 s) | pass |
+| `exporters-come-and-go` | FAIL: A |  | FAIL: A (0.3 s) |  |
+| `full-disks` | FAIL: A, 503 |  | FAIL: A, 503 (0.5 s) |  |
+| `growth` | FAIL: A |  | FAIL: A, late block (0.8 s) |  |
+| `hot-victim` | FAIL: A, late block, open past 4 s (2.7 s) | FAIL: missed flood, A, late block, open past 4 s, unsettled (39.4 s) | FAIL: void, late block, 503, open past 4 s, unsettled (5.7 s) |  |
+| `late-bursts` | FAIL: A |  | FAIL: counts, A (0.6 s) | pass |
+| `late-templates` | FAIL: A |  | FAIL: A, 503 (0.5 s) |  |
+| `leader-faults` | FAIL: A |  | FAIL: A (0.9 s) |  |
+| `long-flows` | pass |  | pass (0.4 s) |  |
+| `lossy-withdrawal` | FAIL: A |  | FAIL: A (0.3 s) |  |
+| `nesting` | FAIL: A |  | FAIL: A |  |
+| `no-exporter` | FAIL: A |  | FAIL: A |  |
+| `one-second-timeouts` |  | FAIL: A | FAIL: A |  |
+| `operator` | FAIL: A |  | FAIL: A (0.5 s) |  |
+| `pauses` |  | FAIL: A; FAIL: A | FAIL: A (0.5 s) |  |
+| `policy` | FAIL: rule times, A | FAIL: A | FAIL: A (0.5 s) |  |
+| `power-cut` | FAIL: A |  | FAIL: A (0.3 s) |  |
+| `protocols` | FAIL: A |  | FAIL: A |  |
+| `replica-faults` | FAIL: A |  | FAIL: A (0.2 s) |  |
+| `saved-minutes` | FAIL: A |  | FAIL: A (0.3 s) |  |
+| `shard-outage` | FAIL: A |  | FAIL: A |  |
+| `skewed-bursts` | FAIL: A |  | FAIL: A | pass |
+| `socket-drops` | FAIL: A, open past 4 s (1.9 s) | FAIL: counts, A, not partial, open past 4 s, unsettled (34.6 s) | FAIL: counts, A, not partial, void, open past 4 s, unsettled (20.4 s) | FAIL: not partial, void, open past 4 s, unsettled (11.0 s) |
+| `stalled-exporter` | FAIL: A |  | FAIL: A (0.3 s) |  |
+| `thousand-floods` | FAIL: A |  | FAIL: void, late block, 503, open past 4 s, unsettled (8.4 s) |  |
+| `thresholds` | FAIL: A, false block; FAIL: A |  | FAIL: A (0.5 s) |  |
+| `tiny-load` | FAIL: A |  | FAIL: A | pass |
+| `unruly-routers` |  | FAIL: A | FAIL: A (0.5 s) |  |
+| `withdrawal` | FAIL: A |  | FAIL: A, 503 (0.4 s) |  |
+
+Before these, four ran on an earlier build: `nesting` and `tiny-load` passed, `skewed-bursts` failed for A and `api`
+for D.
+
+Three kinds of failure came with starved routers, and need a quiet machine to settle:
+
+- `socket-drops` and `hot-victim` outran their routers' one thread in every run. Wrong counts there came with routers 20 s
+  or more behind, which floodwall documents that it takes for a clock step.
+- In `dual-export` at e6c237f, complete windows had counts out of bound, by 1 to 13 records in the rows printed. The routers were 0.2 to 2.5 s
+  late for the first 15 s, so no sFlow datagram may have arrived within 20 ms. That is the likely cause, and is not proved.
+- `thousand-floods` blocked all 1,000 in 0.81 s with prompt routers, and in 2.8 s with routers 8.4 s late.
+
+## Soaks
+
+Each had 50,000 everyday records a second and a new flood every second. All five failed.
+
+| commit | seed | seconds | faults | floods blocked, p50 and max | failed for |
+| --- | --- | --- | --- | --- | --- |
+| 44c2e99 | 1 | 185 | 14 | 90 of 90, 0.56 and 0.73 s | A |
+| 56d0214 | 2 | cut short | | | a paused replica was gone |
+| 56d0214 | 3 | 335 | 36 | 240 of 240, 0.73 and 0.97 s | A, E |
+| 56d0214 | 4 | 335 | 27 | 240 of 240, 0.73 and 1.37 s | A, E; a paused replica was gone |
+| 56d0214 | 2 | 335 | 48 | 240 of 240, 0.71 and 0.94 s | A, C, E |
+
+The two lost replicas first looked like a crash on resuming. But they were in separate clusters, both were stopped at
+the same moment, and one's connections were reset while it was still stopped. Only SIGKILL does that, and the kernel
+counted no out-of-memory kill, so it most likely came from outside the runs. `pauses` was written to chase it, and its 96 pauses
+lost none. The checker now prints how a node ended.
+
+The carrier load has not been run, and the routers have not been shown to reach it. The most they have played is
+about 500,000 records a second.
+
+## The checker can fail
+
+One build had three of the bugs in `experiments/mutations/` together. `bad-datagrams` passed on it.
+
+| bug | caught by | as |
+| --- | --- | --- |
+| deduplication | `collector-cut` | 243 counts over their bound, and a false block of a target at 0.85 times its limit |
+| partial marking | `collector-cut` | a window that lacked a collector called complete, with 7,418 of over 10,000 records |
+| quiet timer | `withdrawal` | a rule gone 43 s after its flood |
+
+The fourth, no sync before a save, was not tried: killing a process loses no unsynced write.
+
+## Where the checker was wrong
+
+| check | mistake | now |
+| --- | --- | --- |
+| `thresholds`: "false block" | Thirty samples over 100 ms, against a limit of ten, do cross in two adjoining spans. | All thirty come in one instant. |
+| `policy`: "rule times" | It expected `detected_at` after the end of a pause, and a reload to end a rule only 3 s later. Neither is promised. | No filter may show during the pause, and the rule must be gone 3 s after the reload. |
+| `edges`: "late withdrawal" | An ended rule is listed as `withdrawing` again when an edge that still has it returns. | That state counts as not in force, and may last 10 s. |
+| `late-bursts`: "counts" | It held partial windows of a router's first five seconds to exact placement, which is promised only after them. | There, a window that is not complete is bounded by itself and its neighbours. |
