@@ -17,7 +17,7 @@ pub struct Batch {
     pub counters: Counters,
 }
 
-/// Runs every seed of a range. A panic fails its seed.
+/// Runs every seed of a range. A panic fails its seed. Failures go to standard error as they are found.
 pub fn run_many(seeds: Range<u64>, threads: usize) -> Batch {
     let (seeds, batch) = (Mutex::new(seeds), Mutex::new(Batch::default()));
     let next = || seeds.lock().unwrap().next();
@@ -29,6 +29,9 @@ pub fn run_many(seeds: Range<u64>, threads: usize) -> Batch {
                         let violation = Violation { check: "no node panics", detail: "see above".into() };
                         Outcome { violations: vec![violation], ..Outcome::default() }
                     });
+                    if let Some(Violation { check, .. }) = outcome.violations.first() {
+                        eprintln!("seed {seed} failed: {check}");
+                    }
                     batch.lock().unwrap().add(seed, outcome);
                 }
             });
