@@ -116,7 +116,7 @@ impl Nemesis {
             self.impose(cluster);
         }
         if self.next_reload.take_if(|at| *at <= now).is_some() {
-            self.next_reload = (now < self.calm).then(|| now.plus_ms(RELOAD_RETRY_MS));
+            self.next_reload = Some(now.plus_ms(RELOAD_RETRY_MS));
             let (controller, plan) = (self.any(cluster, Role::Controller), self.plan.clone());
             cluster.request(&controller, |api| async move { drop(api.controller.reload(plan).await) });
         }

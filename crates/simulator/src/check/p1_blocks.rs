@@ -52,7 +52,8 @@ fn nothing_innocent_is_blocked(script: &Script, record: &Record, outcome: &mut O
         let guilty =
             script.attacks().any(|(_, flood)| flood.target == target && script.span_of(flood).from <= at);
         outcome.require("P1: every block has exactly a flood's target", guilty, || {
-            format!("{target} was blocked at {}", seconds(at))
+            let rule = record.rules().flat_map(|(_, rules)| rules).find(|rule| rule.target() == target);
+            format!("{target} was blocked at {} for {:?}", seconds(at), rule.map(|rule| &rule.evidence))
         });
     }
     let innocents = script.traffic.floods().len() - script.attacks().count();
