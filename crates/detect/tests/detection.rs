@@ -61,6 +61,17 @@ fn traffic_just_under_the_limit_is_left_alone_when_it_arrives_in_a_heap() {
 }
 
 #[test]
+fn traffic_under_the_limit_from_a_prompt_router_and_a_late_one_is_not_moved_into_a_heap() {
+    for (onset, late_ms) in (0..50).step_by(7).flat_map(|onset| [(onset, 300), (onset, 510), (onset, 700)]) {
+        let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 500, 500_000])], 1);
+        shard.lag_ms = late_ms + 40;
+        shard.send(&victim(), Udp, 44, 0..20_000);
+        shard.send_late(&victim(), Udp, 43, onset..20_000, late_ms);
+        assert_eq!(shard.play(), [], "{onset} ms apart, {late_ms} ms late");
+    }
+}
+
+#[test]
 fn minute_long_records_are_blocked_by_their_rate_and_not_their_size() {
     for (per_second, blocked) in [(80, 0), (200, 1)] {
         let mut shard = shard();

@@ -3,6 +3,11 @@
 //! Where limits are high, most traffic is of no interest to detection, and sending each tick's crumbs would
 //! cost more than everything else. At any moment a collector holds no more than its share of a thirty-second
 //! of any limit, so all collectors together delay no more than that of any flood.
+//!
+//! What is released is dated like the entry that tipped it over. While time runs forwards, that moves no more
+//! than one leeway across any moment. But routers with different lags feed a second at different places, and
+//! release after release could move one router's traffic onto another's, until the heap crossed a limit. So
+//! once a subnet has released anything, only entries at its newest slice are held.
 
 use std::collections::HashMap;
 use std::hint::black_box;
@@ -64,6 +69,8 @@ pub(crate) struct Place(u32);
 
 struct Subnet {
     shard: ShardId,
+    newest_slice: u8,
+    has_released: bool,
     crumbs: Vec<Crumb>,
 }
 
@@ -107,7 +114,7 @@ impl Hold {
         let key = (row, subnet_key(address));
         self.places.get(&key).copied().or_else(|| {
             let place = (self.subnets.len() < SUBNETS).then_some(Place(self.subnets.len() as u32))?;
-            self.subnets.push(Subnet { shard, crumbs: Vec::new() });
+            self.subnets.push(Subnet { shard, newest_slice: 0, has_released: false, crumbs: Vec::new() });
             self.places.insert(key, place);
             Some(place)
         })
@@ -129,7 +136,11 @@ impl Hold {
         leeway: Leeway,
         mut release: impl FnMut(&Entry),
     ) {
-        let crumbs = &mut self.subnets[place.0 as usize].crumbs;
+        let Subnet { newest_slice, has_released, crumbs, .. } = &mut self.subnets[place.0 as usize];
+        *newest_slice = entry.slices.last.max(*newest_slice);
+        if *has_released && entry.slices.first < *newest_slice {
+            return release(entry);
+        }
         let same_place =
             |other: &Crumb| other.listed == entry.listed && (!entry.listed || other.address == entry.address);
         let (mut host, mut subnet) = (entry.tally.count.volume(), entry.tally.count.volume());
@@ -151,6 +162,7 @@ impl Hold {
             (Some(crumb), None) => crumbs.push(crumb),
             (None, _) => {
                 twin.map(|at| crumbs.swap_remove(at));
+                *has_released = true;
                 release(&sum);
                 for other in crumbs.extract_if(.., |other| all || same_place(other)) {
                     release(&other.entry(entry.slices));
@@ -167,10 +179,11 @@ impl Hold {
         let mut order: Vec<_> = holding.map(|((_, subnet), place)| (*subnet, place.0)).collect();
         order.sort_unstable();
         for (_, place) in order {
-            let Subnet { shard, crumbs } = &mut self.subnets[place as usize];
+            let Subnet { shard, crumbs, .. } = &mut self.subnets[place as usize];
             crumbs.sort_unstable_by_key(|crumb| crumb.address);
             crumbs.drain(..).for_each(|crumb| release(*shard, &crumb.entry(Slices::WHOLE)));
         }
+        self.subnets.iter_mut().for_each(|subnet| (subnet.newest_slice, subnet.has_released) = (0, false));
         if self.subnets.len() == SUBNETS {
             *self = Self::default();
         }

@@ -54,8 +54,12 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(rows: Vec<Row>) -> Self {
-        let plans = plans(rows, 6, 1);
-        let sketchers = (0..6).map(|_| Sketcher::new(plans.clone())).collect();
+        Self::with_collectors(rows, 6)
+    }
+
+    pub fn with_collectors(rows: Vec<Row>, collectors: usize) -> Self {
+        let plans = plans(rows, collectors, 1);
+        let sketchers = (0..collectors).map(|_| Sketcher::new(plans.clone())).collect();
         Self { traffic: Traffic::new(plans), sketchers, samples: Vec::new(), lag_ms: 40 }
     }
 
@@ -87,7 +91,8 @@ impl Shard {
         let mut answered: Vec<Crossing> = Vec::new();
         for now in (START.0..end.0).step_by(TICK_MS as usize).map(Time) {
             while let Some((n, (_, sample))) = samples.next_if(|(_, (arrival, _))| *arrival <= now) {
-                self.sketchers[n * 7 / 3 % 6].add(sample);
+                let collector = n * 7 / 3 % self.sketchers.len();
+                self.sketchers[collector].add(sample);
             }
             for (collector, sketcher) in (0..).zip(&mut self.sketchers) {
                 for (_, block) in sketcher.take(now.epoch() - 2) {
