@@ -257,17 +257,16 @@ impl Decider {
         let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
             // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
-            let mut last = (&[][..], Unheard::default());
+            let mut last = (Epoch::MIN, &[][..], Unheard::default());
             watch.tally.recount(rule, context.plan, now, |tally, epoch| {
                 let Some(silent) = silences.get(&epoch) else { return Unheard::default() };
-                if !silent
-                    .iter()
-                    .map(|(_, edge)| edge.index)
-                    .eq(last.0.iter().map(|(_, edge): &(_, &Edge)| edge.index))
+                let index = |(_, edge): &(_, &Edge)| edge.index;
+                if std::mem::replace(&mut last.0, epoch) != epoch - 1
+                    || !silent.iter().map(index).eq(last.1.iter().map(index))
                 {
-                    last = (silent, unheard(silent, tally, rule, self.since, now));
+                    last = (epoch, silent, unheard(silent, epoch, tally, rule, self.since, now));
                 }
-                last.1.clone()
+                last.2.clone()
             });
         }
     }
@@ -332,9 +331,10 @@ fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
     context.ledger.judge(crossing, context.plan, context.now)
 }
 
-/// Those of the `silent` edges that may have been dropping a rule's flood.
+/// Those of the `silent` edges that may have been dropping a rule's flood in a second.
 fn unheard(
     silent: &[(&NodeName, &Edge)],
+    epoch: Epoch,
     tally: &Tally,
     rule: &Rule,
     listening_since: Epoch,
@@ -343,7 +343,7 @@ fn unheard(
     let (mut names, mut most) = Unheard::default();
     for (name, edge) in silent {
         let mut peak = tally.share(edge.index).peak;
-        if is_share_unknown(edge, rule, listening_since, now) {
+        if is_share_unknown(edge.last_reported_before(epoch), rule, listening_since, now) {
             peak = peak.zip(rule.measured(), u64::max);
         }
         names.extend((peak != Volume::ZERO && names.len() < EDGES_NAMED).then(|| NodeName::clone(name)));
@@ -355,11 +355,11 @@ fn unheard(
 /// Whether a silent edge may hold a rule's filter without this controller having heard what it drops.
 ///
 /// An edge that was already silent when the rule began never got the filter, so what passes it is exported.
-fn is_share_unknown(edge: &Edge, rule: &Rule, listening_since: Epoch, now: Epoch) -> bool {
+/// Only its last report before the silence counts: coming back says nothing of the seconds that it missed.
+fn is_share_unknown(last_report: Option<Epoch>, rule: &Rule, listening_since: Epoch, now: Epoch) -> bool {
     let began = rule.acknowledged_at.epoch();
-    let last = edge.last_reported().unwrap_or(listening_since);
+    let last = last_report.unwrap_or(listening_since);
     let had_filter_briefly = (began - SHARE_KNOWN_AFTER..began + SHARE_KNOWN_AFTER).contains(&last);
-    let never_heard =
-        edge.last_reported().is_none() && began <= listening_since && rule.installed_at.is_some();
-    (never_heard || (had_filter_briefly && edge.last_reported().is_some())) && now - last < BENEFIT_OF_DOUBT
+    let never_heard = last_report.is_none() && began <= listening_since && rule.installed_at.is_some();
+    (never_heard || (had_filter_briefly && last_report.is_some())) && now - last < BENEFIT_OF_DOUBT
 }

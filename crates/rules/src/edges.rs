@@ -63,8 +63,8 @@ impl Edge {
         self.reported.contains(&epoch)
     }
 
-    pub(crate) fn last_reported(&self) -> Option<Epoch> {
-        self.reported.last().copied()
+    pub(crate) fn last_reported_before(&self, epoch: Epoch) -> Option<Epoch> {
+        self.reported.range(..epoch).next_back().copied()
     }
 }
 

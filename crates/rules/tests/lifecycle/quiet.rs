@@ -159,6 +159,15 @@ fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
 }
 
 #[test]
+fn the_seconds_that_an_unknown_edge_missed_do_not_turn_quiet_when_it_returns() {
+    let mut rig = Rig::flooded();
+    rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
+    rig.decider = Decider::default();
+    rig.pass(30, &Second::quiet().dropped([None, Some(0)]));
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
 fn a_restarted_controller_counts_from_its_own_start() {
     let mut rig = Rig::flooded();
     rig.pass(50, &Second::quiet());
