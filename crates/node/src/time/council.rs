@@ -35,6 +35,7 @@ struct Belief {
     /// `None` for a controller that had no true time yet.
     offset: Option<i64>,
     synced: bool,
+    heard_at: Instant,
     /// The node has not disconnected since.
     current: bool,
 }
@@ -68,7 +69,7 @@ impl Council {
     fn note_belief(&mut self, from: &NodeName, time: Option<i64>, synced: bool, now: Instant) {
         if self.beliefs.get(from).is_none_or(|old| !old.current && synced >= old.synced) {
             let offset = time.map(|time| time.saturating_sub(now.0));
-            self.beliefs.insert(from.clone(), Belief { offset, synced, current: true });
+            self.beliefs.insert(from.clone(), Belief { offset, synced, heard_at: now, current: true });
         }
     }
 
@@ -120,11 +121,16 @@ impl Council {
             return None;
         }
         if votes.len() * 2 <= seats {
-            return self.belief();
+            // The first node to connect may have only a wrong clock, and better word be a moment behind.
+            let will_do = |belief: &Belief| belief.synced || now - belief.heard_at >= PATIENCE;
+            return self.belief().filter(|_| self.beliefs.values().any(will_do));
         }
         let (low, high) = middles(votes)?;
-        let nearer_high =
-            |belief: i64| belief.abs_diff(high).saturating_add(BELIEF_ERROR_US) < belief.abs_diff(low);
-        Some(if low != high && self.belief().is_some_and(nearer_high) { high } else { low })
+        if low.abs_diff(high) <= BELIEF_ERROR_US {
+            return Some(low);
+        }
+        let belief = self.belief()?;
+        let is_nearer_high = belief.abs_diff(high).saturating_add(BELIEF_ERROR_US) < belief.abs_diff(low);
+        Some(if is_nearer_high { high } else { low })
     }
 }

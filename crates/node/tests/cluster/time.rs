@@ -96,6 +96,19 @@ async fn a_broken_tie_stays_broken_when_the_other_nodes_are_gone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lone_controller_does_not_take_the_time_from_the_first_node_that_it_hears() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("edge-1", HOUR_MS)]);
+    cluster.start(&["ctl-a"]);
+    wait_ms(5000).await;
+    cluster.start(&["edge-1"]);
+    wait_ms(500).await;
+    assert!(!cluster.nodes["ctl-a"].clock.is_synced());
+    cluster.start(&["edge-2", "edge-3"]);
+    wait_ms(2000).await;
+    cluster.assert_time(0, 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_controller_that_restarts_alone_with_a_bad_clock_takes_the_nodes_time() {
     let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", HOUR_MS), ("edge-1", 300), ("edge-2", 300)]);
     cluster.start_all();
