@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Instant, SLICE_MS};
+use floodwall_model::{Instant, Plan, Role, SLICE_MS};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
 use rand::Rng;
@@ -13,13 +13,9 @@ use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
 
-/// The least time between deltas. Ticks fall at the same true time on every collector, so that an aggregator wakes
-/// once for all of them.
-pub(crate) const TICK: Duration = Duration::from_millis(SLICE_MS as u64 / 2);
-/// Messages grow as collectors times shards, and each costs the same however little it holds. So deltas go at
-/// every tick up to this many shards, at every second tick up to twice as many, and then at every fourth.
-const SHARDS_AT_EVERY_TICK: u16 = 8;
-const MOST_TICKS_A_DELTA: u16 = 4;
+/// Ticks fall at the same true time on every collector, so that an aggregator wakes once for all of them.
+const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
+pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
 /// How long after a slice ends its tick comes, for the datagrams that are on their way.
 const TICK_DELAY_MS: i64 = 1;
 /// The longest that reading may keep the node from its connections and timers.
@@ -45,8 +41,8 @@ pub async fn run(env: Env, socket: impl Socket) {
     let metrics = Metrics::register(uplink.env.monitor.clone());
     uplink.env.monitor.set_ready(true);
 
-    let start = now.instant;
-    let (next_tick, next_deltas, next_report, targets_due) = (start, start, start, Some(start));
+    let (start, between_ticks) = (now.instant, between_ticks(uplink.plans().newest()));
+    let (next_tick, next_report, targets_due) = (start, start, Some(start));
     Driver {
         uplink,
         socket,
@@ -54,8 +50,8 @@ pub async fn run(env: Env, socket: impl Socket) {
         outbox,
         saver,
         metrics,
+        between_ticks,
         next_tick,
-        next_deltas,
         next_report,
         targets_due,
     }
@@ -70,8 +66,8 @@ struct Driver<S> {
     outbox: Outbox,
     saver: Saver,
     metrics: Metrics,
+    between_ticks: Duration,
     next_tick: Instant,
-    next_deltas: Instant,
     next_report: Instant,
     /// When to tell the collector of rules that have changed.
     targets_due: Option<Instant>,
@@ -84,7 +80,7 @@ impl<S: Socket> Driver<S> {
             let emptied = self.read(&clock);
             let now = moment(&clock);
             if now.instant >= self.next_tick {
-                self.next_tick = tick_after(now, TICK);
+                self.next_tick = tick_after(now, self.between_ticks);
                 self.tick(now);
             }
             self.send_deltas(now.instant);
@@ -116,6 +112,7 @@ impl<S: Socket> Driver<S> {
                         self.collector.handle_shared(&ack.shared);
                     }
                     Input::Plans(plans) => {
+                        self.between_ticks = between_ticks(plans.newest());
                         self.outbox.set_plans(&plans);
                         self.collector.set_plans(plans);
                         self.targets_due = Some(clock.instant());
@@ -164,13 +161,7 @@ impl<S: Socket> Driver<S> {
             let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
             self.collector.set_targets(filters.map(|filter| filter.target));
         }
-        // Half a tick early is on time: true time is known only to the millisecond here.
-        if now.instant + TICK / 2 >= self.next_deltas {
-            let ticks =
-                self.uplink.plans().newest().shards.div_ceil(SHARDS_AT_EVERY_TICK).next_power_of_two();
-            self.next_deltas = tick_after(now, TICK * ticks.min(MOST_TICKS_A_DELTA).into());
-            self.collector.handle_tick();
-        }
+        self.collector.handle_tick();
 
         let net = &self.uplink.env.net;
         self.outbox.enforce_bounds(now.instant);
@@ -197,6 +188,16 @@ impl<S: Socket> Driver<S> {
             self.metrics.delta_bytes.inc_by(frame.0.len() as u64);
             self.outbox.keep(id, frame, now);
         }
+    }
+}
+
+/// A message costs about the same however little it holds, and their number is collectors times shards. So
+/// a larger cluster sends less often.
+fn between_ticks(plan: &Plan) -> Duration {
+    match (plan.with_role(Role::Collector).count() * usize::from(plan.shards), plan.shards) {
+        (_, 17..) => LONGEST_TICK,
+        (..=100, _) => SLICE / 2,
+        _ => SLICE,
     }
 }
 

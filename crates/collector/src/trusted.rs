@@ -15,7 +15,7 @@ impl Trusted {
         Self(ranges)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn contains(&self, address: IpAddr) -> bool {
         let next = self.0.partition_point(|(_, last)| *last < address);
         self.0.get(next).is_some_and(|(first, _)| *first <= address)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwall_node::{Arrivals, Clock};
 use floodwall_udp::Receiver;
 
-use crate::driver::TICK;
+use crate::driver::LONGEST_TICK;
 use crate::{Queue, Received, Socket};
 
 /// Over three seconds of 200,000 records a second. The kernel uses only what is waiting.
@@ -42,8 +42,8 @@ impl UdpSocket {
             let wanted = WANTED_QUEUE_BYTES / 2;
             tracing::info!(capacity_bytes, "to ride out longer stalls, raise net.core.rmem_max to {wanted}");
         }
-        let longest_nap =
-            Duration::from_millis((capacity_bytes / BURST_BYTES_PER_MS).into()).clamp(SHORTEST_NAP, TICK);
+        let longest_nap = Duration::from_millis((capacity_bytes / BURST_BYTES_PER_MS).into())
+            .clamp(SHORTEST_NAP, LONGEST_TICK);
         Ok(Self { receiver, arrivals, nap: longest_nap, longest_nap, idle: true })
     }
 
@@ -83,7 +83,7 @@ impl Socket for UdpSocket {
     }
 
     async fn filling(&mut self) {
-        if self.nap >= TICK {
+        if self.nap >= LONGEST_TICK {
             std::future::pending().await
         } else if !self.idle || self.readable().await.is_err() {
             tokio::time::sleep(self.nap).await;
@@ -107,7 +107,7 @@ mod tests {
         let mut socket = UdpSocket::new(clock.arrivals(), receiver).unwrap();
         for _ in 0..2 {
             socket.queue();
-            assert!(timeout(TICK, socket.filling()).await.is_err());
+            assert!(timeout(LONGEST_TICK, socket.filling()).await.is_err());
 
             std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"flow", address).unwrap();
             timeout(Duration::from_secs(30), socket.filling()).await.unwrap();
