@@ -25,3 +25,10 @@ enum Error {
     #[error("a record fails its checksum or has an unknown format")]
     Damaged,
 }
+
+/// Reads a stored minute whose checksum is right, which a fuzzer would never hit on by itself.
+#[cfg(fuzzing)]
+pub fn read_minute(start: floodwall_model::Epoch, body: &[u8]) -> Option<floodwall_sketch::Summary> {
+    let value = [body, &xxhash_rust::xxh3::xxh3_64(body).to_le_bytes()].concat();
+    minute::Minute::decode(start, &value).and_then(|minute| minute.summary()).ok()
+}

@@ -1,0 +1,93 @@
+//! Adds sound inputs to `corpus/`. Standard input may hold one exporter's datagrams, a line of hex each.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use floodwall_detect::Traffic;
+use floodwall_flow::{Datagram, Decoder};
+use floodwall_fuzz::{START, plans, prefixes};
+use floodwall_model::{Class, Epoch};
+use floodwall_sketch::{Block, Sample, Sketcher};
+use floodwall_wire::Message;
+use floodwall_wire::delta::{Close, Delta};
+use floodwall_wire::dual::{Exports, Parcel, Stretch};
+use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
+
+fn main() {
+    let lines = std::io::stdin().lines().take(8).map(Result::unwrap);
+    let datagrams: Vec<_> = lines.map(|line| unhex(&line)).collect();
+    write("flows", datagrams.iter().map(|datagram| (0x80, datagram.clone())));
+    let mut decoder = Decoder::default();
+    for datagram in &datagrams {
+        let _ = decoder.decode(([127, 0, 0, 1], 0).into(), datagram, &mut Datagram::default());
+    }
+    let saved = postcard::to_stdvec(&decoder).unwrap();
+    write("stored", [saved].into_iter().chain(datagrams.last().cloned()).map(|bytes| (3, bytes)));
+
+    let block = block();
+    let mut traffic = Traffic::new(plans());
+    traffic.merge(&block, 0, START).unwrap();
+    let summary = traffic.summary(block.epoch);
+    write("blocks", [(8, block.entries.to_vec()), (11, block.entries.to_vec())]);
+    write("stored", [(0, summary.to_vec())]);
+    write("stored", [(2, postcard::to_stdvec(plans().newest()).unwrap())]);
+    // Format 1, start 0, ten empty fields, then the summary as a zstd frame of one raw block.
+    let size = (summary.len() as u32) << 3 | 1;
+    let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0][..], &size.to_le_bytes()[..3], &summary].concat();
+    write("stored", [(1, [&[1][..], &[0; 10], &postcard::to_stdvec(&frame).unwrap()].concat())]);
+
+    let beat = Beat { caught_up: true, silent: Vec::new(), windows: vec![(block.epoch, None)] };
+    let copy = WindowCopy { complete: true, revised: false, streams: Vec::new(), summary };
+    let messages = [
+        Message::Replica(Exchange::Beat(beat)),
+        Message::Replica(Exchange::Window(block.epoch, Some(copy))),
+        Message::Delta(delta(block.clone())),
+        Message::Delta(delta(block)),
+    ];
+    write("messages", (0x80..).zip(messages.map(|message| postcard::to_stdvec(&message).unwrap())));
+}
+
+fn block() -> Block {
+    let mut sketcher = Sketcher::new(plans());
+    for dst in prefixes().map(|prefix| prefix.broadcast()) {
+        let (class, start, end) = (Class::ALL[0], START, START);
+        sketcher.add(&Sample { dst, class, trusted: false, start, end, packets: 90, bytes: 9_000, rate: 10 });
+    }
+    sketcher.take(Epoch::MAX).remove(0).1
+}
+
+fn delta(block: Block) -> Delta {
+    let parcel = Parcel {
+        source: 1,
+        exporter: [127, 0, 0, 1].into(),
+        since: START,
+        sent: Stretch { from: START, to: START },
+        prints: vec![1, 2, 3],
+        blocks: vec![block.clone()],
+    };
+    Delta {
+        incarnation: 1,
+        sequence: 0,
+        read_at: START,
+        first_window: block.epoch,
+        seen_through: START,
+        closes: vec![Close { epoch: block.epoch, plan: 1, total: block.total, gaps: Vec::new() }],
+        blocks: vec![block],
+        exports: Exports { parcels: vec![parcel], ..Exports::default() },
+        sightings: Vec::new(),
+    }
+}
+
+fn unhex(line: &str) -> Vec<u8> {
+    (1..line.len()).step_by(2).filter_map(|at| u8::from_str_radix(&line[at - 1..=at], 16).ok()).collect()
+}
+
+fn write(target: &str, steps: impl IntoIterator<Item = (u8, Vec<u8>)>) {
+    let step = |(control, payload): (u8, Vec<u8>)| {
+        [&[control][..], &(payload.len() as u16).to_be_bytes(), &payload].concat()
+    };
+    let input: Vec<u8> = steps.into_iter().flat_map(step).collect();
+    let mut name = DefaultHasher::new();
+    input.hash(&mut name);
+    std::fs::create_dir_all(format!("corpus/{target}")).unwrap();
+    std::fs::write(format!("corpus/{target}/{:016x}", name.finish()), input).unwrap();
+}

@@ -1,0 +1,42 @@
+//! Datagrams from a few sources, at any pace, through the decoder, the exporters and the sketcher.
+#![no_main]
+
+use std::net::SocketAddr;
+
+use floodwall_exporters::{Exporters, Flow, Settings};
+use floodwall_flow::Decoder;
+use floodwall_fuzz::{START, plans, steps};
+use floodwall_model::{Class, Epoch, Instant};
+use floodwall_sketch::{Sample, Sketcher};
+
+const PAUSES_MS: [i64; 8] = [0, 1, 20, 100, 400, 1_000, 2_500, 20_000];
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
+    let mut sketcher = Sketcher::new(plans());
+    let mut count = |flow: &Flow| {
+        let Flow { record, start, end, rate, .. } = *flow;
+        assert!(start <= end && rate > 0);
+        let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
+        let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
+        sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate });
+    };
+    let mut now = 0;
+    for (control, payload) in steps(input).take(40).chain([(0xc0, &[][..]); 2]) {
+        let source = SocketAddr::from(([127, 0, 0, 1 + (control & 1)], u16::from(control >> 1 & 3)));
+        now += PAUSES_MS[usize::from(control >> 5)];
+        let _ = exporters.handle_datagram(source, payload, Instant(now * 1000), &mut count);
+        if control & 8 == 0 {
+            exporters.handle_tick(Instant(now * 1000), START.plus_ms(now), &mut count);
+            while exporters.poll_verdict().is_some() {}
+            assert!(exporters.seen_through() <= START.plus_ms(now));
+        }
+    }
+    exporters.health();
+    for (_, block) in sketcher.take(Epoch::MAX) {
+        block.decode_into(&mut Vec::new()).expect("a collector makes sound blocks");
+    }
+    let saved = postcard::to_stdvec(exporters.decoder()).unwrap();
+    let restored: Decoder = postcard::from_bytes(&saved).expect("what was saved can be read");
+    assert_eq!(restored.templates(), exporters.decoder().templates());
+});

@@ -1,0 +1,46 @@
+//! What nodes read back from disk: summaries, minutes, plans, and a collector's templates and rates.
+//!
+//! A collector's spool holds wire messages, which the `messages` target covers.
+#![no_main]
+
+use floodwall_detect::Traffic;
+use floodwall_flow::{Datagram, Decoder};
+use floodwall_fuzz::{START, plans, prefixes, question, steps};
+use floodwall_model::Plan;
+use floodwall_sketch::Summary;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let mut steps = steps(input);
+    let Some((kind, stored)) = steps.next() else { return };
+    match kind % 4 {
+        0 => summary(stored),
+        1 => floodwall_archive::read_minute(0, stored).iter().for_each(question),
+        2 => plan(stored),
+        _ => decoder(stored, steps.map(|(_, datagram)| datagram)),
+    }
+});
+
+fn summary(stored: &[u8]) {
+    let Ok(summary) = Summary::decode(stored) else { return };
+    question(&summary);
+    let mut traffic = Traffic::new(plans());
+    traffic.restore(START.epoch(), stored.to_vec().into()).unwrap();
+    for target in prefixes() {
+        traffic.reading(target, START.epoch());
+    }
+}
+
+fn plan(stored: &[u8]) {
+    let Ok(plan) = postcard::from_bytes::<Plan>(stored) else { return };
+    for row in prefixes().into_iter().filter_map(|target| plan.customers.covering(target)) {
+        plan.shard_of(plan.customers.row(row));
+    }
+}
+
+fn decoder<'a>(stored: &[u8], datagrams: impl Iterator<Item = &'a [u8]>) {
+    let Ok(mut decoder) = postcard::from_bytes::<Decoder>(stored) else { return };
+    let mut out = Datagram::default();
+    for datagram in datagrams {
+        let _ = decoder.decode(([127, 0, 0, 1], 0).into(), datagram, &mut out);
+    }
+}
