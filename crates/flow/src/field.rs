@@ -26,6 +26,7 @@ pub(crate) mod id {
     pub(crate) const TOTAL_PACKETS: u16 = 86;
     pub(crate) const FRAGMENT_OFFSET: u16 = 88;
     pub(crate) const LAYER2_SECTION: u16 = 104;
+    pub(crate) const END_REASON: u16 = 136;
     pub(crate) const TEMPLATE: u16 = 145;
     pub(crate) const START_SECONDS: u16 = 150;
     pub(crate) const END_SECONDS: u16 = 151;

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use crate::field::{Number, Offsets, id};
+use crate::field::{Number, Offsets, Placed, id};
 use crate::packet::{Link, Packet};
 use crate::rates::RateFields;
 use crate::record::looks_like_fragment;
@@ -71,6 +71,26 @@ pub(crate) struct FlowLayout {
     pub(crate) uncounted: Option<Skip>,
 }
 
+/// softflowd calls a flow egress whenever its source address is the higher of the two, so its direction says
+/// nothing. Every one of its templates has this run of fields.
+fn is_softflowd(offsets: &Offsets) -> bool {
+    const RUN: [(u16, u16); 6] = [
+        (id::BYTES, 4),
+        (id::PACKETS, 4),
+        (id::INPUT, 4),
+        (id::OUTPUT, 4),
+        (id::DIRECTION, 1),
+        (id::END_REASON, 1),
+    ];
+    let starts_with_addresses = matches!(
+        offsets.0[..],
+        [Placed { id: id::SRC_V4 | id::SRC_V6, .. }, Placed { id: id::DST_V4 | id::DST_V6, .. }, ..]
+    );
+    // Two times lie between the addresses and the run.
+    let run = offsets.0.iter().skip(4).take(RUN.len()).map(|field| (field.id, field.len));
+    starts_with_addresses && run.eq(RUN)
+}
+
 impl FlowLayout {
     pub(crate) fn new(format: Format, offsets: &Offsets, section: Option<Link>) -> Self {
         let number = |element| offsets.number(element);
@@ -109,7 +129,7 @@ impl FlowLayout {
                 false => number(id::BYTES).or(number(id::FRAME_SIZE)),
             },
             single_packet,
-            direction: number(id::DIRECTION),
+            direction: if is_softflowd(offsets) { Number::default() } else { number(id::DIRECTION) },
             input: number(id::INPUT),
             output: number(id::OUTPUT),
             times: TimeFields::new(format, offsets),

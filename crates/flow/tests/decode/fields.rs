@@ -156,3 +156,14 @@ fn a_packet_report_is_one_packet_of_its_frames_length() {
     assert_eq!(record(Ipfix, &[(315, frame)]).bytes, 118, "with no size field, the IP header tells");
     assert_eq!(record(Ipfix, &[(313, ipv4(17, 0, &[]))]).bytes, 100);
 }
+
+#[test]
+fn softflowds_direction_is_not_believed_and_that_of_a_template_nearly_like_it_is() {
+    let mut fields = vec![address(8, "203.0.113.2"), address(12, "10.0.0.1")];
+    fields.extend([22, 21, 1, 2, 10, 14].map(|id| number(id, 4, 1)));
+    fields.extend([number(61, 1, 1), number(136, 1, 1)]);
+    for version in Version::BOTH {
+        assert_eq!(record(version, &fields).direction, Direction::Unknown);
+        assert_eq!(record(version, &fields[..9]).direction, Direction::Egress);
+    }
+}

@@ -6,6 +6,7 @@ mod frames;
 mod garbage;
 mod netflow_v5;
 mod numbering;
+mod oracles;
 mod rates;
 mod sflow;
 mod templates;
