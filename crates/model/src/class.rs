@@ -57,7 +57,8 @@ pub enum Class {
     Other,
     /// TCP with SYN and without ACK.
     Syn,
-    /// UDP fragments after the first, which have no ports.
+    /// UDP fragments after the first, which have no ports. Flow records cannot tell them from UDP with both
+    /// ports zero, so edges match source port zero too.
     Fragment,
     Dns,
     Ntp,
@@ -135,6 +136,11 @@ impl Class {
             Self::Other => Protocol::Other,
             _ => Protocol::Udp,
         }
+    }
+
+    /// The UDP source port by which an edge matches this class.
+    pub const fn matched_port(self) -> Option<u16> {
+        if matches!(self, Self::Fragment) { Some(0) } else { self.source_port() }
     }
 
     /// The UDP source port of a reflection class.

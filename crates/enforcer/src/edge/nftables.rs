@@ -187,11 +187,14 @@ fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
             Protocol::Esp => "meta l4proto 50".into(),
             Protocol::Other => "meta l4proto != { 1, 6, 17, 47, 50, 58 }".into(),
         }));
-        matches.extend(classes.signatures().map(|class| match (class, class.source_port()) {
-            (_, Some(port)) => format!("udp sport {port}"),
-            (Class::Syn, _) => "tcp flags & (syn | ack) == syn".into(),
-            _ if family == "ip" => "ip protocol 17 ip frag-off & 0x1fff != 0".into(),
-            _ => "frag nexthdr 17 frag frag-off != 0".into(),
+        matches.extend(
+            classes.signatures().filter_map(Class::matched_port).map(|port| format!("udp sport {port}")),
+        );
+        matches.extend(classes.signatures().filter_map(|class| match class {
+            Class::Syn => Some("tcp flags & (syn | ack) == syn".into()),
+            Class::Fragment if family == "ip" => Some("ip protocol 17 ip frag-off & 0x1fff != 0".into()),
+            Class::Fragment => Some("frag nexthdr 17 frag frag-off != 0".into()),
+            _ => None,
         }));
     }
     let limit = if filter.action == Action::Drop { String::new() } else { format!("limit name \"{name}\"") };

@@ -104,12 +104,12 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
     rig.install(1, &[filter("10.0.0.7/32", &signatures), shared.clone(), limited, v6.clone()]).await;
     let v6_routes = [
         ("flow6 { dst 2001:db8::7/128; next header 6; }", DISCARD),
-        ("flow6 { dst 2001:db8::7/128; next header 17; sport 53; }", DISCARD),
+        ("flow6 { dst 2001:db8::7/128; next header 17; sport 0,53; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; next header 17; fragment is_fragment; }", DISCARD),
     ];
     let v4_routes = [
         ("flow4 { dst 10.0.0.7/32; proto 1,58; }", DISCARD),
-        ("flow4 { dst 10.0.0.7/32; proto 17; sport 123,11211; }", DISCARD),
+        ("flow4 { dst 10.0.0.7/32; proto 17; sport 0,123,11211; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 6; tcp flags 0x2/0x2 && !0x10/0x10; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),
         ("flow4 { dst 10.0.1.0/24; }", DISCARD),

@@ -39,6 +39,17 @@ fn arrives(from: &str, to: &str) -> bool {
     arriving(from, to, 100, 1) == 1
 }
 
+/// No UDP socket can have port zero, so this writes the header itself.
+fn arrives_from_port_zero(from: &str, to: &str) -> bool {
+    let from: SocketAddr = format!("{from}:0").parse().unwrap();
+    let raw = || Socket::new(Domain::for_address(from), Type::RAW, Some(socket2::Protocol::UDP)).unwrap();
+    let (sender, receiver, to) = (raw(), raw(), SocketAddr::new(to.parse().unwrap(), 0));
+    sender.bind(&from.into()).and_then(|()| receiver.bind(&to.into())).unwrap();
+    receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    sender.send_to(&[0, 0, 0, 0, 0, 8, 0, 0], &to.into()).unwrap();
+    UdpSocket::from(receiver).recv(&mut [0]).is_ok()
+}
+
 fn connects(to: SocketAddr) -> bool {
     TcpStream::connect_timeout(&to, Duration::from_millis(500)).is_ok()
 }
@@ -64,6 +75,7 @@ async fn filters_drop_their_signatures_and_spare_the_rest() {
         assert!(!arrives(&format!("{stranger}:123"), victim));
         assert!(arrives(&format!("{stranger}:53"), victim));
         assert_eq!(arriving(&format!("{stranger}:53"), victim, 3000, 1), 0, "fragments");
+        assert!(!arrives_from_port_zero(stranger, victim) && arrives_from_port_zero(stranger, neighbour));
         assert!(arrives(&format!("{trusted}:123"), victim));
         assert_eq!(arriving(&format!("{stranger}:123"), neighbour, 3000, 1), 1);
         assert!(connects(TcpListener::bind((victim, 0)).as_ref().unwrap().local_addr().unwrap()));

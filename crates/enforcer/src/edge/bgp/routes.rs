@@ -111,7 +111,7 @@ fn matches(filter: &Filter) -> Vec<Vec<u8>> {
     let of = |protocol, rest: Vec<u8>| [terms(component::PROTOCOL, &[(EQUAL, protocol)]), rest].concat();
     let signatures: ClassSet = filter.classes.signatures().collect();
     let ports: Vec<_> =
-        signatures.iter().filter_map(Class::source_port).sorted().map(|port| (EQUAL, port)).collect();
+        signatures.iter().filter_map(Class::matched_port).sorted().map(|port| (EQUAL, port)).collect();
     let protocols = whole_protocols(filter.classes);
     [
         (!protocols.is_empty()).then(|| terms(component::PROTOCOL, &protocols)),
