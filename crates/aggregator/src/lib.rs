@@ -37,5 +37,5 @@ impl Now {
 
 /// The first window of the minute that holds `epoch`.
 fn minute_of(epoch: Epoch) -> Epoch {
-    epoch - epoch.rem_euclid(60)
+    epoch.saturating_sub(epoch.rem_euclid(60))
 }

@@ -4,6 +4,7 @@
 //! time that the settled window changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_detect::Traffic;
@@ -75,9 +76,14 @@ impl Readings {
         self.watches = targets.into_iter().map(watch).collect();
     }
 
-    pub(crate) fn handle_sighting(&mut self, collector: CollectorId, sighting: Sighting) {
+    pub(crate) fn handle_sighting(
+        &mut self,
+        collector: CollectorId,
+        sighting: Sighting,
+        is_copy: impl Fn(IpAddr) -> bool,
+    ) {
         if let Some(watch) = self.watches.get_mut(&sighting.target) {
-            watch.handle_sighting(collector, sighting.epoch, sighting.detail);
+            watch.handle_sighting(collector, sighting.epoch, sighting.detail, is_copy);
         }
     }
 

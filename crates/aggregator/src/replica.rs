@@ -194,7 +194,8 @@ impl Replica {
             self.windows.close((collector, delta.incarnation), delta.sequence, close, now);
         }
         for sighting in std::mem::take(&mut delta.sightings) {
-            self.readings.handle_sighting(collector, sighting);
+            let is_copy = |exporter| self.arbiter.leaves_out(collector, exporter);
+            self.readings.handle_sighting(collector, sighting, is_copy);
         }
         if !self.is_caught_up() {
             self.replay.push_back((now.instant, collector, delta));

@@ -63,6 +63,28 @@ fn heaviest<K: Ord>(entries: Vec<(K, Volume)>) -> Vec<(K, Volume)> {
     entries
 }
 
+/// Ports and sources are not listed by exporter, so they shrink by the copies' share of the packets.
+fn without_copies(mut detail: Detail, is_copy: impl Fn(IpAddr) -> bool) -> Detail {
+    fn shrink<K>(entries: &mut Vec<(K, Volume)>, kept: f64) {
+        let part = |amount: u64| (amount as f64 * kept).round() as u64;
+        entries.retain_mut(|(_, volume)| {
+            *volume = Volume { packets: part(volume.packets), bytes: part(volume.bytes) };
+            volume.packets > 0
+        });
+    }
+    let packets =
+        |detail: &Detail| detail.exporters.iter().map(|(_, volume)| volume.packets as f64).sum::<f64>();
+    let all = packets(&detail);
+    detail.exporters.retain(|(exporter, _)| !is_copy(*exporter));
+    let kept = packets(&detail) / all;
+    if kept < 1.0 {
+        shrink(&mut detail.source_ports, kept);
+        shrink(&mut detail.destination_ports, kept);
+        shrink(&mut detail.source_networks, kept);
+    }
+    detail
+}
+
 impl Watch {
     pub(crate) fn new(witnessed: bool) -> Self {
         Self {
@@ -76,11 +98,19 @@ impl Watch {
         }
     }
 
-    pub(crate) fn handle_sighting(&mut self, collector: CollectorId, epoch: Epoch, sighted: Detail) {
+    /// `is_copy` tells the exporters that count at another collector.
+    pub(crate) fn handle_sighting(
+        &mut self,
+        collector: CollectorId,
+        epoch: Epoch,
+        sighted: Detail,
+        is_copy: impl Fn(IpAddr) -> bool,
+    ) {
         let share = self.shares.entry(collector).or_default();
         for (address, volume) in &sighted.exporters {
             raise(&mut share.exporters, *address, *volume);
         }
+        let sighted = without_copies(sighted, is_copy);
         let detail = self.details.entry(epoch).or_default();
         detail.exporters.extend(sighted.exporters);
         detail.source_ports.extend(sighted.source_ports);
@@ -201,5 +231,26 @@ impl Watch {
                 raise(&mut share.exporters, address, volume);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_router_seen_by_two_collectors_is_in_the_evidence_once() {
+        let (shared, own) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
+        let volume = |packets| Volume { packets, bytes: packets * 100 };
+        let detail = |exporters: &[(IpAddr, Volume)], total| Detail {
+            exporters: exporters.into(),
+            source_ports: vec![(123, volume(total))],
+            ..Detail::default()
+        };
+        let both = detail(&[(shared, volume(300)), (own, volume(100))], 400);
+        let mut watch = Watch::new(true);
+        watch.handle_sighting(0, 5, detail(&[(shared, volume(300))], 300), |_| false);
+        watch.handle_sighting(1, 5, both.clone(), |exporter| exporter == shared);
+        assert_eq!(watch.take_detail(5), both);
     }
 }

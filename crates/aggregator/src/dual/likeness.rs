@@ -118,6 +118,11 @@ pub(super) struct Votes {
 }
 
 impl Votes {
+    /// Whether the other collector lacks most of ours, and is not known to have anything that we lack.
+    pub(super) fn is_fuller(self, other_way: Self) -> bool {
+        self.missed >= SETTLED.0 / 2 + 3 * self.found && other_way.missed <= other_way.found
+    }
+
     /// Tries those of `ours` that `theirs` has had time to match. Their collector has read through `read_at`.
     pub(super) fn update(&mut self, ours: &Prints, theirs: &Prints, read_at: Time, now: Instant) {
         let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
@@ -161,9 +166,6 @@ impl Likeness {
             Self::Different
         } else if both.iter().any(|votes| votes.found > 0) {
             Self::Unknown
-        } else if both.iter().any(|votes| votes.missed >= SETTLED.0) {
-            // One has so much more traffic that it lists none of the hashes that the other could match.
-            Self::Different
         } else if both.iter().all(|votes| votes.missed > 0) {
             Self::SeemDifferent
         } else {

@@ -5,8 +5,9 @@
 //! are counted for sending times within a guard of each other.** That holds in any order of arrival.
 //!
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
-//! choose alike. The other's parcels wait half a second, and count if the preferred copy has not come by
-//! then. What falls inside the guard at such a handover is lost, and its window is marked partial.
+//! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
+//! if the preferred copy has not come by then. What falls inside the guard at such a handover is lost, and
+//! its window is marked partial.
 
 mod likeness;
 #[cfg(test)]
@@ -100,22 +101,31 @@ impl Receivers {
         receiver
     }
 
+    fn votes(&self, of: CollectorId, among: CollectorId) -> Votes {
+        self.0.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
+    }
+
+    /// Whether `one`'s copy should count rather than `other`'s.
+    fn prefers(&self, one: CollectorId, other: CollectorId) -> bool {
+        let (ones, others) = (self.votes(one, other), self.votes(other, one));
+        ones.is_fuller(others) || (!others.is_fuller(ones) && self.0[&one].rank < self.0[&other].rank)
+    }
+
     /// The other receivers that may have the same records.
-    fn rivals(&self, id: CollectorId) -> impl Iterator<Item = (&Receiver, Likeness)> {
-        let votes = |of: CollectorId, among| {
-            self.0.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
-        };
+    fn rivals(&self, id: CollectorId) -> impl Iterator<Item = (CollectorId, &Receiver, Likeness)> {
         let others = self.0.iter().filter(move |(other, _)| **other != id);
         others
-            .map(move |(other, rival)| (rival, Likeness::of(votes(id, *other), votes(*other, id))))
-            .filter(|(_, likeness)| *likeness != Likeness::Different)
+            .map(move |(other, rival)| {
+                (*other, rival, Likeness::of(self.votes(id, *other), self.votes(*other, id)))
+            })
+            .filter(|(.., likeness)| *likeness != Likeness::Different)
     }
 
     fn compare(&mut self, read_at: &BTreeMap<CollectorId, Time>, now: Instant) {
         let ids: Vec<_> = self.0.keys().copied().collect();
         for (ours, theirs) in ids.iter().flat_map(|ours| ids.iter().map(move |theirs| (ours, theirs))) {
             if ours != theirs {
-                let mut votes = self.0[ours].votes.get(theirs).copied().unwrap_or_default();
+                let mut votes = self.votes(*ours, *theirs);
                 votes.update(
                     &self.0[ours].prints,
                     &self.0[theirs].prints,
@@ -131,7 +141,7 @@ impl Receivers {
 
     fn decide(&self, id: CollectorId, sent: Stretch, waited: Duration, now: Instant) -> Decision {
         let mut decision = Decision::Count;
-        for (rival, likeness) in self.rivals(id) {
+        for (other, rival, likeness) in self.rivals(id) {
             if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
                 continue;
             }
@@ -141,7 +151,7 @@ impl Receivers {
                     _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
                     _ => decision = Decision::Wait,
                 }
-            } else if waited < DEFERENCE && rival.rank < self.0[&id].rank && now - rival.heard_at < PRESENCE {
+            } else if waited < DEFERENCE && self.prefers(other, id) && now - rival.heard_at < PRESENCE {
                 decision = Decision::Wait;
             }
         }
@@ -163,6 +173,8 @@ enum Decision {
 pub(crate) struct Arbiter {
     sources: BTreeMap<Source, Receivers>,
     read_at: BTreeMap<CollectorId, Time>,
+    /// The exporters whose last parcel from a collector was left out, with its source.
+    left_out: BTreeMap<(CollectorId, IpAddr), Source>,
     waiting: VecDeque<(Instant, Delivery)>,
     rulings: VecDeque<Ruling>,
     next_review: Instant,
@@ -184,7 +196,7 @@ impl Arbiter {
         now: Instant,
     ) -> bool {
         let clear = !folded.sources.iter().filter_map(|source| self.sources.get(source)).any(|receivers| {
-            receivers.rivals(id).any(|(rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
+            receivers.rivals(id).any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
         });
         for source in &folded.sources {
             let receiver = self.sources.entry(*source).or_default().hear(id, name, now);
@@ -238,6 +250,7 @@ impl Arbiter {
         let doubt = |stream, epoch| Ruling::Doubt { stream, exporter, epoch };
         // At a handover, the guard lies between what one collector has had left out and what it has had counted.
         if decision == Decision::Count {
+            self.left_out.remove(&(stream.0, exporter));
             receiver.counted.insert(widen(sent, GUARD_MS / 2));
             let in_guard =
                 receiver.left_out.drain(..).filter(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
@@ -245,6 +258,7 @@ impl Arbiter {
             self.rulings.push_back(Ruling::Count(delivery));
             return;
         }
+        self.left_out.insert((stream.0, exporter), *source);
         let epochs = delivery.parcel.blocks.iter().map(|block| block.epoch);
         if decision == Decision::Doubtful || receiver.has_counted_near(sent, 2 * GUARD_MS) {
             self.rulings.extend(epochs.map(|epoch| doubt(stream, epoch)));
@@ -253,6 +267,11 @@ impl Arbiter {
             receiver.left_out.extend(epochs.map(|epoch| (sent, stream, epoch)));
         }
         self.rulings.push_back(Ruling::LeaveOut(delivery));
+    }
+
+    /// Whether another collector's copy of this exporter is being counted instead.
+    pub(crate) fn leaves_out(&self, id: CollectorId, exporter: IpAddr) -> bool {
+        self.left_out.contains_key(&(id, exporter))
     }
 
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
@@ -280,5 +299,7 @@ impl Arbiter {
             });
             !receivers.0.is_empty()
         });
+        self.left_out
+            .retain(|_, source| self.sources.get(source).is_some_and(|receivers| receivers.0.len() > 1));
     }
 }

@@ -16,6 +16,8 @@ struct Path {
     hears: Range<i64>,
     /// It hears one record in this many.
     one_in: i64,
+    /// How many records the router sends in each millisecond besides, which only the fingerprints show.
+    besides: i64,
     /// Added to each record's number, so that a path can carry other records.
     others: i64,
     /// By how much it misjudges the router's clock.
@@ -28,7 +30,7 @@ struct Path {
 }
 
 fn path(hears: Range<i64>) -> Path {
-    Path { hears, one_in: 1, others: 0, error: 0, tick: 20, delay: 1, cut: 0..0, folded: 0..0 }
+    Path { hears, one_in: 1, besides: 0, others: 0, error: 0, tick: 20, delay: 1, cut: 0..0, folded: 0..0 }
 }
 
 #[derive(Default)]
@@ -68,7 +70,8 @@ fn parcel(path: &Path, times: &[i64]) -> Parcel {
             .wrapping_mul(0xbf58_476d_1ce4_e5b9)
             >> 32
     };
-    let prints: BTreeSet<_> = times.iter().map(|time| hash(time) as u32).collect();
+    let records = times.iter().flat_map(|time| (0..=path.besides).map(move |nth| time + (nth << 20)));
+    let prints: BTreeSet<_> = records.map(|record| hash(&record) as u32).collect();
     let block = |times: &[i64]| Block {
         epoch: times[0] / 1000,
         plan: 1,
@@ -206,6 +209,17 @@ fn a_copy_that_has_lost_most_of_its_records_is_still_a_copy() {
         let mut paths = [path(0..8_000), Path { error: 15, ..path(0..8_000) }];
         paths[lossy].one_in = 10;
         assert!(play(&paths).counted.len() >= 800);
+    }
+}
+
+#[test]
+fn a_copy_that_has_lost_nearly_everything_is_left_out_and_the_fuller_one_counts() {
+    for lossy in [0, 1] {
+        for (one_in, besides) in [(10, 0), (100, 0), (100, 300), (250, 300)] {
+            let mut paths = [path(0..9_000), Path { error: 15, ..path(0..9_000) }];
+            (paths[lossy].one_in, paths[1 - lossy].besides) = (one_in, besides);
+            assert_eq!(play(&paths).missing(7_000..9_000), [0; 0], "{lossy}, {one_in}, {besides}");
+        }
     }
 }
 
