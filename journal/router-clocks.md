@@ -65,3 +65,29 @@ nanoseconds a record, at 30 records a datagram:
 
 Tracking costs about as much as decoding, which is more than was hoped. In a profile, about half of it is
 hashing each datagram and the table of hashes. Placing the records is about a quarter.
+
+## Steps among flows that leave out of order
+
+The simulated routers above export flows in order of their end, and real caches do not. Giving each record a
+random extra wait showed that the defence against small IPFIX steps depended on that order. The table has the
+fullest one-second span as a multiple of steady traffic, the worst of ten phases, at 200 records a second.
+Above 1.11, traffic at 0.9 times a limit is blocked.
+
+| disorder | step, ms | -1000 | -800 | -500 | -300 | -150 | +300 | +800 | +1000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 ms | before | 2.00 | 1.80 | 1.50 | 1.30 | 1.15 | 1.08 | 1.09 | 1.05 |
+| | after | 1.07 | 1.09 | 1.12 | 1.12 | 1.15 | 1.08 | 1.07 | 1.05 |
+| 300 ms | before | 2.00 | 1.80 | 1.50 | 1.30 | 1.15 | 1.18 | 1.16 | 1.06 |
+| | after | 1.11 | 1.25 | 1.25 | 1.30 | 1.15 | 1.09 | 1.08 | 1.06 |
+| 1 s | before | 2.00 | 1.80 | 1.50 | 1.30 | 1.15 | 1.17 | 1.32 | 1.52 |
+| | after | 1.10 | 1.25 | 1.50 | 1.30 | 1.15 | 1.11 | 1.12 | 1.37 |
+
+Back: the latest flow end so far stands still after a step, whatever the order. A standstill half as long again
+as any recent one now holds records until the next tick decides. Ahead: the whole step is slewed, and stamps
+that fall in the skipped time are read by the old clock. Steps of 1.5 s and more were at most 1.01 throughout.
+
+What remains is a step no larger than the usual standstill. Holding every IPFIX record until the next tick
+would catch it, at up to a second on every time to block. That was not built.
+
+An sFlow agent that restamps a backlog was left as it is. Spreading a burst over the pause before it would also
+hide a real burst after a real pause, and the datagrams are the same.

@@ -1,6 +1,6 @@
 //! The collector's core: datagrams in, deltas out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use floodwall_sketch::{Sample, Sketcher};
 use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 use crate::Received;
 use crate::absent::Absent;
@@ -44,8 +45,16 @@ impl Moment {
 #[derive(Default)]
 pub(crate) struct Learned {
     pub(crate) decoder: Decoder,
-    /// The exporters that windows were waiting for.
-    pub(crate) roster: BTreeSet<IpAddr>,
+    pub(crate) roster: Roster,
+}
+
+/// What is known of the exporters themselves.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// Those that windows wait for.
+    awaited: BTreeSet<IpAddr>,
+    /// See [`Exporters::slow_lags`].
+    lags: BTreeMap<IpAddr, i64>,
 }
 
 /// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
@@ -100,11 +109,12 @@ impl Collector {
     /// `since` is a moment from which the socket has been listening.
     pub(crate) fn new(plans: Plans, learned: Learned, incarnation: Incarnation, since: Moment) -> Self {
         let settings = plans.newest().policy.exporters.clone();
-        let exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
+        let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
+        exporters.inherit_lags(learned.roster.lags);
         Self {
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
-            absent: Absent::new(learned.roster, since.time),
+            absent: Absent::new(learned.roster.awaited, since.time),
             counter: Counter {
                 sketcher: Sketcher::new(plans.clone()),
                 apart: Apart::new(plans.clone(), since.instant),
@@ -125,11 +135,11 @@ impl Collector {
         &self.exporters
     }
 
-    /// The exporters that windows wait for.
-    pub(crate) fn roster(&self) -> BTreeSet<IpAddr> {
+    pub(crate) fn roster(&self) -> Roster {
         let present =
             self.exporters.health().into_iter().filter(|health| health.state != ExporterState::Gone);
-        present.map(|health| health.address).chain(self.absent.awaited(self.now.time)).collect()
+        let awaited = present.map(|health| health.address).chain(self.absent.awaited(self.now.time));
+        Roster { awaited: awaited.collect(), lags: self.exporters.slow_lags() }
     }
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {

@@ -1,7 +1,5 @@
 //! Decides what to read back at the start, and when to write. One write runs at a time, off the event loop.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
@@ -9,7 +7,7 @@ use floodwall_model::{Instant, Time};
 use floodwall_node::{Disk, DiskError};
 use floodwall_wire::Message;
 
-use crate::collector::{Collector, Learned, Moment};
+use crate::collector::{Collector, Learned, Moment, Roster};
 use crate::outbox::{Outbox, SpoolChanges};
 use crate::store::{Saved, Store};
 
@@ -29,7 +27,7 @@ pub(crate) struct Saver {
     write: Option<Write>,
     next_write: Instant,
     /// The decoder's revision and the roster that are on disk, and when they were saved.
-    learned: Option<(u64, BTreeSet<IpAddr>, Time)>,
+    learned: Option<(u64, Roster, Time)>,
 }
 
 impl Saver {

@@ -11,7 +11,7 @@
 //! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
 //!   Delay cannot do that.
 //!   Whole seconds hide a step back of under a second, but flow times do not. If those have always run
-//!   forwards and now run back, the next tick decides.
+//!   forwards and now run back, or their [`Front`] stands still, the next tick decides.
 //! - Any other rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the
 //!   doubt. A step shows as a rise that holds level, with no pause in arrivals to explain it.
 //!
@@ -20,13 +20,14 @@
 
 use std::collections::VecDeque;
 
+use crate::front::Front;
 use crate::sequence::Order;
 use crate::span::{Ms, SECOND, Span};
 
 /// A smaller change of offset is drift or jitter.
 const STEP: Ms = 80;
 /// A step of this much or more shows in a whole-second header at once, or soon enough.
-const NEARLY_A_SECOND: Ms = SECOND - STEP * 3 / 2;
+pub(crate) const NEARLY_A_SECOND: Ms = SECOND - STEP * 3 / 2;
 /// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
 const CREEP: Ms = 30;
 const CALM: Ms = 200;
@@ -125,6 +126,9 @@ pub(crate) struct Clock {
     /// The latest flow end so far, and when flow ends last ran backwards.
     latest_flow_end: i64,
     disordered_at: Ms,
+    /// They have done so twice in short order, which no step explains.
+    is_disorderly: bool,
+    front: Front,
 }
 
 impl Clock {
@@ -148,6 +152,8 @@ impl Clock {
             slewing: Span::at(arrived),
             latest_flow_end: i64::MIN,
             disordered_at: arrived,
+            is_disorderly: false,
+            front: Front::new(arrived),
         }
     }
 
@@ -247,6 +253,7 @@ impl Clock {
             step = self.try_suspect(residual, slack, arrived);
         }
         step = self.watch_flow_ends(reading, stepped_back).or(step);
+        self.watch_front(reading);
         if residual - slack - self.offset <= STEP {
             self.doubt = None;
         }
@@ -286,8 +293,8 @@ impl Clock {
             if let Some(settling) = &mut self.settling {
                 // A tick in a backlog, which comes at once or too soon after the last, pins nothing.
                 let too_soon = settling.last_tick.is_some_and(|last| arrived - last < SECOND - CALM);
-                // Nor does one that fell somewhere in a silence, as before a lagging router's first records.
-                let unseen = arrived - self.newest_arrived > STEP;
+                // Nor does one that fell somewhere in the silence before a lagging router's first records.
+                let unseen = arrived - self.newest_arrived > STEP && self.latest_flow_end == i64::MIN;
                 settling.ticked = arrived - settling.since >= CALM && !too_soon && !unseen;
                 settling.last_tick = Some(arrived);
             }
@@ -314,8 +321,8 @@ impl Clock {
     fn fall(&mut self, residual: Ms, slack: Ms, reading: &Reading, last_arrived: Ms) -> Option<Span> {
         let arrived = reading.arrived;
         let fall = self.offset - residual;
-        let lag =
-            reading.latest_flow_end.map_or(0, |end| arrived.saturating_sub(end).saturating_sub(residual));
+        let lag = |end| arrived.saturating_sub(end).saturating_sub(residual);
+        let lag = if self.is_disorderly { fall } else { reading.latest_flow_end.map_or(0, lag) };
         if let Some(settling) = &mut self.settling {
             if settling.fell_to - residual > CREEP {
                 (settling.fell_at, settling.fell_to) = (arrived, residual);
@@ -351,9 +358,11 @@ impl Clock {
         let back = self.latest_flow_end.saturating_sub(end);
         self.latest_flow_end = if back > STEP { end } else { self.latest_flow_end.max(end) };
         if back <= STEP {
+            self.is_disorderly &= arrived - self.disordered_at <= ORDERLY;
             return None;
         }
         let was_orderly = arrived - std::mem::replace(&mut self.disordered_at, arrived) > ORDERLY;
+        self.is_disorderly = !was_orderly;
         if !was_orderly || stepped_back || back > SECOND {
             return None;
         }
@@ -367,6 +376,15 @@ impl Clock {
         }
         self.settling.get_or_insert(Settling { suspect: true, ..Settling::new(arrived, self.offset) });
         None
+    }
+
+    /// Does the same for an exporter whose flows come in no order.
+    fn watch_front(&mut self, reading: &Reading) {
+        let end = reading.latest_flow_end.filter(|end| end.saturating_sub(reading.header) < SECOND);
+        if end.is_some_and(|end| self.front.observe(end, reading.arrived)) && self.is_disorderly {
+            self.settling
+                .get_or_insert(Settling { suspect: true, ..Settling::new(reading.arrived, self.offset) });
+        }
     }
 
     /// The tick after flow times ran backwards: if it is late, the clock was set back.
@@ -390,6 +408,7 @@ impl Clock {
         self.previous = Some(Era { offset: self.offset, ended: now });
         (self.offset, self.slack) = (offset, slack);
         self.round = Round::new(now);
+        self.front = Front::new(now);
         self.rounds.clear();
         self.doubt = None;
     }

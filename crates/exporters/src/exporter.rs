@@ -30,6 +30,8 @@ pub(crate) struct Exporter {
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
     pub(crate) held: Held,
+    /// Its lag before the collector restarted, which each of its first streams starts from.
+    inherited_lag: Ms,
     /// Faults that belong to no stream that is still here.
     marks: Marks,
     /// A template or an option has come since held datagrams were last tried.
@@ -40,7 +42,7 @@ pub(crate) struct Exporter {
 }
 
 impl Exporter {
-    pub(crate) fn new(router: Router, now: Ms) -> Self {
+    pub(crate) fn new(router: Router, inherited_lag: Ms, now: Ms) -> Self {
         Self {
             router,
             streams: BTreeMap::new(),
@@ -49,6 +51,7 @@ impl Exporter {
             first_heard: now,
             last_heard: now,
             held: Held::default(),
+            inherited_lag,
             marks: Marks::default(),
             learned: false,
             retried_at: LONG_AGO,
@@ -97,7 +100,11 @@ impl Exporter {
             let heard = Span::between(stream.pace.first_heard, stream.pace.last_heard);
             self.marks.add(Reason::TooManyExporters, heard, 1.0);
         }
-        self.streams.insert(id, moved.unwrap_or_else(|| Stream::new(datagram, self.local(arrived))));
+        let mut stream = moved.unwrap_or_else(|| Stream::new(datagram, self.local(arrived)));
+        if arrived - self.first_heard < LONGEST_LAG {
+            stream.pace.lag.observe(self.inherited_lag.min(LONGEST_LAG), self.local(arrived));
+        }
+        self.streams.insert(id, stream);
     }
 
     /// Takes in a datagram whose stream is open.
@@ -256,6 +263,11 @@ impl Exporter {
 
     pub(crate) fn lag(&self) -> Ms {
         self.awaited().map(|stream| stream.lag(&self.router)).max().unwrap_or(0)
+    }
+
+    /// The longest lag that it has shown lately, whatever it declares.
+    pub(crate) fn seen_lag(&self) -> Ms {
+        self.awaited().map(|stream| stream.pace.lag.get()).max().unwrap_or(0)
     }
 
     pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {

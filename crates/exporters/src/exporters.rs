@@ -9,9 +9,10 @@ use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
 use crate::duplicates::{Duplicates, Seen};
 use crate::exporter::Exporter;
 use crate::gaps::{Lack, Marks, Reason};
-use crate::health::health;
+use crate::health::{PROMPT, health};
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::span::{Ms, SECOND, Span};
+use crate::stream::GONE;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT, Verdict, Windows};
 use floodwall_model::routers::Settings;
 
@@ -82,6 +83,8 @@ pub struct Exporters {
     datagram: Datagram,
     duplicates: Duplicates,
     exporters: BTreeMap<IpAddr, Exporter>,
+    /// What [`Self::slow_lags`] said before a restart, of exporters that have not been heard since.
+    inherited_lags: BTreeMap<IpAddr, Ms>,
     /// No longer allowed, but perhaps still holding records.
     dismissed: Vec<Exporter>,
     windows: Windows,
@@ -110,6 +113,7 @@ impl Exporters {
             datagram: Datagram::default(),
             duplicates: Duplicates::new(),
             exporters: BTreeMap::new(),
+            inherited_lags: BTreeMap::new(),
             dismissed: Vec::new(),
             windows: Windows::new(now, time),
             marks: Marks::default(),
@@ -137,6 +141,21 @@ impl Exporters {
     /// The templates and rates learned so far, to be saved across a restart.
     pub fn decoder(&self) -> &Decoder {
         &self.decoder
+    }
+
+    /// The lags, in milliseconds, that are too long to be learned again while a stream warms up. They are
+    /// rounded up to seconds, so that they seldom need saving.
+    pub fn slow_lags(&self) -> BTreeMap<IpAddr, i64> {
+        let seen = self.exporters.iter().map(|(address, exporter)| (*address, exporter.seen_lag()));
+        let slow = seen.filter(|(_, lag)| *lag > PROMPT);
+        let rounded = slow.map(|(address, lag)| (address, (lag + SECOND - 1) / SECOND * SECOND));
+        rounded.chain(self.inherited_lags.clone()).collect()
+    }
+
+    /// Takes over the [`Self::slow_lags`] of an earlier run. A router whose flows last a minute shows that
+    /// only when one ends, and until then its windows would be called complete too soon.
+    pub fn inherit_lags(&mut self, lags: BTreeMap<IpAddr, i64>) {
+        self.inherited_lags = lags;
     }
 
     /// The first window that is listened to from its start. No earlier one gets a verdict.
@@ -201,7 +220,8 @@ impl Exporters {
             return Err(Refusal::TooManyExporters);
         }
         Decoder::default().decode(source, payload, &mut self.datagram).map_err(|_| Refusal::Undecodable)?;
-        self.exporters.insert(source.ip(), Exporter::new(router, arrived));
+        let lag = self.inherited_lags.remove(&source.ip()).unwrap_or(0);
+        self.exporters.insert(source.ip(), Exporter::new(router, lag, arrived));
         Ok(())
     }
 
@@ -238,6 +258,9 @@ impl Exporters {
         }
         self.streams = self.exporters.values().map(|exporter| exporter.streams.len()).sum();
         self.marks.forget_before(self.now - KEPT - LONGEST_LAG);
+        if self.now - self.socket.first_heard > GONE {
+            self.inherited_lags.clear();
+        }
     }
 
     /// Replaces the verdicts on partial windows whose lack has changed. A complete window stays complete.

@@ -10,7 +10,7 @@ use crate::stream::{Stream, WARM_UP};
 use crate::windows::SHORTEST_WAIT;
 
 /// With more lag than this, a flood that needs half a second to prove itself cannot be blocked within three.
-const PROMPT: Ms = 2_200;
+pub(crate) const PROMPT: Ms = 2_200;
 /// Records are promised to land within this of their true time.
 const EXACT: Ms = 50;
 

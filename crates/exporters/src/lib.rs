@@ -8,6 +8,7 @@ mod clock;
 mod duplicates;
 mod exporter;
 mod exporters;
+mod front;
 mod gaps;
 mod health;
 mod held;

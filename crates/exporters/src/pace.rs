@@ -19,11 +19,11 @@ pub(crate) struct RecentMax {
 }
 
 impl RecentMax {
-    fn new(memory: Ms, now: Ms) -> Self {
+    pub(crate) fn new(memory: Ms, now: Ms) -> Self {
         Self { memory, since: now, current: 0, previous: 0 }
     }
 
-    fn observe(&mut self, value: Ms, now: Ms) {
+    pub(crate) fn observe(&mut self, value: Ms, now: Ms) {
         if now - self.since >= self.memory {
             (self.since, self.previous, self.current) = (now, self.current, 0);
         }

@@ -5,7 +5,7 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
-use crate::clock::{Clock, Era, Reading};
+use crate::clock::{Clock, Era, NEARLY_A_SECOND, Reading};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -272,6 +272,8 @@ impl Placer {
         let earlier = moment + era.offset;
         let fits = earlier <= era.ended + 2 * TOLERANCE
             && earlier >= usual.from.min(self.sent.from - (era.offset.abs() / 2).min(FURTHEST_BEHIND));
-        if fits && !usual.contains(moment) { earlier } else { moment }
+        // A step ahead of a second or more shows at once, so what seems to lie before it is old.
+        let skipped = era.offset >= NEARLY_A_SECOND && moment < era.ended - 4 * TOLERANCE;
+        if fits && (skipped || !usual.contains(moment)) { earlier } else { moment }
     }
 }

@@ -244,3 +244,39 @@ async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_
         assert_eq!((deltas, notes.complete(epoch)), (deltas_a_second, Some(SECOND)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_routers_lag_is_still_waited_for_after_a_restart() {
+    let mut rig = Rig::warm().await;
+    rig.send_record(rig.world.now().plus_ms(-20_000));
+    rig.play(1).await;
+    rig.restart();
+    sleep_ms(1000).await;
+    rig.play(8).await;
+    let (epoch, at) = (rig.epoch(), rig.world.now());
+    rig.play(19).await;
+    assert_eq!(rig.notes(0).close(epoch), None);
+    rig.send_record(at.plus_ms(500));
+    rig.play(6).await;
+    assert_eq!(rig.notes(0).complete(epoch).map(|total| total.records), Some(SECOND.records + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_step_of_true_time_makes_real_replicas_see_a_flood_in_traffic_at_nine_tenths_of_the_limit() {
+    for (step_ms, phase_ms) in
+        [(-3_600_000, 0), (-2_500, 0), (-1_000, 400), (-300, 800), (-130, 0), (2_500, 0), (3_600_000, 0)]
+    {
+        let mut rig = Rig::detecting(SECOND.packets * 10 / 9 + 1).await;
+        for _ in 0..phase_ms / 10 {
+            rig.send_record(rig.world.now());
+            sleep_ms(10).await;
+        }
+        rig.world.step_clock("controller", step_ms);
+        rig.play(10).await;
+        assert_eq!(rig.crossings(), 0, "a step of {step_ms} ms at {phase_ms}");
+
+        (0..50).for_each(|_| rig.send_record(rig.world.now()));
+        rig.play(1).await;
+        assert_ne!(rig.crossings(), 0, "a real flood after a step of {step_ms} ms at {phase_ms}");
+    }
+}

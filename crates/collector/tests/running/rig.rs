@@ -11,6 +11,7 @@ use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Env, Event, Monitor, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Ack, Close, Delta, Incarnation};
+use floodwall_wire::evidence::Evidence;
 use rangemap::RangeSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -68,6 +69,7 @@ pub(crate) struct Rig {
     pub(crate) plans: Plans,
     pub(crate) controller: mpsc::UnboundedSender<Publish>,
     notes: [Arc<Mutex<Notes>>; 3],
+    crossings: Arc<Mutex<usize>>,
     process: Process,
     sequence: u32,
 }
@@ -102,11 +104,15 @@ impl Process {
 impl Rig {
     /// A cluster whose router has sent nothing.
     pub(crate) async fn idle() -> Self {
+        Self::start(1_000_000, |env, notes| drop(tokio::spawn(take_notes(env, notes)))).await
+    }
+
+    async fn start(pps: u64, start_replica: fn(Env, Arc<Mutex<Notes>>)) -> Self {
         let mut members =
             vec![member("controller", Role::Controller, None), member(COLLECTOR, Role::Collector, None)];
         members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
         let world = World::new(1, members.clone());
-        let limit = Limit { pps: 1_000_000, bps: u64::MAX };
+        let limit = Limit { pps, bps: u64::MAX };
         let row = Row {
             customer: "acme".into(),
             prefix: "10.0.0.0/16".parse().unwrap(),
@@ -126,26 +132,43 @@ impl Rig {
         let plans = Plans::new(Arc::new(plan));
 
         let (controller, published) = mpsc::unbounded_channel();
-        tokio::spawn(publish(world.env("controller"), published));
+        let crossings = Arc::<Mutex<usize>>::default();
+        tokio::spawn(publish(world.env("controller"), published, crossings.clone()));
         assert!(controller.send(Publish::Plans(plans.clone())).is_ok());
         let notes = REPLICAS.map(|name| {
             let notes = Arc::<Mutex<Notes>>::default();
-            tokio::spawn(take_notes(world.env(name), notes.clone()));
+            start_replica(world.env(name), notes.clone());
             notes
         });
-        let rig = Self { process: Process::start(&world), world, plans, controller, notes, sequence: 0 };
+        let rig =
+            Self { process: Process::start(&world), world, plans, controller, notes, crossings, sequence: 0 };
         sleep_ms(5).await;
         rig
     }
 
     /// A cluster whose router has sent steadily for long enough to be trusted. A second has just begun.
     pub(crate) async fn warm() -> Self {
-        let mut rig = Self::idle().await;
+        Self::idle().await.warmed().await
+    }
+
+    /// The same with real replicas, which take no notes, and this limit.
+    pub(crate) async fn detecting(pps: u64) -> Self {
+        let rig = Self::start(pps, |env, _| drop(tokio::spawn(floodwall_aggregator::run(env)))).await;
+        assert!(rig.controller.send(Publish::Rules(RuleSet { version: 1, filters: [].into() })).is_ok());
+        rig.warmed().await
+    }
+
+    /// How many crossings the replicas have reported.
+    pub(crate) fn crossings(&self) -> usize {
+        *self.crossings.lock().unwrap()
+    }
+
+    async fn warmed(mut self) -> Self {
         let template = [2, 28, 256, 5, 8, 4, 12, 4, 2, 2, 1, 2, 153, 8].map(u16::to_be_bytes).concat();
         let options = [3, 18, 257, 2, 1, 144, 1, 34, 2].map(u16::to_be_bytes).concat();
-        rig.send_sets(&[template, options, vec![1, 1, 0, 7, 1, 3, 232]].concat(), 1);
-        rig.play(8).await;
-        rig
+        self.send_sets(&[template, options, vec![1, 1, 0, 7, 1, 3, 232]].concat(), 1);
+        self.play(8).await;
+        self
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
@@ -199,7 +222,7 @@ pub(crate) async fn sleep_ms(ms: u64) {
     tokio::time::sleep(Duration::from_millis(ms)).await;
 }
 
-async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>) {
+async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, crossings: Arc<Mutex<usize>>) {
     let mut downlink = Downlink::new(env);
     loop {
         tokio::select! {
@@ -208,7 +231,11 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>) {
                 Publish::Plans(plans) => downlink.publish_plans(plans),
                 Publish::Rules(rules) => downlink.publish_rules(rules),
             },
-            _ = downlink.next() => {}
+            event = downlink.next() => {
+                if let Event::Message(_, Message::Evidence(Evidence::Crossings(new))) = event {
+                    *crossings.lock().unwrap() += new.len();
+                }
+            }
         }
     }
 }

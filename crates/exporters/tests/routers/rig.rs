@@ -32,6 +32,8 @@ pub(crate) struct Router {
     pub(crate) stamp_grain: i64,
     pub(crate) period: i64,
     pub(crate) lag: i64,
+    /// Each record waits up to this much longer, so that they leave out of order.
+    pub(crate) disorder: i64,
     pub(crate) flow_ms: i64,
     pub(crate) sampling: bool,
     pub(crate) sending: bool,
@@ -55,6 +57,7 @@ impl Router {
             stamp_grain: 1,
             period: 20,
             lag: 0,
+            disorder: 0,
             flow_ms: 0,
             sampling: true,
             sending: true,
@@ -78,12 +81,13 @@ impl Router {
         let (wall, uptime) = self.clocks(now);
         let end = if self.format == Format::Ipfix { wall } else { uptime };
         let [start, end] = [end - self.flow_ms, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
-        self.cache.push((now, Item { number, start, end, input: self.input, egress: self.egress }));
+        let ready = now + noise(now, self.disorder + 1);
+        self.cache.push((ready, Item { number, start, end, input: self.input, egress: self.egress }));
     }
 
     fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
-        let due = self.cache.iter().take_while(|(at, _)| at + self.lag <= now).count();
-        let items: Vec<_> = self.cache.drain(..due).map(|(_, item)| item).collect();
+        let due = self.cache.extract_if(.., |(ready, _)| *ready + self.lag <= now);
+        let items: Vec<_> = due.map(|(_, item)| item).collect();
         let (wall, uptime) = self.clocks(now);
         self.head.unix_ms = wall - wall.rem_euclid(self.grain);
         self.head.uptime_ms = (uptime - uptime.rem_euclid(self.grain)) as u32;
@@ -297,6 +301,12 @@ impl Rig {
     /// No one-second span holds so much that steady traffic at 0.9 times a limit would cross it.
     #[track_caller]
     pub(crate) fn assert_no_burst(&self) {
+        let (ratio, at) = self.fullest_span();
+        assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {at}", self.routers[0].format);
+    }
+
+    /// The most that a one-second span holds, as a multiple of the steady rate, and when it starts.
+    fn fullest_span(&self) -> (f64, i64) {
         let mut slices: BTreeMap<i64, f64> = BTreeMap::new();
         for counted in &self.counted {
             let length = (counted.end - counted.start + 1) as f64;
@@ -306,10 +316,9 @@ impl Rig {
             }
         }
         let steady = (1000 / SAMPLE_MS) as f64 * self.routers.len() as f64;
-        for first in slices.keys() {
-            let ratio = slices.range(*first..first + 20).map(|(_, packets)| packets).sum::<f64>() / steady;
-            assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {}", self.routers[0].format, first * 50);
-        }
+        let ratio =
+            |first: i64| slices.range(first..first + 20).map(|(_, packets)| packets).sum::<f64>() / steady;
+        slices.keys().map(|first| (ratio(*first), first * 50)).max_by(|a, b| a.0.total_cmp(&b.0)).unwrap()
     }
 }
 
