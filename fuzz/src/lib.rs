@@ -48,7 +48,14 @@ pub fn plans() -> Plans {
         member("b", Role::Aggregator, Some(0)),
     ];
     let customers = Vec::from(prefixes().map(row)).into();
-    Plans::new(Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members, policy: Policy::default() }))
+    Plans::new(Arc::new(Plan {
+        version: 1,
+        from: 0,
+        customers,
+        shards: 1,
+        members,
+        policy: Policy::default(),
+    }))
 }
 
 /// Does to a summary all that a controller and an archive do. It must survive its own encoding.
