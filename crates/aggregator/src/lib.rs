@@ -39,3 +39,13 @@ impl Now {
 fn minute_of(epoch: Epoch) -> Epoch {
     epoch.saturating_sub(epoch.rem_euclid(60))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_epoch_has_a_minute() {
+        assert_eq!([119, -1, Epoch::MIN].map(minute_of), [60, -60, Epoch::MIN]);
+    }
+}

@@ -50,7 +50,7 @@ impl Reference {
             Self::Sfacctd => {
                 let output =
                     format!("print_output: csv\nprint_output_file: {folder}/%s.csv\nprint_refresh_time: 1");
-                let settings = "plugins: print\naggregate: dst_host\nsfacctd_renormalize: true";
+                let settings = "plugins: print\naggregate: dst_host";
                 std::fs::write(
                     format!("{folder}.conf"),
                     format!("{settings}\n{output}\nprint_output_file_append: true\n"),
@@ -68,7 +68,9 @@ impl Reference {
             Self::Sfacctd => format!("cat {folder}/*.csv | tr , ' '"),
         });
         let numbers: Vec<u64> = flows.split_whitespace().filter_map(|word| word.parse().ok()).collect();
-        [0, 1].map(|column| numbers.iter().skip(column).step_by(2).sum())
+        // sfacctd would scale by the sample pool, and not by the stated rate, so it is left unscaled.
+        let scale = if matches!(self, Self::Sfacctd) { 10 } else { 1 };
+        [0, 1].map(|column| scale * numbers.iter().skip(column).step_by(2).sum::<u64>())
     }
 }
 
