@@ -86,7 +86,7 @@ pub(crate) struct Live {
     pub(crate) stage: Stage,
     /// The cell of each entry of the run being appended.
     places: Vec<u32>,
-    pub(crate) entries: usize,
+    entries: usize,
 }
 
 impl Watch {
@@ -168,6 +168,11 @@ impl Live {
             cell.watch = Watch::new(cell.watch.scale, self.fresh_room);
             cell.hosts.share(self.fresh_room);
         }
+    }
+
+    /// Its memory, in entries. A cell with its rooms takes as much as about thirty.
+    pub(crate) fn size(&self) -> usize {
+        self.entries + 30 * self.cells.len()
     }
 
     pub(crate) fn cell(&self, row: RowId, address: IpAddr) -> Option<&Cell> {

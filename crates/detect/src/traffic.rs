@@ -18,8 +18,10 @@ use crate::view::{Second, View};
 
 /// A window is compacted no sooner than this after its start, when no new span looks back at it.
 const LIVE_MS: i64 = 3100;
-/// A settled window that got a late block waits this long for more before it is compacted again.
+/// How long a settled window waits for late blocks: after one has come, and before that if memory allows.
 const LATE_MS: i64 = 15_000;
+/// Up to this many entries, memory allows it.
+const LINGER_BUDGET: usize = 4 << 20;
 /// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
 const ENTRY_BUDGET: usize = 16 << 20;
 /// The most entries that wait to be appended together.
@@ -291,15 +293,18 @@ impl Traffic {
         let live = self
             .windows
             .iter()
-            .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.entries)));
+            .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.size())));
         let old = live.clone().filter(|(epoch, ..)| now.ms_since(Time::start_of(*epoch)) >= LIVE_MS);
-        let done: Vec<_> =
-            old.clone().filter(|(epoch, window, _)| self.is_done(*epoch, window, now)).take(2).collect();
+        let size: usize = live.map(|(.., size)| size).sum();
+        let lingers = |epoch| size <= LINGER_BUDGET && now.ms_since(Time::start_of(epoch)) < LATE_MS;
+        let done =
+            old.clone().filter(|(epoch, window, _)| !lingers(*epoch) && self.is_done(*epoch, window, now));
+        let done: Vec<_> = done.take(2).collect();
         let my_turn = now.0.rem_euclid(1000) * 3 / 1000 == self.turn;
         if let Some((epoch, ..)) = done.first().filter(|_| my_turn || done.len() > 1) {
             self.compact(*epoch, 1);
-        } else if live.map(|(.., entries)| entries).sum::<usize>() > ENTRY_BUDGET
-            && let Some((epoch, ..)) = old.max_by_key(|(epoch, _, entries)| (*entries >> 20, -epoch))
+        } else if size > ENTRY_BUDGET
+            && let Some((epoch, ..)) = old.max_by_key(|(epoch, _, size)| (*size >> 20, -epoch))
         {
             self.compact(epoch, 4);
         }
@@ -307,12 +312,11 @@ impl Traffic {
 
     /// Whether no span that covers a window is likely to be judged again.
     fn is_done(&self, epoch: Epoch, window: &Window, now: Time) -> bool {
-        let next_reported = self.seen_through >= Time::start_of(epoch + 2)
-            || self.windows.get(&(epoch + 1)).is_none_or(|next| next.settled);
+        let next_settled = self.windows.get(&(epoch + 1)).is_none_or(|next| next.settled);
         let doubted =
             self.agenda.range((epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
         let idle = window.frozen.is_none() || now.ms_since(window.newest) >= LATE_MS;
-        window.settled && next_reported && idle && !doubted
+        window.settled && next_settled && idle && !doubted
     }
 
     fn compact(&mut self, epoch: Epoch, thrift: u64) {

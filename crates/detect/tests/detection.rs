@@ -255,3 +255,11 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
     }
     assert!(over_in_all > 100 && under_in_all > 100, "{over_in_all} over, {under_in_all} under");
 }
+
+#[test]
+fn a_burst_across_two_settled_seconds_is_caught_when_a_stalled_router_sends_its_half() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 63, 1500..2500);
+    shard.send_late(&victim(), Udp, 62, 1500..2500, 8000);
+    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
+}
