@@ -164,6 +164,10 @@ impl Collector {
         self.now = now;
     }
 
+    pub(crate) fn handle_doubtful_time(&mut self) {
+        self.exporters.handle_doubtful_time(self.now.time);
+    }
+
     pub(crate) fn handle_datagram(&mut self, datagram: Received) -> Result<(), Refusal> {
         let Received { source, payload, arrived, drops } = datagram;
         if arrived - self.ticked_through > LONGEST_DELTA {

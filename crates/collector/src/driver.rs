@@ -135,6 +135,9 @@ impl<S: Socket> Driver<S> {
         let (now, queue) = (moment(clock), self.socket.queue());
         let asked = now.instant..clock.instant();
         self.collector.handle_clock(now);
+        if clock.is_doubtful() {
+            self.collector.handle_doubtful_time();
+        }
         self.metrics.handle_queue(queue);
         let (mut datagrams, mut bytes) = (0, 0);
         let emptied = loop {

@@ -251,6 +251,11 @@ impl Exporters {
         self.close();
     }
 
+    /// True time may be off by more than a window's margin, so the windows that are open close as partial.
+    pub fn handle_doubtful_time(&mut self, now: Time) {
+        self.windows.doubted_through = now.epoch() + 1;
+    }
+
     fn tidy(&mut self) {
         self.exporters.values_mut().for_each(|exporter| exporter.tidy(self.now));
         if self.exporters.len() >= MAX_EXPORTERS {

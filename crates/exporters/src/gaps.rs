@@ -24,6 +24,7 @@ pub(crate) enum Reason {
     SocketDrop,
     TooManyExporters,
     TimeStep,
+    TimeDoubt,
 }
 
 impl Reason {
@@ -42,6 +43,7 @@ impl Reason {
             Self::SocketDrop => "socket drop",
             Self::TooManyExporters => "too many exporters",
             Self::TimeStep => "true time stepped",
+            Self::TimeDoubt => "true time is uncertain: the paths to the controllers are congested",
         }
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct Windows {
     unannounced: BTreeSet<Epoch>,
     /// Windows up to this one were open, or were skipped, when true time stepped.
     stepped_through: Epoch,
+    /// The same for when it was last in doubt.
+    pub(crate) doubted_through: Epoch,
 }
 
 impl Windows {
@@ -57,6 +59,7 @@ impl Windows {
             closed: VecDeque::new(),
             unannounced: BTreeSet::new(),
             stepped_through: Epoch::MIN,
+            doubted_through: Epoch::MIN,
         }
     }
 
@@ -100,6 +103,9 @@ impl Windows {
     pub(crate) fn close_next(&mut self, mut lacks: BTreeMap<Option<IpAddr>, Lack>, now: Ms) {
         if self.next <= self.stepped_through {
             lacks.entry(None).or_default().add(Reason::TimeStep, 1.0);
+        }
+        if self.next <= self.doubted_through {
+            lacks.entry(None).or_default().add(Reason::TimeDoubt, 1.0);
         }
         lacks.retain(|_, lack| !lack.is_empty());
         self.closed.push_back(Closed { span: self.next(), closed_at: now, lacks });

@@ -36,13 +36,20 @@ struct Shared {
     /// True time at the last small correction, below which it does not fall.
     floor_us: AtomicI64,
     synced: AtomicBool,
+    doubtful: AtomicBool,
 }
 
 impl Clock {
     /// Until it hears from the controllers, true time runs on from the wall clock.
     pub(crate) fn new(oscillator: Arc<dyn Oscillator>) -> Self {
         let offset_us = AtomicI64::new(oscillator.wall() - oscillator.monotonic());
-        Self(Arc::new(Shared { oscillator, offset_us, floor_us: i64::MIN.into(), synced: false.into() }))
+        Self(Arc::new(Shared {
+            oscillator,
+            offset_us,
+            floor_us: i64::MIN.into(),
+            synced: false.into(),
+            doubtful: false.into(),
+        }))
     }
 
     /// Monotonic time, for timers.
@@ -64,6 +71,15 @@ impl Clock {
     /// Whether [`Self::now`] has been set from the controllers since this process started.
     pub fn is_synced(&self) -> bool {
         self.0.synced.load(Relaxed)
+    }
+
+    /// Whether true time was measured only over congested paths, and may be off by over 50 ms.
+    pub fn is_doubtful(&self) -> bool {
+        self.0.doubtful.load(Relaxed)
+    }
+
+    pub(crate) fn set_doubtful(&self, doubtful: bool) {
+        self.0.doubtful.store(doubtful, Relaxed);
     }
 
     pub async fn sleep_until(&self, deadline: Instant) {

@@ -204,6 +204,7 @@ impl Uplink {
                 }
                 if let Some(offset) = self.follower.offset(clock.offset_us(), now) {
                     clock.correct(offset);
+                    clock.set_doubtful(self.follower.is_doubtful(now));
                 }
             }
             FromController::Offer(offer) => {

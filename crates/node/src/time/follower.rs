@@ -30,6 +30,13 @@ impl Follower {
         self.gauges.get_mut(controller).into_iter().for_each(Gauge::handle_down);
     }
 
+    /// Whether half or more of the controllers in reach have been heard only through congestion.
+    pub(crate) fn is_doubtful(&self, now: Instant) -> bool {
+        let is_fresh = |gauge: &&Gauge| gauge.reading().is_some_and(|reading| now - reading.at <= FRESH);
+        let fresh = self.gauges.values().filter(is_fresh);
+        2 * fresh.clone().filter(|gauge| gauge.is_doubtful()).count() >= fresh.count()
+    }
+
     /// True time's offset. Between two middle values, the one nearer to `current` wins.
     pub(crate) fn offset(&self, current: i64, now: Instant) -> Option<i64> {
         let readings = self.gauges.values().filter_map(Gauge::reading);

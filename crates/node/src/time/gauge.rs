@@ -24,6 +24,10 @@ const SETTLED_WIDTH_US: i64 = 2000;
 const SETTLED_SAMPLES: usize = 4;
 /// An intersection that is wider by this much than an earlier one shows congestion.
 const CONGESTED_US: i64 = 20_000;
+/// The middle of a wider intersection may be off by more than a window's margin. That is likely only if the
+/// round trips are also often longer than it by this much: a path that is merely long is taken to be even.
+const DOUBTFUL_WIDTH_US: i64 = 100_000;
+const DOUBTFUL_JITTER_US: i64 = 40_000;
 
 #[derive(Default)]
 pub(super) struct Gauge {
@@ -92,6 +96,14 @@ impl Gauge {
         *self = Self { best: self.best, ..Self::default() };
     }
 
+    /// Whether the estimate rests only on congested round trips.
+    pub(super) fn is_doubtful(&self) -> bool {
+        self.best.map(Sample::width).is_some_and(|width| {
+            let slow = self.samples.iter().filter(|sample| sample.width() > width + DOUBTFUL_JITTER_US);
+            width > DOUBTFUL_WIDTH_US && 3 * slow.count() >= self.samples.len()
+        })
+    }
+
     /// The last estimate that was fit for use.
     pub(super) fn reading(&self) -> Option<Reading> {
         self.settled
@@ -132,6 +144,18 @@ mod tests {
             let offset = trip(&mut gauge, ping * 500, 300, 20, 7000).unwrap();
             assert!((6995..=7005).contains(&offset), "{offset} after {ping} pings");
         }
+    }
+
+    #[test]
+    fn an_estimate_from_congested_trips_alone_is_doubtful_and_one_from_a_long_path_is_not() {
+        let (mut congested, mut long) = (Gauge::default(), Gauge::default());
+        for ping in 0..20 {
+            trip(&mut congested, ping * 500, 150 + ping % 3 * 70, 60, 7000);
+            trip(&mut long, ping * 500, 150 + ping % 3 * 5, 150, 7000);
+        }
+        assert!(congested.is_doubtful() && !long.is_doubtful());
+        trip(&mut congested, 10_000, 10, 10, 7000);
+        assert!(!congested.is_doubtful());
     }
 
     #[test]
