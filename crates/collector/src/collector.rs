@@ -205,6 +205,7 @@ impl Collector {
         self.ticked_through = through;
         self.streams.begin(read_at.epoch(), &self.plans);
         self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.counter.count(flow, through));
+        self.streams.follow_step_back(read_at.epoch(), self.exporters.first_window());
 
         self.released_through = self.released_through.max(read_at.plus_ms(-HELD_MS).epoch() - 1);
         while let Some(mut verdict) = self.exporters.poll_verdict() {

@@ -72,6 +72,18 @@ impl Streams {
         }
     }
 
+    /// After a long step back in true time, windows must be closed again from `now`, and not from the hour
+    /// that the collector had reached.
+    pub(crate) fn follow_step_back(&mut self, now: Epoch, first_window: Epoch) {
+        self.first_window = first_window;
+        if now + 1 < self.oldest {
+            self.oldest = now;
+            let abandoned = now + CLOSED_WINDOWS_KEPT;
+            self.windows.split_off(&abandoned);
+            self.shards.values_mut().for_each(|stream| drop(stream.closes.split_off(&abandoned)));
+        }
+    }
+
     pub(crate) fn add_block(&mut self, shard: ShardId, block: Block, plans: &Plans) {
         self.account(shard, &block, plans).blocks.push(block);
     }

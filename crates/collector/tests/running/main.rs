@@ -176,6 +176,15 @@ async fn a_window_begun_before_its_plan_arrived_is_closed_under_the_old_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn windows_are_closed_again_after_true_time_steps_back_by_hours() {
+    let mut rig = Rig::warm().await;
+    let controller = rig.plans.newest().with_role(floodwall_model::Role::Controller).next().unwrap();
+    rig.world.step_clock(&controller.name, -7_200_000);
+    rig.play(10).await;
+    assert!(rig.notes(0).close(rig.epoch() - 7200 - 5).is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     let rig = Rig::warm().await;
     let filter = |target: &str| Filter {
