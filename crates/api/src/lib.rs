@@ -106,6 +106,10 @@ impl Aggregators for Handle {
         Handle::now(self)
     }
 
+    fn has_true_time(&self) -> bool {
+        Handle::has_true_time(self)
+    }
+
     fn plans(&self) -> Option<Plans> {
         Some(self.plans_or_files())
     }

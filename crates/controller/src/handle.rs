@@ -74,6 +74,11 @@ impl Handle {
         self.0.clock.now()
     }
 
+    /// Until this is so, [`Self::now`] is only this machine's clock.
+    pub fn has_true_time(&self) -> bool {
+        self.0.clock.is_synced()
+    }
+
     /// The committed plans. `None` until this controller has caught up.
     pub fn plans(&self) -> Option<Plans> {
         self.0.plans.borrow().clone()

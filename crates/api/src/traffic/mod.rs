@@ -71,7 +71,10 @@ impl<A: Aggregators> Traffic<A> {
 
     pub async fn view(self: &Arc<Self>, period: Period) -> Loaded {
         if period.epoch() > self.now().epoch() {
-            return Err(Error::NotFound(format!("{period} has not begun")));
+            return Err(match self.replicas.aggregators.has_true_time() {
+                true => Error::NotFound(format!("{period} has not begun")),
+                false => Error::catching_up(),
+            });
         }
         let load = |previous: Option<Loaded>| {
             let traffic = self.clone();

@@ -29,6 +29,8 @@ const GIVE_UP_ON_MINUTES_AFTER: Duration = Duration::from_secs(6);
 /// A controller's view of the aggregators.
 pub trait Aggregators: Send + Sync + 'static {
     fn now(&self) -> Time;
+    /// Until this is so, `now` is only this machine's clock.
+    fn has_true_time(&self) -> bool;
     /// `None` until the controller has caught up.
     fn plans(&self) -> Option<Plans>;
     /// Answers `Unavailable` at once if the replica is not connected, and otherwise within `timeout`.

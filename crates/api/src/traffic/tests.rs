@@ -25,6 +25,7 @@ struct Script {
     replies: Arc<Mutex<BTreeMap<String, Reply>>>,
     /// The replicas that were asked for a summary, in order.
     summarised: Arc<Mutex<Vec<String>>>,
+    just_started: bool,
 }
 
 impl Script {
@@ -36,6 +37,10 @@ impl Script {
 impl Aggregators for Script {
     fn now(&self) -> Time {
         Time::start_of(NOW)
+    }
+
+    fn has_true_time(&self) -> bool {
+        !self.just_started
     }
 
     fn plans(&self) -> Option<Plans> {
@@ -195,6 +200,12 @@ async fn only_a_majority_can_say_that_a_period_does_not_exist() {
     script.set("0b 1b", Reply::NotFound);
     assert!(matches!(report(&traffic, MINUTE).await, Err(Error::NotFound(_))));
     assert!(matches!(report(&traffic, Period::Window(i64::MAX)).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_without_true_time_does_not_say_that_a_minute_has_not_begun() {
+    let traffic = Traffic::new(Script { just_started: true, ..Script::default() });
+    assert!(matches!(traffic.view(Period::Minute(NOW + 600)).await, Err(Error::Unavailable(_))));
 }
 
 #[tokio::test(start_paused = true)]
