@@ -11,6 +11,7 @@ mod p4_minutes;
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
+use floodwall_model::{Role, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::Outcome;
@@ -74,9 +75,21 @@ fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
     }
 }
 
-/// Only one controller's clock is ever wrong, so it must not be followed.
+/// Only one controller's clock is ever wrong, so it must not be followed. But after a power cut everywhere,
+/// nobody has true time until the controllers meet, and meanwhile the other nodes' wrong clocks have a say.
 fn time_is_true(record: &Record, outcome: &mut Outcome) {
-    let wrong = record.clock_errors.iter().find(|(.., error_ms)| error_ms.abs() > 1000);
+    let is_cold = |at: Time| {
+        let is_everywhere = |fault: &Fault| {
+            let mut roles = [Role::Controller, Role::Aggregator].into_iter();
+            matches!(fault, Fault::Crash { .. })
+                && roles.all(|role| record.with_role(role).any(|m| fault.disables(&m.name)))
+        };
+        let cut = record.faults.iter().rfind(|(span, fault)| span.from <= at && is_everywhere(fault));
+        let have_met =
+            |time| record.with_role(Role::Controller).all(|m| record.is_reachable(&m.name, Span::at(time)));
+        cut.is_some_and(|(span, _)| !(span.to.0..at.0).step_by(100).map(Time).any(have_met))
+    };
+    let wrong = record.clock_errors.iter().find(|(at, _, error_ms)| error_ms.abs() > 1000 && !is_cold(*at));
     outcome.require("one wrong controller does not move true time", wrong.is_none(), || {
         format!("{:?}", wrong.map(|(at, name, error_ms)| (seconds(*at), name, error_ms)))
     });

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_api::Error;
-use floodwall_model::{Count, Epoch, MissingKind, Role, Time, subnet_of};
+use floodwall_model::{Count, Epoch, Missing, MissingKind, Role, Time, subnet_of};
 use floodwall_sketch::By;
 use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
@@ -45,9 +45,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 about(wrong.unwrap_or_default())
             });
             complete_at.entry(*epoch).or_insert(call.span.to);
-        } else if shown.missing.iter().all(|missing| missing.kind != MissingKind::Exporter)
-            && is_placed(script, record, *epoch)
-        {
+        } else if !shown.missing.iter().any(doubts_times) && is_placed(script, record, *epoch) {
             outcome.require(
                 "P2: no other window counts anything twice",
                 shown.total.within(truth.high),
@@ -83,6 +81,11 @@ pub(super) fn state(answer: &Result<Shown, Error>) -> String {
         }
         Err(error) => error.to_string(),
     }
+}
+
+/// Whether a window that lacks this may hold records that belong next door.
+fn doubts_times(missing: &Missing) -> bool {
+    missing.kind == MissingKind::Exporter || missing.reason.starts_with("true time")
 }
 
 /// Whether every collector had had the time to learn its routers' clocks. Before that, a record may be put in
