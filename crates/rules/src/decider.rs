@@ -259,14 +259,14 @@ impl Decider {
             // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
             let mut last = (Epoch::MIN, &[][..], Unheard::default());
             watch.tally.recount(rule, context.plan, now, |tally, epoch| {
-                let Some(silent) = silences.get(&epoch) else { return Unheard::default() };
+                let silent = silences.get(&epoch)?;
                 let index = |(_, edge): &(_, &Edge)| edge.index;
                 if std::mem::replace(&mut last.0, epoch) != epoch - 1
                     || !silent.iter().map(index).eq(last.1.iter().map(index))
                 {
                     last = (epoch, silent, unheard(silent, epoch, tally, rule, self.since, now));
                 }
-                last.2.clone()
+                Some(last.2.clone())
             });
         }
     }

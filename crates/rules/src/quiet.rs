@@ -77,6 +77,8 @@ pub(crate) struct Share {
 #[derive(Debug, Default)]
 struct Second {
     drops: Volume,
+    /// The most traffic that any replica saw and the rule would drop.
+    matched: Volume,
     /// The room that each replica's latest reading leaves for drops, allowing for what it lacks.
     rooms: Vec<(NodeName, Option<Volume>)>,
     /// The largest of those.
@@ -139,6 +141,10 @@ impl Tally {
         };
         let room = reading.allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
         let Some(second) = self.second(epoch) else { return };
+        let matched = reading.seen.iter().filter(|(class, _)| rule.filter.classes.contains(*class));
+        if rule.filter.action == Action::Drop {
+            second.matched = second.matched.zip(matched.map(|(_, volume)| *volume).sum(), u64::max);
+        }
         second.rooms.retain(|(other, _)| other != replica);
         second.rooms.push((replica.clone(), room));
         second.room =
@@ -177,13 +183,13 @@ impl Tally {
     }
 
     /// Counts again. `unheard` names the silent edges that may have been dropping the flood in a second, and
-    /// the most that they dropped.
+    /// the most that they dropped. It gives `None` if no edge was silent.
     pub(crate) fn recount(
         &mut self,
         rule: &Rule,
         plan: &Plan,
         now: Epoch,
-        mut unheard: impl FnMut(&Self, Epoch) -> Unheard,
+        mut unheard: impl FnMut(&Self, Epoch) -> Option<Unheard>,
     ) {
         let limit = limits(rule, plan).first().map(|overall| overall.limit);
         if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(limit)) {
@@ -202,8 +208,11 @@ impl Tally {
                 None => Err(Held::NoReading),
                 Some(second) if !second.has_room(Volume::ZERO) => Err(Held::Missing(Vec::new())),
                 Some(second) => match unheard(self, epoch) {
-                    (_, peak) if second.has_room(peak) => Ok(()),
-                    (names, _) => Err(Held::SilentEdges(names)),
+                    None => Ok(()),
+                    Some((names, peak)) if !second.has_room(peak) => Err(Held::SilentEdges(names)),
+                    // A silent edge may lack the filter, so what was seen need not be what the others dropped.
+                    Some(_) if !second.has_room(second.matched) => Err(Held::Flood),
+                    Some(_) => Ok(()),
                 },
             };
             match verdict {

@@ -149,6 +149,15 @@ fn an_edge_that_was_down_before_the_flood_holds_nothing() {
 }
 
 #[test]
+fn what_passes_an_edge_that_is_down_adds_to_what_the_others_drop() {
+    let mut rig = Rig::new();
+    rig.pass(4, &Second::quiet().dropped([Some(0), None]));
+    rig.flood(VICTIM, Class::Udp);
+    let split = Second::seen(&[(Class::Udp, 700)]).dropped([Some(700), None]);
+    assert_eq!(assert_held(&mut rig, &split), Held::Flood);
+}
+
+#[test]
 fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
     let mut rig = Rig::flooded();
     rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
