@@ -128,5 +128,8 @@ The fourth, no sync before a save, was not tried: killing a process loses no uns
 | --- | --- | --- |
 | `thresholds`: "false block" | Thirty samples over 100 ms, against a limit of ten, do cross in two adjoining spans. | All thirty come in one instant. |
 | `policy`: "rule times" | It expected `detected_at` after the end of a pause, and a reload to end a rule only 3 s later. Neither is promised. | No filter may show during the pause, and the rule must be gone 3 s after the reload. |
-| `edges`: "late withdrawal" | An ended rule is listed as `withdrawing` again when an edge that still has it returns. | That state counts as not in force, and may last 10 s. |
-| `late-bursts`: "counts" | It held partial windows of a router's first five seconds to exact placement, which is promised only after them. | There, a window that is not complete is bounded by itself and its neighbours. |
+| `edges`: "late withdrawal" | An ended rule is listed as `withdrawing` again when an edge that still has it returns. | That state counts as not in force, and may last 10 s. Past the 65 s it is allowed only around a fault of an edge. |
+| `late-bursts`: "counts" | It held partial windows of a router's first five seconds to exact placement, which is promised only after them. | There, a window that is not complete is bounded by itself and its neighbours, and those windows together by what was sent. |
+
+The last two replacements were at first too lenient. One let any rule linger 10 s more as `withdrawing`, and the other
+would have passed a first second that was counted twice. Each now has a test that spoils a record in just that way.

@@ -11,6 +11,8 @@ use crate::truth::{Bounds, Key, Truth, truth};
 use crate::watch::SUMMARY;
 
 const THREADS: usize = 8;
+/// The first window that lies wholly after the routers' first five seconds.
+const WARM: i64 = 6;
 
 type Finding = (&'static str, String);
 
@@ -34,7 +36,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
             // In a router's first five seconds its records may land next door, in windows that are not complete.
-            let warming = (*start < 6 && end - start == 1)
+            let warming = (*start < WARM && end - start == 1)
                 .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
             // A revised window was low until its last record came.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
@@ -61,6 +63,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         }
     });
     exactly_once(plan, record, report);
+    once_while_warming(plan, record, report);
 }
 
 /// Whether a router's clock stepped just then. It has five seconds to be followed, as after its first datagram.
@@ -140,5 +143,24 @@ fn exactly_once(plan: &Plan, record: &Record, report: &mut Report) {
             let evidence = format!("windows {seconds:?} add up to {sum:?}, truth {bounds:?}");
             report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
         }
+    }
+}
+
+/// A record that may land next door still lands only once: the first windows together hold no more than was sent.
+fn once_while_warming(plan: &Plan, record: &Record, report: &mut Report) {
+    let mut most = BTreeMap::<i64, [u64; 3]>::new();
+    for answer in &record.answers {
+        let (Period::Window(_) | Period::Latest, Ok(body)) = (answer.period, &answer.body) else { continue };
+        let (second, total) = (body.epoch - record.origin, body.total.units());
+        if second <= WARM && !during_step(plan, second..second + 1) {
+            let most = most.entry(second).or_default();
+            *most = std::array::from_fn(|unit| most[unit].max(total[unit]));
+        }
+    }
+    let sum = std::array::from_fn(|unit| most.values().map(|total| total[unit]).sum());
+    let bounds = truth(plan, -1..WARM + 1, SUMMARY, &[]).total;
+    if within(sum, &bounds, [0; 3], false).is_err() {
+        let evidence = format!("the windows through {WARM} add up to {sum:?}, truth {bounds:?}");
+        report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
     }
 }

@@ -17,6 +17,7 @@ const EARLIEST_WITHDRAWAL: f64 = 59.0;
 /// Sixty-five, from the end of the second in which the flood ended.
 const LATEST_WITHDRAWAL: f64 = 66.0;
 const RECONCILING: f64 = 10.0;
+const GOES_IN_TIME: &str = "P3: a rule goes after 65 quiet seconds, and an orphan after 10";
 
 /// What one node showed of one target.
 struct View<'a> {
@@ -51,6 +52,12 @@ const UNREACHABLE: [Harm; 3] = [Harm::Down, Harm::Paused, Harm::Cut];
 
 fn is_withdrawing(sighting: &Sighting) -> bool {
     sighting.rule.state.as_deref() == Some("withdrawing")
+}
+
+/// Only an edge that was away can still have a rule whose time is up.
+fn an_edge_is_recovering(record: &Record, poll: &Range<f64>) -> bool {
+    let mut faults = record.faults.iter().filter(|fault| fault.node.starts_with("enforcer"));
+    faults.any(|fault| overlap(&fault.during, &(poll.start - RECONCILING..poll.end)))
 }
 
 pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
@@ -234,12 +241,19 @@ impl Judge<'_> {
                     format!("{} until {last:.2?}", view.of.node),
                 );
             }
+            let withdrawing =
+                view.of.sightings.iter().filter(|s| s.rule.target == target && is_withdrawing(s));
+            let mut polls = withdrawing.flat_map(|sighting| &view.of.polls[sighting.polls.clone()]);
+            if let Some(poll) = polls.find(|poll| poll.start > due && !an_edge_is_recovering(record, poll)) {
+                let text = format!("{} was still withdrawing it at {:.2}", view.of.node, poll.start);
+                self.say(Kind::Late, GOES_IN_TIME, text);
+            }
             let orphaned =
                 view.first_seen().filter(|_| acknowledged.is_none()).map(|first| first + RECONCILING);
             let holding = view.polls(orphaned.unwrap_or(due)..f64::INFINITY, true);
             if let Some(poll) = holding.filter(|poll| !view.recovering(record, poll, &UNREACHABLE)).last() {
                 let text = format!("{} still had it at {:.2}", view.of.node, poll.start);
-                self.say(Kind::Late, "P3: a rule goes after 65 quiet seconds, and an orphan after 10", text);
+                self.say(Kind::Late, GOES_IN_TIME, text);
             }
         }
     }

@@ -92,6 +92,39 @@ fn one_record_counted_twice_is_caught() {
 }
 
 #[test]
+fn a_record_may_land_next_door_in_the_first_seconds_but_not_twice() {
+    let moved = |taken_from_neighbour: u64| {
+        broken_by(|plan, record| {
+            for at in 0..7 {
+                let mut answer = answer(plan, Period::Window(at), at..at + 1);
+                let body = answer.body.as_mut().unwrap();
+                if at < 6 {
+                    body.status = Status::Partial;
+                }
+                match at {
+                    0 => body.total.records += 100,
+                    1 => body.total.records -= taken_from_neighbour,
+                    _ => {}
+                }
+                record.answers.push(answer);
+            }
+        })
+        .contains(&"a record lands in exactly one window")
+    };
+    assert_eq!((moved(100), moved(0)), (false, true));
+}
+
+#[test]
+fn a_rule_that_is_still_withdrawing_past_its_time_with_every_edge_up_is_caught() {
+    let broken = broken_by(|plan, record| {
+        let mut withdrawing = listings(plan, 67..75).remove(0).sightings.remove(0);
+        withdrawing.rule.state = Some("withdrawing".into());
+        record.rules[0].sightings.push(withdrawing);
+    });
+    assert_eq!(broken, ["P3: a rule goes after 65 quiet seconds, and an orphan after 10"]);
+}
+
+#[test]
 fn a_complete_row_that_is_one_byte_low_is_caught() {
     assert_eq!(
         broken_by(|_, record| first(record).rows[0].count.bytes -= 1),
