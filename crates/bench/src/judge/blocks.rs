@@ -95,13 +95,12 @@ impl Judge<'_> {
             self.score.over_wide += 1;
             self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
         }
-        // A filter that was installed ahead of its acknowledgement is meant to go if that does not come.
+        let Some(removed_at) = removed_at else { return };
+        // A filter that is not acknowledged in time is meant to go, but its flood then gets through.
         let acknowledged_at = self.seen.rules.get(rule_id).and_then(|rule| rule.acknowledged_at);
-        let Some(removed_at) =
-            removed_at.as_ref().filter(|at| acknowledged_at.is_some_and(|since| since < **at))
-        else {
-            return;
-        };
+        if acknowledged_at.is_none_or(|since| since >= *removed_at) {
+            return self.wrong.push(format!("the block of {target} lapsed before it was acknowledged"));
+        }
         self.score.withdrawn += 1;
         // A flood keeps its rule only while it is over the limit, which a faint or brief one need not be.
         let holds_until =

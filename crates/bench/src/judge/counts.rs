@@ -102,6 +102,9 @@ pub(super) fn judge(
     if score.windows > 0 && score.complete_windows == 0 && world.scenario().routers.loss_share == 0.0 {
         wrong.push("no window was complete".to_owned());
     }
+    if score.windows == 0 && world.scenario().longest_flow() > 0 {
+        wrong.push("the run is too short for any window to outlast its longest flow".to_owned());
+    }
     if seen.fault.is_none() {
         let unexcused =
             seen.unanswered.iter().filter(|(at, _)| !outages.iter().any(|outage| outage.touches(*at)));

@@ -136,7 +136,15 @@ fn a_filter_that_lapses_unacknowledged_is_a_missed_flood_and_no_withdrawal() {
         first_rule(seen).acknowledged_at = None;
         seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
     });
-    assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.len()), (1, 0, 1));
+    assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.len()), (1, 0, 2));
+}
+
+#[test]
+fn a_filter_that_lapses_fails_even_if_its_rule_is_acknowledged_later() {
+    assert_caught("lapsed", |seen, _| {
+        first_rule(seen).acknowledged_at = Some(START.plus_ms(30_000));
+        seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
+    });
 }
 
 #[test]
