@@ -230,7 +230,8 @@ fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
 fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_lateness() {
     use rand::prelude::*;
     let (mut over_in_all, mut under_in_all) = (0, 0);
-    for seed in 0..60 {
+    // With six bursts nearly every host is over its limit, and with three many are not.
+    for (seed, bursts) in (0..60).flat_map(|seed| [(seed, 3), (seed, 6)]) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let wide = [100, 100_000, 1_000_000];
         let mut shard =
@@ -238,7 +239,7 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
         let late_ms = *[0, 60, 900, 2500].choose(rng).unwrap();
         shard.lag_ms += late_ms;
         let all = [hosts("10.1.2.0/28"), hosts("10.1.9.9/32"), hosts("2001:db8::/124")].concat();
-        for host in all.iter().flat_map(|host| [*host; 3]) {
+        for host in all.iter().flat_map(|host| std::iter::repeat_n(*host, bursts)) {
             let (from, length) = (rng.random_range(0..5000), rng.random_range(50..1500));
             let per_second = rng.random_range(20..90) * 1000 / length.min(1000);
             shard.send_late(&[host], Udp, per_second, from..from + length, rng.random_range(0..=late_ms));
@@ -249,7 +250,11 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
             let own = shard.samples.iter().filter(|(_, sample)| sample.dst == host);
             own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
             let over = slices.windows(20).any(|span| span.iter().sum::<u32>() > 100);
-            assert_eq!(blocked.contains(&IpNet::from(host).to_string()), over, "seed {seed}, {host}");
+            assert_eq!(
+                blocked.contains(&IpNet::from(host).to_string()),
+                over,
+                "seed {seed}, {bursts} bursts, {host}"
+            );
             *if over { &mut over_in_all } else { &mut under_in_all } += 1;
         }
     }

@@ -185,6 +185,18 @@ fn a_flood_that_outlasts_a_pause_is_blocked_and_its_alert_ends() {
 }
 
 #[test]
+fn a_flood_that_goes_on_is_blocked_within_a_second_of_even_the_shortest_pause_ending() {
+    let mut rig = Rig::new();
+    rig.apply(Command::Pause(true)).unwrap();
+    (0..2).for_each(|_| rig.flood(VICTIM, Class::Udp));
+    assert!(rig.targets().is_empty());
+    rig.apply(Command::Pause(false)).unwrap();
+    rig.pass(1, &Second::seen(&[(Class::Udp, 2000)]));
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!((rig.rule(VICTIM).filter.classes, rig.unblocked(VICTIM)), (Protocol::Udp.classes(), None));
+}
+
+#[test]
 fn events_are_numbered_and_kept_until_delivered_and_history_keeps_the_evidence() {
     let mut rig = Rig::flooded();
     rig.pass(5, &Second::seen(&[(Class::Ntp, 2000)]));
