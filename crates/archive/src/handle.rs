@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Member, NodeName, Plan};
-use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
+use floodwall_node::{Clock, Disk, Frame, Monitor, Net};
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
 use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
-use crate::store::{self, Contents, Store};
+use crate::store::{self, Store};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The least time between two attempts to open the database.
@@ -211,27 +211,6 @@ fn health(view: &View) -> Health {
     }
 }
 
-async fn load(disk: &Disk) -> Result<(Store, Contents), DiskError> {
-    let database = disk.open(store::NAME, store::FORMAT).await?;
-    let opened = disk.offload(move || Store::open(database)).await;
-    opened.map_err(|source| DiskError::Database { name: store::NAME.to_owned(), source })
-}
-
-/// A file that is damaged as a whole is as good as a lost one: it is set aside, and repair fills a new one.
-async fn open(disk: &Disk) -> Result<(Store, Contents), DiskError> {
-    match load(disk).await {
-        Err(error) if error.is_damage() => {
-            tracing::error!(
-                ?error,
-                "the saved minutes are damaged; setting them aside and fetching them anew"
-            );
-            disk.set_aside(store::NAME).await?;
-            load(disk).await
-        }
-        loaded => loaded,
-    }
-}
-
 async fn keep(
     mut keeper: Keeper,
     around: Surroundings,
@@ -253,7 +232,7 @@ async fn keep(
     loop {
         if keeper.needs_store() && clock.instant() >= next_open {
             next_open = clock.instant() + REOPEN;
-            match open(&disk).await {
+            match disk.load(store::NAME, store::FORMAT, Store::open).await {
                 Ok((store, contents)) => keeper.handle_opened(store, contents),
                 Err(error) => {
                     keeper.handle_failure(

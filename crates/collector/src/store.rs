@@ -36,18 +36,11 @@ impl Store {
 
     /// Opens and reads it. A damaged file, as a copy from a running node can be, counts as a wiped one.
     pub(crate) async fn load(disk: &Disk) -> Result<(Self, Saved), DiskError> {
-        let load = || async {
-            let store = Self::open(disk).await?;
-            disk.offload(move || store.read().map(|saved| (store, saved))).await.map_err(failed)
+        let read = |database| {
+            let store = Self(database);
+            store.read().map(|saved| (store, saved))
         };
-        match load().await {
-            Err(error) if error.is_damage() => {
-                tracing::error!(?error, "the collector's database is damaged; setting it aside");
-                disk.set_aside(NAME).await?;
-                load().await
-            }
-            loaded => loaded,
-        }
+        disk.load(NAME, FORMAT, read).await
     }
 
     pub(crate) async fn save(

@@ -55,15 +55,9 @@ pub(crate) struct Writer {
 
 impl Store {
     pub(crate) async fn open(disk: Disk) -> Result<(Self, Writer), DiskError> {
-        let (database, contents) = match load(&disk).await {
-            Err(error) if error.is_damage() => {
-                // As safe as any other lost disk: the member rejoins before it votes.
-                tracing::error!(?error, "the Raft log is damaged; setting it aside and starting empty");
-                disk.set_aside(database::NAME).await?;
-                load(&disk).await?
-            }
-            loaded => loaded?,
-        };
+        // Losing a damaged log is as safe as losing any disk: the member rejoins before it votes.
+        let read = |database: Arc<Database>| database::read(&database).map(|contents| (database, contents));
+        let (database, contents) = disk.load(database::NAME, database::FORMAT, read).await?;
         let (sender, writes) = mpsc::unbounded_channel();
         let store = Self { contents: Arc::new(Mutex::new(contents)), writes: sender };
         Ok((store, Writer { disk, database: Some(database), writes }))
@@ -146,11 +140,6 @@ impl Writer {
         self.database = Some(written.await.map_err(failed)?);
         Ok(())
     }
-}
-
-async fn load(disk: &Disk) -> Result<(Arc<Database>, Contents), DiskError> {
-    let database = disk.open(database::NAME, database::FORMAT).await?;
-    disk.offload(move || database::read(&database).map(|contents| (database, contents))).await.map_err(failed)
 }
 
 fn failed(source: redb::Error) -> DiskError {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_model::{Instant, Role, Time};
-use floodwall_node::{Env, Input, Offloaded, RuleSet, Uplink};
+use floodwall_node::{DiskError, Env, Input, Offloaded, RuleSet, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
 use serde_json::json;
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::edge::Keeper;
 use crate::installed::Installed;
 use crate::metrics::Metrics;
-use crate::store::{Saved, Store, StoreError};
+use crate::store::{Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
 use crate::{Handle, Settings};
 
@@ -30,7 +30,7 @@ const SAVE_GAP: Duration = Duration::from_secs(1);
 pub async fn start(
     env: Env,
     settings: Settings,
-) -> Result<(Handle, impl Future<Output = Infallible>), StoreError> {
+) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
     let (store, saved) = Store::open(&env.disk).await?;
     let mut installed = Installed::default();
     let saved = saved.map(|saved| {
@@ -87,7 +87,7 @@ struct Driver {
     handle: Handle,
     orders: watch::Sender<Option<Order>>,
     store: Store,
-    saving: Option<Offloaded<Result<(), StoreError>>>,
+    saving: Option<Offloaded<Result<(), DiskError>>>,
     saved_version: Option<u64>,
     save_at: Option<Instant>,
     saved_at: Instant,
@@ -195,11 +195,11 @@ impl Driver {
         (self.saved_version, self.save_at, self.saved_at) = (Some(set.version), None, instant);
     }
 
-    fn handle_saved(&mut self, result: Result<(), StoreError>) {
+    fn handle_saved(&mut self, result: Result<(), DiskError>) {
         self.saving = None;
         if let Err(error) = result {
             if self.handle.metrics.save_failures.inc().is_multiple_of(60) {
-                tracing::error!(%error, "the rule set is installed, but would not survive a restart");
+                tracing::error!(?error, "the rule set is installed, but would not survive a restart");
             }
             self.saved_version = None;
         }

@@ -15,4 +15,3 @@ mod wanted;
 pub use driver::start;
 pub use edge::Settings;
 pub use handle::{Handle, InstalledFilter};
-pub use store::StoreError;

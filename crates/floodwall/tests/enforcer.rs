@@ -36,3 +36,20 @@ fn an_edge_lists_its_filter_and_its_drops_reach_the_rule_while_bad_reports_count
         (401, 401)
     );
 }
+
+#[test]
+fn an_enforcer_sets_damaged_databases_aside_and_gets_its_filters_back() {
+    let mut cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    let (folder, junk) = (cluster.node("enforcer-0").data_dir.clone(), vec![0x55; 1 << 16]);
+    cluster.kill("enforcer-0");
+    for name in ["rules", "plans"] {
+        std::fs::write(folder.join(format!("{name}.redb")), &junk).unwrap();
+    }
+
+    cluster.restart("enforcer-0");
+    eventually("the filter", || cluster.get("enforcer-0", "/api/v1/filters").1["filters"].get(0).cloned());
+    for name in ["rules", "plans"] {
+        assert!(std::fs::read(folder.join(format!("{name}.damaged"))).unwrap() == junk, "{name}");
+    }
+}

@@ -1,7 +1,7 @@
 //! A node's databases, and the place where blocking work runs.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use redb::{Builder, Database, DatabaseError, ReadableDatabase, TableDefinition, TableError};
@@ -37,7 +37,7 @@ pub enum DiskError {
 
 impl DiskError {
     /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
-    pub fn is_damage(&self) -> bool {
+    fn is_damage(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};
         match self {
             Self::Database { source: redb::Error::Corrupted(_), .. } => true,
@@ -61,21 +61,34 @@ impl Disk {
     /// Opens the database `name`. A new one is stamped with `format`, and one with another stamp is refused.
     pub async fn open(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
         let (storage, name) = (self.0.clone(), name.to_owned());
-        self.offload(move || match open_stamped(&*storage, &name, format) {
-            Ok((database, found)) if found == format => Ok(Arc::new(database)),
-            Ok((_, found)) => Err(DiskError::Format { name, found, expected: format }),
-            Err(source) => Err(DiskError::Database { name, source }),
-        })
-        .await
+        self.offload(move || open(&*storage, &name, format)).await
     }
 
-    /// Keeps a closed database as `NAME.damaged`, in place of any earlier one. The next `open` starts empty.
-    pub async fn set_aside(&self, name: &str) -> Result<(), DiskError> {
-        let (storage, name) = (self.0.clone(), name.to_owned());
-        self.offload(move || {
-            storage.set_aside(&name).map_err(|error| DiskError::Database { name, source: error.into() })
-        })
-        .await
+    /// Opens a database and reads it. A damaged one counts as lost: it is kept as `NAME.damaged`, in place of
+    /// any earlier one, and an empty one is read instead.
+    pub async fn load<T: Send + 'static>(
+        &self,
+        name: &str,
+        format: u32,
+        read: impl Fn(Arc<Database>) -> Result<T, redb::Error> + Copy + Send + Sync + 'static,
+    ) -> Result<T, DiskError> {
+        let load = || async {
+            let database = self.open(name, format).await?;
+            self.offload(move || read(database)).await.map_err(|source| failed(name, source))
+        };
+        match load().await {
+            Err(error) if error.is_damage() => {
+                tracing::error!(
+                    ?error,
+                    "the {name} database is damaged; setting it aside and starting empty"
+                );
+                let (storage, owned) = (self.0.clone(), name.to_owned());
+                let set_aside = self.offload(move || storage.set_aside(&owned)).await;
+                set_aside.map_err(|error| failed(name, error.into()))?;
+                load().await
+            }
+            loaded => loaded,
+        }
     }
 
     /// Starts blocking or long work away from the node's event loop. It runs to its end whether or not the
@@ -88,6 +101,58 @@ impl Disk {
         let (sender, receiver) = oneshot::channel();
         self.0.run(Box::new(move || drop(sender.send(work()))));
         Offloaded(Some(receiver))
+    }
+}
+
+/// A database that its node can run without, and so goes on writing to whatever became of earlier writes.
+pub struct Shelf {
+    disk: Disk,
+    name: &'static str,
+    format: u32,
+    /// `None` after a failure, since redb then refuses every write until it is opened again.
+    database: Arc<Mutex<Option<Arc<Database>>>>,
+}
+
+impl Shelf {
+    pub fn new(disk: Disk, name: &'static str, format: u32) -> Self {
+        Self { disk, name, format, database: Arc::default() }
+    }
+
+    /// As [`Disk::load`]. It is called once, before any write.
+    pub async fn load<T: Send + 'static>(
+        &self,
+        read: fn(&Database) -> Result<T, redb::Error>,
+    ) -> Result<T, DiskError> {
+        let read = move |database: Arc<Database>| read(&database).map(|value| (database, value));
+        let (database, value) = self.disk.load(self.name, self.format, read).await?;
+        *self.database.lock().unwrap() = Some(database);
+        Ok(value)
+    }
+
+    pub fn write(
+        &self,
+        write: impl FnOnce(&Database) -> Result<(), redb::Error> + Send + 'static,
+    ) -> Offloaded<Result<(), DiskError>> {
+        let (storage, name, format, held) =
+            (self.disk.0.clone(), self.name, self.format, self.database.clone());
+        self.disk.offload(move || {
+            let mut held = held.lock().unwrap();
+            let database = held.take().map_or_else(|| open(&*storage, name, format), Ok)?;
+            write(&database).map_err(|source| failed(name, source))?;
+            *held = Some(database);
+            Ok(())
+        })
+    }
+}
+
+fn failed(name: &str, source: redb::Error) -> DiskError {
+    DiskError::Database { name: name.to_owned(), source }
+}
+
+fn open(storage: &dyn Storage, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+    match open_stamped(storage, name, format).map_err(|source| failed(name, source))? {
+        (database, found) if found == format => Ok(Arc::new(database)),
+        (_, found) => Err(DiskError::Format { name: name.to_owned(), found, expected: format }),
     }
 }
 

@@ -75,6 +75,32 @@ async fn a_full_disk_does_not_stop_a_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_disk_that_was_full_saves_the_rules_and_the_plan_once_there_is_room() {
+    for is_full_from_the_start in [false, true] {
+        let mut rig = holding(1, &[]).await;
+        if is_full_from_the_start {
+            rig.restart(|world| {
+                world.restore_disk(ENFORCER, DiskImage::default());
+                world.set_disk_full(ENFORCER, true);
+            })
+            .await;
+        }
+        rig.world.set_disk_full(ENFORCER, true);
+        rig.replan(|policy| policy.widest_v4 = 32);
+        rig.install(2, &[filter(A, &[])]).await;
+        wait_ms(3000).await;
+
+        rig.world.set_disk_full(ENFORCER, false);
+        rig.replan(|policy| policy.widest_v4 = 24);
+        rig.install(3, &[filter(A, &[]), filter("10.0.2.0/24", &[])]).await;
+        wait_ms(3000).await;
+        rig.restart(|world| CONTROLLERS.iter().for_each(|name| world.crash(name))).await;
+        wait_ms(10_000).await;
+        assert_eq!(rig.targets(), [A, "10.0.2.0/24"], "full from the start: {is_full_from_the_start}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
     let mut rig = holding(1, &[]).await;
     rig.replan(|policy| (policy.never_block, policy.widest_v4) = (vec![net(A)], 24));
@@ -150,4 +176,15 @@ async fn a_provisional_filter_is_not_lifted_for_a_slow_commit_or_one_that_waits_
         wait_ms(2000).await;
         assert_eq!((ahead.len(), rig.handle.filters()), (1, ahead), "paused for {pause_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_comes_just_after_its_provisional_filter_lapsed_puts_it_back_at_once() {
+    let rig = holding(1, &[]).await;
+    rig.push(1, 0, filter(A, &[]));
+    wait_ms(9300).await;
+    assert!(rig.targets().is_empty());
+    rig.commit(2, &[filter(A, &[])]);
+    wait_ms(50).await;
+    assert_eq!(rig.targets(), [A]);
 }

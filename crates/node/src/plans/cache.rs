@@ -10,35 +10,25 @@ use floodwall_wire::link::PlanDigest;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Disk;
+use crate::{Disk, Shelf};
 
 /// Values are plans as they travel, so this rises with any change to [`Plan`].
 const FORMAT: u32 = 2;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 
-pub(super) struct Cache {
-    disk: Disk,
-    database: Option<Arc<Database>>,
-}
+pub(super) struct Cache(Shelf);
 
 impl Cache {
     /// Opens the cache and reads it.
     pub(super) async fn open(disk: Disk) -> (Self, Vec<(PlanDigest, Arc<Plan>)>) {
-        let database = disk.open("plans", FORMAT).await.inspect_err(|error| warn(error)).ok();
-        let mut plans = Vec::new();
-        if let Some(database) = database.clone() {
-            plans =
-                disk.offload(move || read(&database)).await.inspect_err(|error| warn(error)).unwrap_or(plans);
-        }
-        (Self { disk, database }, plans)
+        let shelf = Shelf::new(disk, "plans", FORMAT);
+        let plans = shelf.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
+        (Self(shelf), plans)
     }
 
     /// Adds a plan in the background, and removes those that are not among `keep`.
     pub(super) fn save(&self, digest: PlanDigest, plan: Bytes, keep: Vec<PlanDigest>) {
-        if let Some(database) = self.database.clone() {
-            self.disk
-                .offload(move || write(&database, digest, &plan, &keep).inspect_err(|error| warn(error)));
-        }
+        self.0.write(move |database| write(database, digest, &plan, &keep).inspect_err(|error| warn(error)));
     }
 }
 
