@@ -15,6 +15,11 @@ a ban before its unban. Nothing here was a question of speed, so the options wer
 The test for it kills the leader with one hook answering, one failing and one mute. It checks that the healthy
 hook is not taken back to the first event, and that the failing one later gets the same events in the same order.
 
+One run with the packaged program: 300 floods starting over 8 s, an HTTPS receiver on loopback, a second hook
+refusing connections, and the leader killed half way, on a machine at a load of 100. All 300 were blocked. The
+receiver had 310 calls for 300 events, with no gap and first arrivals in order. The median event came 55 ms after
+its decision and the slowest, across the failover, 1,617 ms.
+
 **A read before each call.** The position alone allows a wrong final state: a leader is paused with a ban to
 send, its successor delivers the ban and the unban, and the old leader wakes and bans again. So each call is
 preceded by a read that needs a majority. That costs a round trip for each event. It narrows the gap to a pause
