@@ -269,3 +269,30 @@ fn flows_that_leave_out_of_order_are_not_taken_for_a_step() {
         assert!(held * 50 < rig.counted.len(), "{held} records were held, with disorder {disorder}");
     }
 }
+
+#[test]
+fn a_router_that_sends_in_rare_bursts_is_placed_within_the_precision_that_its_health_states() {
+    for (period, lag) in [(500, 0), (500, 300), (1000, 300), (1000, 700), (730, 300), (2000, 300)] {
+        for phase in (0..1000).step_by(190) {
+            let mut rig = Rig::with(Format::Ipfix, |router| {
+                (router.period, router.lag, router.wall) = (period, lag, router.wall + phase);
+            });
+            // The first datagram comes within a period, and the warm-up ends five seconds later.
+            rig.run_to(period + 5_500);
+            for now in (period + 5_600..40_000).step_by(100) {
+                let (before, placed) = (rig.health(), rig.counted.len());
+                let after = rig.run_to(now).health();
+                let stated = before.clock_precision_ms.max(after.clock_precision_ms);
+                let warned =
+                    before.warnings.iter().chain(&after.warnings).any(|text| text.contains("coarse"));
+                for counted in &rig.counted[placed..] {
+                    let error = (counted.end - rig.truth[counted.number]).abs();
+                    assert!(
+                        error <= 50 || (warned && error <= stated + 20),
+                        "period {period}, lag {lag}, phase {phase}, at {now}: {error} ms off, {stated} stated"
+                    );
+                }
+            }
+        }
+    }
+}
