@@ -51,7 +51,7 @@ pub(crate) struct Readings {
     /// Windows that end before this lack deltas that went to the replica's previous life.
     whole_from: Instant,
     read: BTreeMap<Epoch, Read>,
-    /// Open seconds that were read while a target's late traffic was unknown, now that it is known.
+    /// Open seconds that were read while a target's late traffic was unknown, or far more than it is now.
     second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
 }
 
@@ -154,9 +154,8 @@ impl Readings {
                         watch.raise_peaks(&live.reading(*target, earlier).collectors);
                     }
                 }
-                let late_was_unknown = watch.late().is_none();
                 readings.push(read(*target, watch, (epoch, window), live, sources));
-                if late_was_unknown && watch.late().is_some() {
+                if watch.take_late_has_fallen() {
                     let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
                     for (epoch, _) in open {
                         self.second_looks.entry(*epoch).or_default().insert(*target);

@@ -33,6 +33,8 @@ pub(crate) struct Watch {
     first_readings: BTreeMap<Epoch, Volume>,
     /// For the last few settled seconds, how much arrived after the first reading.
     late: VecDeque<Volume>,
+    /// The highest estimate of late traffic that open seconds have been read with. `None` for unknown.
+    late_told: Option<Volume>,
     details: BTreeMap<Epoch, Detail>,
     /// How many more times to ask the siblings for their shares.
     pub(crate) asks_left: u8,
@@ -92,6 +94,7 @@ impl Watch {
             shares: BTreeMap::new(),
             first_readings: BTreeMap::new(),
             late: VecDeque::new(),
+            late_told: None,
             details: BTreeMap::new(),
             asks_left: if witnessed { 0 } else { ASKS },
             first_read: None,
@@ -167,6 +170,16 @@ impl Watch {
     /// How much more an open second may yet receive. `None` until one second under the rule has settled.
     pub(crate) fn late(&self) -> Option<Volume> {
         self.late.iter().copied().reduce(max)
+    }
+
+    /// Whether the estimate of late traffic has become known, or has halved, since this last said so. The open
+    /// seconds then deserve another reading.
+    pub(crate) fn take_late_has_fallen(&mut self) -> bool {
+        let Some(late) = self.late() else { return false };
+        let fallen =
+            self.late_told.is_none_or(|told| late.packets < told.packets / 2 || late.bytes < told.bytes / 2);
+        self.late_told = Some(self.late_told.filter(|_| !fallen).map_or(late, |told| max(told, late)));
+        fallen
     }
 
     /// What a missing collector, or a gap at one, could have carried. `None` if this replica cannot tell.

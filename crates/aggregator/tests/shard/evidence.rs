@@ -132,6 +132,24 @@ async fn a_flood_that_comes_late_is_allowed_for_in_open_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn open_seconds_lose_their_allowance_once_a_flood_of_long_records_is_seen_to_have_ended() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 36;
+    shard.block_victim();
+    for _ in 0..100 {
+        let at = shard.world.now().plus_ms(-35_000);
+        shard.collectors[0].add(victim().addr(), at, FLOOD);
+        shard.run(1.0).await;
+    }
+    assert_eq!(shard.allowance(4), Some(FLOOD));
+    // The flood ended 35 s before its last record, so this is 55 s after it.
+    shard.run(20.0).await;
+    for seconds_ago in 4..54 {
+        assert_eq!(shard.allowance(seconds_ago), Some(0), "{seconds_ago} s ago");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn seconds_lived_twice_after_a_step_back_are_no_flood_and_a_real_one_is_still_proved() {
     for step_ms in [300, 5000, 3_600_000] {
         let mut shard = Shard::start().await;
