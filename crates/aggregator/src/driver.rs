@@ -11,12 +11,13 @@ use floodwall_wire::replica::Exchange;
 use rand::Rng;
 use serde::Serialize;
 
+use crate::drafts::Drafts;
 use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when no delta arrives.
 const DETECT: Duration = Duration::from_millis(25);
-/// Every so many of those, the slower work is done too.
-const DETECTS_PER_TICK: u32 = 4;
+/// How often the slower work is done.
+const TICK: Duration = Duration::from_millis(100);
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
 const DRAIN: Duration = Duration::from_millis(5);
 
@@ -24,6 +25,7 @@ const DRAIN: Duration = Duration::from_millis(5);
 #[derive(Serialize)]
 struct Health {
     caught_up: bool,
+    behind: bool,
     siblings: i64,
     silent_collectors: i64,
     archive: floodwall_archive::Health,
@@ -33,6 +35,7 @@ struct Driver {
     uplink: Uplink,
     replica: Replica,
     archive: Archive,
+    drafts: Drafts,
     metrics: Metrics,
 }
 
@@ -57,7 +60,7 @@ pub async fn run(env: Env) {
         monitor: env.monitor.clone(),
     };
     let (archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
-    let mut driver = Driver { uplink, replica, archive, metrics };
+    let mut driver = Driver { uplink, replica, archive, drafts: Drafts::default(), metrics };
     if let Some(rules) = driver.uplink.rules().cloned() {
         driver.handle_rules(&rules);
     }
@@ -71,29 +74,39 @@ impl Driver {
 
     async fn run(&mut self) {
         let mut ticker = self.uplink.env.clock.ticker(DETECT);
-        let mut until_tick = 0;
+        let mut next_tick = self.now().instant;
         loop {
-            let timer = tokio::select! {
+            let unfinished = self.replica.has_stale() || self.drafts.is_gathering();
+            // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
+            let spare = tokio::select! {
                 biased;
-                _ = ticker.tick() => true,
+                _ = ticker.tick() => false,
                 input = self.uplink.next() => {
                     self.handle(input);
                     false
                 }
+                () = tokio::task::yield_now(), if unfinished => true,
             };
-            let deadline = self.now().instant + DRAIN;
-            while self.uplink.env.clock.instant() < deadline
-                && let Some(input) = self.uplink.try_next()
-            {
-                self.handle(input);
-            }
+            self.drain(spare);
             self.replica.detect(self.now());
             self.flush();
-            if timer {
-                if until_tick == 0 {
-                    self.tick();
-                }
-                until_tick = (until_tick + 1) % DETECTS_PER_TICK;
+            let now = self.now();
+            self.drafts.step(&mut self.replica, &self.archive, now);
+            if now.instant + DETECT / 2 >= next_tick {
+                self.tick();
+                next_tick = now.instant + TICK;
+            }
+        }
+    }
+
+    /// Handles what waits in the inbox and then, with time to `spare`, stale deltas.
+    fn drain(&mut self, spare: bool) {
+        let deadline = self.now().instant + DRAIN;
+        while self.uplink.env.clock.instant() < deadline {
+            match self.uplink.try_next() {
+                Some(input) => self.handle(input),
+                None if spare && self.replica.has_stale() => self.replica.merge_stale(self.now()),
+                None => break,
             }
         }
     }
@@ -104,6 +117,7 @@ impl Driver {
         self.archive.set_unsettled(self.replica.unsettled_minutes());
         let health = Health {
             caught_up: self.replica.is_caught_up(),
+            behind: self.replica.is_behind(self.now()),
             siblings: self.metrics.siblings.get(),
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
@@ -147,7 +161,7 @@ impl Driver {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::Window(epoch) => respond(self.replica.window(epoch, now)),
-            Request::Minute(start) => self.archive.minute(start, || self.replica.draft(start, now), respond),
+            Request::Minute(start) => self.drafts.handle_request(start, Box::new(respond)),
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
             Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
         }

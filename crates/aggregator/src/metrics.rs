@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::Gauge;
 pub struct Metrics {
     pub deltas: Counter,
     pub duplicate_deltas: Counter,
+    pub shed_deltas: Counter,
     pub delta_bytes: Counter,
     pub entries: Counter,
     pub records: Counter,
@@ -29,6 +30,7 @@ impl Metrics {
         let counters = [
             ("deltas", "Deltas merged", &self.deltas),
             ("duplicate_deltas", "Deltas that had been merged before", &self.duplicate_deltas),
+            ("shed_deltas", "Stale deltas left unacknowledged for want of time", &self.shed_deltas),
             ("delta_bytes", "Bytes of sketch entries merged", &self.delta_bytes),
             ("entries", "Sketch entries merged", &self.entries),
             ("records", "Flow records that the merged deltas stand for", &self.records),

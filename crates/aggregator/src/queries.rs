@@ -78,25 +78,27 @@ impl Replica {
         })
     }
 
-    /// What this replica has of a minute so far. `None` if it has no window of it, or is catching up.
-    pub fn draft(&mut self, start: Epoch, now: Now) -> Option<Draft> {
-        if start != minute_of(start) || start > now.time.epoch() || !self.is_caught_up() {
-            return None;
-        }
-        let mut draft =
-            Draft { start, open: !self.has_settled(start, now), seconds: Vec::new(), absent: None };
-        for epoch in start..start + 60 {
-            match self.part(epoch) {
-                Some(part) => draft.seconds.push(part),
-                None if epoch >= now.time.epoch() || self.shard >= self.plans.at(epoch).shards => {}
-                None => {
-                    let reason = "no replica holds some of its seconds".to_owned();
-                    draft.absent =
-                        Some(Missing { kind: MissingKind::Shard, name: self.shard.to_string(), reason });
-                }
+    /// Whether this replica can answer for a minute from its windows.
+    pub(crate) fn holds_minute(&self, start: Epoch, now: Now) -> bool {
+        start <= now.time.epoch()
+            && self.is_caught_up()
+            && self.windows.ledgers.range(start..start + 60).next().is_some()
+    }
+
+    pub(crate) fn begin_draft(&self, start: Epoch, now: Now) -> Draft {
+        Draft { start, open: !self.has_settled(start, now), seconds: Vec::new(), absent: None }
+    }
+
+    pub(crate) fn extend_draft(&mut self, draft: &mut Draft, epoch: Epoch, now: Now) {
+        match self.part(epoch) {
+            Some(part) => draft.seconds.push(part),
+            None if epoch >= now.time.epoch() || self.shard >= self.plans.at(epoch).shards => {}
+            None => {
+                let reason = "no replica holds some of its seconds".to_owned();
+                draft.absent =
+                    Some(Missing { kind: MissingKind::Shard, name: self.shard.to_string(), reason });
             }
         }
-        (!draft.seconds.is_empty()).then_some(draft)
     }
 
     fn has_settled(&self, start: Epoch, now: Now) -> bool {
@@ -116,6 +118,7 @@ impl Replica {
     }
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
+    /// A call summarises one window at most: after a resend, all sixty may need it.
     pub(crate) fn draft_minutes(&mut self, now: Now) {
         for start in self.minutes_held().collect::<Vec<_>>() {
             let version =
@@ -124,13 +127,26 @@ impl Replica {
                 .drafted
                 .get(&start)
                 .is_none_or(|(was, at)| *was != version && now.instant - *at >= REDRAFT);
-            if due
-                && self.has_settled(start, now)
-                && let Some(draft) = self.draft(start, now)
-            {
-                self.drafted.insert(start, (version, now.instant));
-                self.outputs.push_back(Output::Minute(draft));
+            if !due || !self.is_caught_up() || now.time < Time::start_of(start + 60) {
+                continue;
             }
+            let settled = self.has_settled(start, now);
+            let done =
+                self.windows.ledgers.range(start..start + 60).filter(|(_, window)| !window.is_pending());
+            let unsummarised: Vec<_> =
+                done.map(|(epoch, _)| *epoch).filter(|epoch| !self.windows.has_summary(*epoch)).collect();
+            if unsummarised.len() > 1 && (settled || !self.is_behind(now)) {
+                self.windows.summary(unsummarised[0]);
+                return;
+            }
+            if !settled {
+                continue;
+            }
+            let mut draft = self.begin_draft(start, now);
+            (start..start + 60).for_each(|epoch| self.extend_draft(&mut draft, epoch, now));
+            self.drafted.insert(start, (version, now.instant));
+            self.outputs.push_back(Output::Minute(draft));
+            return;
         }
     }
 }

@@ -14,6 +14,7 @@ use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 use ipnet::IpNet;
 
+use crate::backlog::{Backlog, is_stale};
 use crate::crossings::Unanswered;
 use crate::dual::{Arbiter, Delivery, Ruling};
 use crate::readings::{Readings, Sources};
@@ -58,7 +59,8 @@ pub enum Output {
 /// One replica of one shard.
 ///
 /// Call the `handle_*` methods as things arrive, [`Self::detect`] after each batch of deltas and every 25 ms,
-/// and [`Self::handle_tick`] every 100 ms. Drain [`Self::poll_output`] after any of them.
+/// and [`Self::handle_tick`] every 100 ms. Drain [`Self::poll_output`] after any of them. Call
+/// [`Self::merge_stale`] when nothing else waits.
 pub struct Replica {
     me: NodeName,
     pub(crate) shard: ShardId,
@@ -74,6 +76,7 @@ pub struct Replica {
     readings: Readings,
     unanswered: Unanswered,
     arbiter: Arbiter,
+    backlog: Backlog,
     replay: VecDeque<(Instant, CollectorId, Delta)>,
     /// The newest second in which a collector is known to have been reading.
     pub(crate) heard_epoch: Option<Epoch>,
@@ -104,6 +107,7 @@ impl Replica {
             readings: Readings::new(now.instant),
             unanswered: Unanswered::default(),
             arbiter: Arbiter::default(),
+            backlog: Backlog::default(),
             replay: VecDeque::new(),
             heard_epoch: None,
             drafted: BTreeMap::new(),
@@ -164,7 +168,33 @@ impl Replica {
         self.shard == plan.customers.covering(target).map_or(0, |id| plan.shard_of(plan.customers.row(id)))
     }
 
-    pub fn handle_delta(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
+    /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
+    pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
+        if is_stale(&delta, now) {
+            self.backlog.push(from.clone(), delta, now.instant);
+        } else {
+            self.merge(from, delta, now);
+        }
+        self.metrics.shed_deltas.inc_by(self.backlog.shed(now.instant));
+    }
+
+    pub fn has_stale(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// Merges the stale delta that has waited longest.
+    pub fn merge_stale(&mut self, now: Now) {
+        if let Some((from, delta)) = self.backlog.pop() {
+            self.merge(&from, delta, now);
+        }
+    }
+
+    /// Whether it gets less processor time than its deltas need.
+    pub fn is_behind(&self, now: Now) -> bool {
+        self.backlog.is_behind(now.instant)
+    }
+
+    fn merge(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
         let collector = self.streams.id(from);
         if !self.streams.admit(collector, &delta, now) {
             self.metrics.duplicate_deltas.inc();
@@ -313,6 +343,10 @@ impl Replica {
     }
 
     fn fetch(&mut self, now: Now) {
+        // Overloaded replicas would spend what time they have on copying each other's partial windows.
+        if self.is_caught_up() && self.is_behind(now) {
+            return;
+        }
         for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
         }
@@ -412,9 +446,9 @@ impl Replica {
     }
 
     fn beat(&mut self, now: Now) {
-        self.outputs.extend(
-            self.streams.take_acks(self.arbiter.shared()).map(|(collector, ack)| Output::Ack(collector, ack)),
-        );
+        let behind = self.is_behind(now);
+        let acks = self.streams.take_acks(self.arbiter.shared(), behind);
+        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();

@@ -18,9 +18,12 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 /// How long a hole in a stream is expected to be filled by a resend.
 const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
-const MAX_RANGES: usize = 256;
+/// Overload opens up to ten holes a second.
+const MAX_RANGES: usize = 1024;
 /// A collector whose time falls by more than this from one delta to the next has stepped back.
 const STEP_MS: i64 = 30;
+/// A collector that has seen no nearer to the present than this has a slow exporter.
+const SLOW_EXPORT_MS: i64 = 1500;
 
 /// This process's short name for a collector.
 pub(crate) type CollectorId = u16;
@@ -171,6 +174,15 @@ impl Streams {
         self.live(id, now).map(|stream| stream.seen_through).max()
     }
 
+    /// Whether a collector has read well past a window, and has exporters too slow to have reported on it.
+    pub(crate) fn waits_for_exporters(&self, id: CollectorId, epoch: Epoch, now: Instant) -> bool {
+        self.live(id, now).any(|stream| {
+            stream.first_window <= epoch
+                && stream.read_at.epoch() > epoch + 1
+                && stream.read_at.ms_since(stream.seen_through) > SLOW_EXPORT_MS
+        })
+    }
+
     pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {
         match self.live(id, now).min_by_key(|stream| stream.first_window) {
             None => Unclosed::Silent,
@@ -187,6 +199,7 @@ impl Streams {
     pub(crate) fn take_acks(
         &mut self,
         mut shared: BTreeMap<CollectorId, Vec<Source>>,
+        behind: bool,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
             let shared = shared.remove(&id).unwrap_or_default();
@@ -194,7 +207,12 @@ impl Streams {
                 stream.ack_due = false;
                 (
                     name.clone(),
-                    Ack { incarnation: *incarnation, merged: stream.merged.clone(), shared: shared.clone() },
+                    Ack {
+                        incarnation: *incarnation,
+                        merged: stream.merged.clone(),
+                        shared: shared.clone(),
+                        behind,
+                    },
                 )
             })
         })

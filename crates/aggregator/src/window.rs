@@ -195,10 +195,18 @@ impl Window {
             lacks.push(Lack::Alone);
         }
         let overdue = around.attentive && around.now - self.ends_at >= GRACE;
+        // Only slow exporters keep a window open past its grace. Slow deltas make it partial until they come.
+        let holds_open = |lack: &Lack| match lack {
+            Lack::Unclosed(_, Unclosed::Waiting) => true,
+            Lack::Unclosed(id, Unclosed::Behind) => {
+                around.streams.waits_for_exporters(*id, epoch, around.now)
+            }
+            _ => false,
+        };
         let status = if self.status == Status::Complete || lacks.is_empty() {
             lacks.clear();
             Status::Complete
-        } else if lacks.iter().all(Lack::is_certain) || (overdue && !lacks.iter().any(Lack::is_awaited)) {
+        } else if lacks.iter().all(Lack::is_certain) || (overdue && !lacks.iter().any(holds_open)) {
             Status::Partial
         } else {
             self.status

@@ -157,6 +157,14 @@ impl Windows {
         }
     }
 
+    /// Whether `summary` would cost nothing.
+    pub(crate) fn has_summary(&self, epoch: Epoch) -> bool {
+        match self.ledgers.get(&epoch) {
+            Some(window) if window.copied.is_some() => self.copies.has_summary(epoch),
+            _ => self.live.has_summary(epoch),
+        }
+    }
+
     pub(crate) fn total(&self, epoch: Epoch) -> Count {
         match self.ledgers.get(&epoch) {
             Some(window) if window.copied.is_some() => self.copies.total(epoch),

@@ -39,6 +39,9 @@ pub struct Health {
     pub failure: Option<String>,
 }
 
+/// Where the answer to a query goes.
+pub type Respond = Box<dyn FnOnce(Reply) + Send>;
+
 /// A handle on a replica's archive. No method blocks.
 pub struct Archive {
     me: Member,
@@ -47,6 +50,8 @@ pub struct Archive {
     unsettled: BTreeSet<Epoch>,
     disk: Disk,
     queries: Arc<Semaphore>,
+    /// Has another holder while a draft is being added up.
+    rendering: Arc<()>,
 }
 
 /// The parts of a node that the archive works with.
@@ -75,6 +80,7 @@ impl Archive {
             unsettled: BTreeSet::new(),
             disk: around.disk.clone(),
             queries: Arc::new(Semaphore::new(QUERIES)),
+            rendering: Arc::default(),
         };
         archive.set_plan(plan);
         (archive, keep(keeper, around, inbox, publish))
@@ -122,19 +128,16 @@ impl Archive {
         health(&self.view.borrow())
     }
 
-    /// Answers for a minute: as saved if it is, or else from the `recent` windows.
-    pub fn minute(
-        &self,
-        start: Epoch,
-        recent: impl FnOnce() -> Option<Draft>,
-        respond: impl FnOnce(Reply) + Send + 'static,
-    ) {
+    /// Answers for a minute, unless that must be done from its windows and the caller has it `in_windows`.
+    /// Then `respond` comes back.
+    pub fn minute(&self, start: Epoch, in_windows: bool, respond: Respond) -> Option<Respond> {
         let view = self.view.borrow().clone();
         if start.rem_euclid(60) != 0 {
             respond(Reply::NotFound);
         } else if view.inventory.saved.contains(&start) {
             let Some(store) = view.store else {
-                return respond(unavailable("the replica's disk has failed"));
+                respond(unavailable("the replica's disk has failed"));
+                return None;
             };
             let (superseded, inputs) = (view.inventory.superseded.contains(&start), self.inputs.clone());
             self.query(respond, move || {
@@ -147,13 +150,29 @@ impl Archive {
             self.query(respond, move || {
                 Minute::decode(start, &value)?.into_part(false, false).map(Reply::Part)
             });
-        } else if let Some(draft) = recent() {
-            self.query(respond, move || Minute::render(&draft)?.into_part(false, false).map(Reply::Part));
+        } else if in_windows {
+            return Some(respond);
         } else if view.unsaved_elsewhere.contains(&start) || view.may_lack(start) {
             respond(unavailable("only another replica can have that minute"));
         } else {
             respond(Reply::NotFound);
         }
+        None
+    }
+
+    /// Adds up a draft once, and gives all the `askers` that answer. It takes no other query's place.
+    pub fn render(&self, draft: Draft, askers: Vec<Respond>) {
+        let rendering = self.rendering.clone();
+        drop(self.disk.offload(move || {
+            let part = Minute::render(&draft).and_then(|minute| minute.into_part(false, false));
+            let reply = part.map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Part);
+            askers.into_iter().for_each(|respond| respond(reply.clone()));
+            drop(rendering);
+        }));
+    }
+
+    pub fn is_rendering(&self) -> bool {
+        Arc::strong_count(&self.rendering) > 1
     }
 
     pub fn series(

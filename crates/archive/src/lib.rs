@@ -13,7 +13,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use handle::{Archive, Health, Surroundings};
+pub use handle::{Archive, Health, Respond, Surroundings};
 pub use minute::Draft;
 
 /// Why the archive cannot do something.

@@ -1,7 +1,8 @@
 //! Deltas that some replica has not acknowledged.
 //!
 //! A fresh delta goes to all its replicas at once, whatever they are still owed. What a replica missed
-//! follows in the bulk lane when it is back, so a backlog never delays detection.
+//! follows in the bulk lane when it is back, so a backlog never delays detection. The replica sets the pace:
+//! each acknowledgement allows one more helping of resends, or none if it says that the replica is behind.
 //!
 //! Memory holds every owed delta, within a bound. The disk is only for surviving a crash of this process,
 //! so it gets a delta only if a majority of its replicas still lack it after a second. A healthy cluster,
@@ -25,6 +26,8 @@ const MAX_AGE: Duration = Duration::from_secs(300);
 const SPOOL_AFTER: Duration = Duration::from_secs(1);
 /// A replica that answers, yet has not taken a delta for this long, is sent it again.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
+/// How much is resent to a replica for each acknowledgement.
+const HELPING_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeltaId {
@@ -55,6 +58,8 @@ pub(crate) struct OutboxStats {
 pub(crate) struct Outbox {
     replicas: BTreeMap<ShardId, Vec<NodeName>>,
     streams: BTreeMap<(ShardId, Incarnation), Stream>,
+    /// How many more bytes each replica may be resent.
+    helpings: BTreeMap<NodeName, usize>,
     ledger: Ledger,
 }
 
@@ -94,6 +99,7 @@ impl Outbox {
             let names = |shard| plan.replicas(shard).map(|member| member.name.clone()).collect();
             self.replicas.extend((0..plan.shards).map(|shard| (shard, names(shard))));
         }
+        self.helpings.retain(|name, _| self.replicas.values().any(|names| names.contains(name)));
         for (&key, stream) in &mut self.streams {
             stream
                 .debts
@@ -136,22 +142,29 @@ impl Outbox {
 
     /// A replica has connected. Whatever was on its way before is lost.
     pub(crate) fn handle_up(&mut self, replica: &str) {
+        self.helpings.insert(replica.into(), HELPING_BYTES);
         for debt in self.streams.values_mut().filter_map(|stream| stream.debts.get_mut(replica)) {
             debt.to_resend = debt.owed.clone();
         }
     }
 
     pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
-        for (&key, stream) in self.streams.iter_mut().filter(|(key, _)| key.1 == ack.incarnation) {
+        self.helpings.insert(replica.into(), if ack.behind { 0 } else { HELPING_BYTES });
+        // An earlier incarnation's stream is never acknowledged if the replica has dropped all of it.
+        for (&key, stream) in &mut self.streams {
             let Some(debt) = stream.debts.get_mut(replica) else { continue };
-            let paid: Vec<_> = debt.owed.intersection(&ack.merged).collect();
+            let paid: Vec<_> =
+                debt.owed.intersection(&ack.merged).filter(|_| key.1 == ack.incarnation).collect();
             for range in &paid {
                 debt.owed.remove(range.clone());
                 debt.to_resend.remove(range.clone());
             }
             let oldest = debt.owed.first().and_then(|range| stream.kept.get(&range.start));
             let last_sent = oldest.map(|kept| kept.made.max(debt.resent_at.unwrap_or(kept.made)));
-            if debt.to_resend.is_empty() && last_sent.is_some_and(|sent| now - sent >= RESEND_AFTER) {
+            if !ack.behind
+                && debt.to_resend.is_empty()
+                && last_sent.is_some_and(|sent| now - sent >= RESEND_AFTER)
+            {
                 debt.to_resend = debt.owed.clone();
             }
             for range in paid {
@@ -160,14 +173,18 @@ impl Outbox {
         }
     }
 
-    /// Offers each replica's missed deltas to `send`, oldest first, until it returns false for that replica.
+    /// Offers each replica's missed deltas to `send`, oldest first, until it returns false for that replica
+    /// or the helping is used up.
     pub(crate) fn poll_resends(&mut self, now: Instant, mut send: impl FnMut(&str, &Frame) -> bool) {
         for stream in self.streams.values_mut() {
             for (name, debt) in &mut stream.debts {
-                while let Some(sequence) = debt.to_resend.first().map(|range| range.start)
+                let Some(helping) = self.helpings.get_mut(name) else { continue };
+                while *helping > 0
+                    && let Some(sequence) = debt.to_resend.first().map(|range| range.start)
                     && send(name, &stream.kept[&sequence].frame)
                 {
                     debt.to_resend.remove(only(sequence));
+                    *helping = helping.saturating_sub(stream.kept[&sequence].frame.0.len());
                     debt.resent_at = Some(now);
                     self.ledger.stats.resent += 1;
                 }
@@ -293,7 +310,11 @@ mod tests {
     }
 
     fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
-        outbox.handle_ack(replica, &Ack { incarnation, merged: [merged].into(), shared: Vec::new() }, now);
+        outbox.handle_ack(
+            replica,
+            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), behind: false },
+            now,
+        );
     }
 
     fn resent(outbox: &mut Outbox, now: Instant) -> Vec<u8> {
@@ -325,6 +346,30 @@ mod tests {
             resent(&mut outbox, at(now)).len()
         });
         assert_eq!(resends, [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_replica_that_is_behind_is_resent_nothing_and_then_one_helping_for_each_acknowledgement() {
+        let mut outbox = outbox();
+        (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, HELPING_BYTES / 2, at(0)));
+        let behind = Ack { incarnation: 0, merged: [5..6].into(), shared: Vec::new(), behind: true };
+        outbox.handle_ack("a", &behind, at(10));
+        assert!(resent(&mut outbox, at(10)).is_empty());
+        for helping in [[0, 1], [2, 3]] {
+            ack(&mut outbox, "a", 0, 5..6, at(11));
+            assert_eq!(resent(&mut outbox, at(11)), helping);
+            assert!(resent(&mut outbox, at(11)).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_spooled_stream_that_a_replica_dropped_whole_is_sent_again() {
+        let mut outbox = outbox();
+        outbox.restore(DeltaId { shard: 0, incarnation: 7, sequence: 0 }, Frame(vec![9].into()), at(0));
+        outbox.handle_up("a");
+        assert_eq!(resent(&mut outbox, at(1)), [9]);
+        ack(&mut outbox, "a", 8, 0..100, at(4));
+        assert_eq!(resent(&mut outbox, at(4)), [9]);
     }
 
     #[test]

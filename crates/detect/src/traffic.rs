@@ -260,6 +260,11 @@ impl Traffic {
         self.windows.get(&epoch).map_or(Count::ZERO, |window| window.total)
     }
 
+    /// Whether a window's [`Summary`] is at hand, so that asking for it costs nothing.
+    pub fn has_summary(&self, epoch: Epoch) -> bool {
+        self.windows.get(&epoch).is_none_or(|window| window.live.is_none() || window.summary.is_some())
+    }
+
     /// A window's encoded [`Summary`], which is empty if nothing was merged.
     pub fn summary(&mut self, epoch: Epoch) -> Bytes {
         self.flush();

@@ -94,4 +94,6 @@ pub struct Ack {
     pub merged: RangeSet<u64>,
     /// The sources that the replica also has from another collector.
     pub shared: Vec<Source>,
+    /// The replica has no time for old deltas now.
+    pub behind: bool,
 }

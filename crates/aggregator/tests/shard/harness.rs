@@ -34,6 +34,25 @@ pub(crate) fn packets(part: &Part) -> u64 {
     Summary::decode(&part.summary).unwrap().total().packets
 }
 
+pub(crate) fn plan() -> Plan {
+    let mut members = vec![member("controller", Role::Controller, None)];
+    members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
+    members.extend(["x", "y"].map(|name| member(name, Role::Collector, None)));
+    let limit = |pps| Limit { pps, bps: u64::MAX };
+    let limits =
+        Limits { host: limit(HOST_PPS), subnet: limit(1 << 30), prefix: limit(1 << 30), by_class: vec![] };
+    let prefix = "198.18.0.0/16".parse().unwrap();
+    let row = Row {
+        customer: "acme".into(),
+        prefix,
+        limits,
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    };
+    Plan { version: 1, from: 0, customers: vec![row].into(), shards: 1, members, policy: Policy::default() }
+}
+
 /// Sends a delta every 50 ms.
 pub(crate) struct Collector {
     env: Env,
@@ -91,9 +110,12 @@ impl Collector {
     }
 
     pub(crate) fn resend_all(&self) {
-        for delta in &self.sent {
-            self.env.net.broadcast(REPLICAS, &Message::Delta(delta.clone()));
-        }
+        self.send_spool(&self.sent);
+    }
+
+    /// Sends what an earlier incarnation left in its spool.
+    pub(crate) fn send_spool(&self, spool: &[Delta]) {
+        spool.iter().for_each(|delta| self.env.net.broadcast(REPLICAS, &Message::Delta(delta.clone())));
     }
 
     fn step(&mut self, now: Time) {
@@ -143,6 +165,7 @@ pub(crate) struct Shard {
     pub(crate) crossings: Vec<(String, Crossing)>,
     /// The newest reading of the victim by each replica in each second.
     pub(crate) readings: BTreeMap<(String, Epoch), Reading>,
+    pub(crate) posted_answers: Vec<Reply>,
     plans: Plans,
     replicas: BTreeMap<&'static str, (JoinHandle<()>, Monitor)>,
     controller: Downlink,
@@ -156,34 +179,8 @@ pub(crate) struct Shard {
 impl Shard {
     /// Returns five seconds after the start.
     pub(crate) async fn start() -> Self {
-        let mut members = vec![member("controller", Role::Controller, None)];
-        members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
-        members.extend(["x", "y"].map(|name| member(name, Role::Collector, None)));
-        let limit = |pps| Limit { pps, bps: u64::MAX };
-        let limits = Limits {
-            host: limit(HOST_PPS),
-            subnet: limit(1 << 30),
-            prefix: limit(1 << 30),
-            by_class: vec![],
-        };
-        let prefix = "198.18.0.0/16".parse().unwrap();
-        let row = Row {
-            customer: "acme".into(),
-            prefix,
-            limits,
-            action: Action::Drop,
-            alert_only: false,
-            blackhole: false,
-        };
-        let world = World::new(1, members.clone());
-        let plan = Plan {
-            version: 1,
-            from: 0,
-            customers: vec![row].into(),
-            shards: 1,
-            members,
-            policy: Policy::default(),
-        };
+        let plan = plan();
+        let world = World::new(1, plan.members.clone());
         let plans = Plans::new(Arc::new(plan));
         let env = world.env("controller");
         let (net, steps) = (env.net.clone(), env.clock.ticker(Duration::from_millis(50)));
@@ -204,6 +201,7 @@ impl Shard {
             net,
             clock,
             answer: None,
+            posted_answers: Vec::new(),
             steps,
             incarnations: 0,
         };
@@ -292,6 +290,7 @@ impl Shard {
         };
         let Event::Message(from, message) = event else { return };
         match message {
+            Message::Answer(answer) if answer.id == 1 => self.posted_answers.push(answer.reply),
             Message::Answer(answer) => self.answer = Some(answer.reply),
             Message::Evidence(Evidence::Crossings(crossings)) => {
                 self.crossings
@@ -303,6 +302,14 @@ impl Shard {
             }
             _ => {}
         }
+    }
+
+    /// Asks without waiting for the answer.
+    pub(crate) fn post(&self, replica: &str, request: Request) {
+        assert!(
+            self.net.send(replica, &Message::Query(Query { id: 1, request })),
+            "{replica} is not connected"
+        );
     }
 
     pub(crate) async fn ask(&mut self, replica: &str, request: Request) -> Reply {

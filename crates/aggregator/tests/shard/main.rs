@@ -3,4 +3,5 @@
 mod evidence;
 mod harness;
 mod minutes;
+mod overload;
 mod windows;

@@ -156,3 +156,18 @@ async fn a_stalled_disk_delays_neither_detection_nor_the_others_saves() {
     shard.run(0.6).await;
     assert!(shard.crossings.iter().any(|(from, _)| from == "a"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_requests_for_an_unsaved_minute_are_all_answered_and_crowd_out_no_other_query() {
+    let mut shard = Shard::start().await;
+    let start = through_a_minute(&mut shard, 0).await;
+    shard.world.set_disk_latency("a", Duration::from_millis(200));
+    (0..40).for_each(|_| shard.post("a", Minute(start)));
+    let series = shard.ask("a", Series { subject: Subject::Carrier, from: start, to: start + 60 }).await;
+    assert!(matches!(series, Reply::Series(_)), "{series:?}");
+    shard.run(0.6).await;
+    assert_eq!(shard.posted_answers.len(), 40);
+    for answer in &shard.posted_answers {
+        assert!(matches!(answer, Reply::Part(part) if packets(part) == 60 * BACKGROUND), "{answer:?}");
+    }
+}

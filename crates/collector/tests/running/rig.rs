@@ -248,7 +248,7 @@ async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
             merged.insert(delta.sequence..delta.sequence + 1);
             env.net.send(
                 &peer.name,
-                &Message::Ack(Ack { incarnation, merged: merged.clone(), shared: Vec::new() }),
+                &Message::Ack(Ack { incarnation, merged: merged.clone(), shared: Vec::new(), behind: false }),
             );
             notes.lock().unwrap().0.push(delta);
         }
