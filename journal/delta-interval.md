@@ -36,7 +36,7 @@ With randomly sampled floods and 50 ms, the block came 53 ms (p50) and 261 ms (p
   1 to 1.5 cores. A flood through a single router would gain; that was not measured.
 - **50 ms won at this size.** It adds 18 to 26 ms to the median, and saves 9 to 28% of the CPU. The 99th
   percentile did not move, and aggregators that have less to do are further from falling behind.
-- A cluster with at most 100 pairs of collector and shard keeps 25 ms, since it has few messages. That
+- A cluster with at most 8 shards and 100 pairs of collector and shard keeps 25 ms, having few messages. That
   threshold is a judgement, not a measurement.
 
 ## Shards

@@ -199,7 +199,7 @@ impl<S: Socket> Driver<S> {
 fn between_ticks(plan: &Plan) -> Duration {
     match (plan.with_role(Role::Collector).count() * usize::from(plan.shards), plan.shards) {
         (_, 17..) => LONGEST_TICK,
-        (..=100, _) => SLICE / 2,
+        (..=100, ..=8) => SLICE / 2,
         _ => SLICE,
     }
 }
