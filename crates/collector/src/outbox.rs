@@ -352,7 +352,8 @@ mod tests {
     fn a_replica_that_is_behind_is_resent_nothing_and_then_one_helping_for_each_acknowledgement() {
         let mut outbox = outbox();
         (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, HELPING_BYTES / 2, at(0)));
-        let behind = Ack { incarnation: 0, merged: [5..6].into(), shared: Vec::new(), behind: true };
+        let behind =
+            Ack { incarnation: 0, merged: RangeSet::from_iter([only(5)]), shared: Vec::new(), behind: true };
         outbox.handle_ack("a", &behind, at(10));
         assert!(resent(&mut outbox, at(10)).is_empty());
         for helping in [[0, 1], [2, 3]] {
