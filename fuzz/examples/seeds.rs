@@ -35,7 +35,12 @@ fn main() {
     let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0][..], &size.to_le_bytes()[..3], &summary].concat();
     write("stored", [(1, [&[1][..], &[0; 10], &postcard::to_stdvec(&frame).unwrap()].concat())]);
 
-    let beat = Beat { caught_up: true, silent: Vec::new(), windows: vec![(block.epoch, None)] };
+    let beat = Beat {
+        caught_up: true,
+        complete: Default::default(),
+        silent: Vec::new(),
+        windows: vec![(block.epoch, None)],
+    };
     let copy = WindowCopy { complete: true, revised: false, streams: Vec::new(), summary };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),

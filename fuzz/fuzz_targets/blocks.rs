@@ -14,9 +14,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let floor = Count { records: 1, packets: 1, bytes: 1 }.map(|one| one * u64::from(control >> 6));
         let mut block = Block { epoch, plan: 1, total: Count::ZERO, floor, entries: entries.to_vec().into() };
         // The total is a checksum, which a fuzzer would not guess.
-        let mut decoded = Vec::new();
-        let _ = block.decode_into(&mut decoded);
-        block.total = decoded.iter().map(|entry| entry.tally.count).sum();
+        let mut total = Count::ZERO;
+        let _ = block.decode(|entry| total += entry.tally.count);
+        block.total = total;
 
         now = now.plus_ms(if control & 2 == 0 { 300 } else { 16_000 });
         let _ = traffic.merge(&block, u16::from(control >> 2 & 1), now);

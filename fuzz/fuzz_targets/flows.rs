@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     exporters.health();
     for (_, block) in sketcher.take(Epoch::MAX) {
-        block.decode_into(&mut Vec::new()).expect("a collector makes sound blocks");
+        block.decode(|_| ()).expect("a collector makes sound blocks");
     }
     let saved = postcard::to_stdvec(exporters.decoder()).unwrap();
     let restored: Decoder = postcard::from_bytes(&saved).expect("what was saved can be read");
