@@ -121,7 +121,7 @@ impl Cluster {
         if let Port::Edge(edge) = self.port(enforcer)? { Some(edge) } else { None }
     }
 
-    fn api(&self, controller: &str) -> Option<&Api> {
+    pub(crate) fn api(&self, controller: &str) -> Option<&Api> {
         if let Port::Api(api) = self.port(controller)? { Some(api) } else { None }
     }
 

@@ -12,6 +12,8 @@ mod clients;
 mod cluster;
 mod fault;
 mod nemesis;
+#[cfg(test)]
+mod old_folders;
 mod record;
 mod routers;
 mod script;

@@ -23,6 +23,28 @@ struct Content {
 #[derive(Clone, Debug, Default)]
 pub struct DiskImage(BTreeMap<String, Content>);
 
+impl DiskImage {
+    /// Each database's name, and the bytes that its file would have.
+    pub fn files(&self) -> impl Iterator<Item = (&str, Vec<u8>)> {
+        self.0.iter().map(|(name, content)| {
+            let mut bytes = vec![0; content.length as usize];
+            for (chunk, number) in bytes.chunks_mut(PAGE).zip(0..) {
+                if let Some(page) = content.pages.get(&number) {
+                    chunk.copy_from_slice(&page[..chunk.len()]);
+                }
+            }
+            (name.as_str(), bytes)
+        })
+    }
+
+    pub fn insert(&mut self, name: &str, bytes: &[u8]) {
+        let pages = (0..).zip(bytes.chunks(PAGE)).map(|(number, chunk)| {
+            (number, Arc::new(std::array::from_fn(|at| chunk.get(at).copied().unwrap_or(0))))
+        });
+        self.0.insert(name.to_owned(), Content { length: bytes.len() as u64, pages: pages.collect() });
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Drive {
     pub(super) synced: DiskImage,
