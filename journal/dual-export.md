@@ -61,7 +61,7 @@ window.
 The double count above came from one rule: sixteen misses in one direction meant different streams. But a
 copy that has lost nearly everything misses just so. The rule is gone, and such a pair stays in doubt, so only
 one of the two counts. That exposed a worse fault: the preferred copy was counted however much it had lost.
-Now the fuller copy is preferred. In the scripted test it takes over within 1 s at 99% loss, and 6.4 s at 90%.
+Now the fuller copy is preferred. In the scripted test it takes over within 1.2 s at 99% loss, and 6.4 s at 90%.
 
 A gap in the copy that is left out still makes a window partial. Gaps are reported by exporter and copies are
 matched by stream, so excusing one could hide loss in a stream that only that collector receives.

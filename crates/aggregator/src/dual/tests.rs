@@ -216,7 +216,8 @@ fn a_copy_that_has_lost_most_of_its_records_is_still_a_copy() {
 fn a_copy_that_has_lost_nearly_everything_is_left_out_and_the_fuller_one_counts() {
     for lossy in [0, 1] {
         for (one_in, besides) in [(10, 0), (100, 0), (100, 300), (250, 300)] {
-            let mut paths = [path(0..9_000), Path { error: 15, ..path(0..9_000) }];
+            // Not from record 0, whose hash is the least of all and would always be matched.
+            let mut paths = [path(1..9_000), Path { error: 15, ..path(1..9_000) }];
             (paths[lossy].one_in, paths[1 - lossy].besides) = (one_in, besides);
             assert_eq!(play(&paths).missing(7_000..9_000), [0; 0], "{lossy}, {one_in}, {besides}");
         }
