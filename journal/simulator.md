@@ -1,0 +1,82 @@
+# The seeded simulator, and what it found
+
+## The decision: real drivers on one paused runtime
+
+The promises concern several roles at once, and each role's own tests replace its neighbours with scripts. So the
+simulator runs the same `run` functions as the binary, and replaces only sockets, files and oscillators. Calling the
+cores directly would be cheaper, but would leave out Raft, reconnection and the drivers. A runtime for each node
+would pause Raft's tasks too, but every runtime would have to be stepped every few milliseconds. Neither was built.
+
+The price is CPU. A seed is about 135 simulated seconds and costs 2.3 to 3 CPU-seconds on a heavily loaded 32-vCPU
+machine; the aim was 1. The profile is flat: tokio 17%, the allocator and copying 12%, the aggregator 8%, the
+transport 6%, and no function above 3.2%. It is the nodes' own timers. Turning off openraft's debug assertions, which
+led the first profile, gained nothing that could be measured there.
+
+One thing in the product did not replay: the API added up shards on a blocking thread. On a runtime of one thread it
+now does so inline.
+
+## Bugs found
+
+Each has a regression test of its own. A seed replays only on the commit that it was run on.
+
+| seed | what was seen | cause | fix |
+| --- | --- | --- | --- |
+| 176, 186, 458 | **A host at 0.8 times its limit was blocked,** with no fault. | Held crumbs were dated like the entry that released them. That is bounded if time runs forwards. With a prompt router and one 700 ms late on a collector, it moved 12 records at each end of a span: 80 read as 104. | After a subnet's first release in a second, only its newest entries are held. The cost in entries at high limits is not measured. |
+| 49 and 7 more of the first 64 | **Complete windows were wrong** by up to 12%, with no fault. | A lagging IPFIX router is silent after its templates. A whole-second tick in that silence ended the settling, and the offset was then slewed unannounced. | Such a tick pins nothing, and a slew makes windows partial. |
+| 347 | **A complete window held its neighbour's records.** | A collector started during congestion, and had true time up to 87 ms off for 15 s. | An estimate from congested pings alone makes windows partial. An earlier good one is kept through congestion. |
+| 63 | True time jumped by two hours with one bad controller. | Two controllers broke their tie by the nodes' beliefs, and forgot those when cut off. | Beliefs outlive connections, and those of nodes that had true time come first. |
+| 473 | The same, for half a second. | A lone controller believed the first node to connect. | It waits a second for better word. |
+| 1106 | After true time stepped back two hours, a collector closed no more windows. | Its oldest closable window stayed in the future. | It follows the step. |
+| 547 | **A rule went 50 s after its flood.** | A restarted controller judged an edge's silence by its latest report, so the edge's return made the blind seconds quiet. | Each silent second is judged by the last report before it. |
+| 1618 | **A rule went 57 s after its flood.** | One edge dropped a third of it, and another, without the filter, exported a third. The larger of the two was under the limit. | They are added while an edge is silent. |
+| 135, 292 | A complete window became partial. | One replica said complete, and was then cut off with the collectors. | Complete is shown once two replicas have it. |
+| 1244, 1255 | A saved minute was a 404. | A controller that had just started judged "has not begun" by its own slow clock. | A 503 until it has true time. |
+| about 1 in 9 | A saved minute was shown unsaved by another controller. | Its cache. The black-box checker found it at the same time. | See [serving windows](serving-windows.md). |
+
+A wrong guess: the false block looked like a clock error, as the one before it had been. Every window's total was
+right, though, which left only the slices.
+
+## Still open
+
+On 2e7d7ba, seeds 2104, 2148, 2456 and 2552 show a complete window with some of its neighbour's records. In each, a
+collector had true time wrong by 64 to 301 ms and did not know it, after controllers had restarted or been cut off
+from each other. Two of the errors equal the 300 ms that the one wrong controller's clock can be off. The cause has
+not been traced. No block or rule was wrong in them.
+
+## Checks that were wrong
+
+| check | why | now |
+| --- | --- | --- |
+| An undisturbed window is complete (166) | A reload that is committed late makes windows partial, rightly. | After a reload, "undisturbed" also needs majorities of the controllers and shards. |
+| A majority lists the rules (355, 362) | A 503 during an election is allowed. One such election took over 2.5 s, between distant sites. | Not required for 2 s after a controller drops out. |
+| No other window counts anything twice (1146) | A window that says "true time stepped" may hold its neighbour's records. | Such windows are left out, like those with a router's clock in doubt. |
+| One wrong controller does not move true time (1106, 1275) | After a power cut everywhere, a minority has only the other nodes' clocks, a third of which are hours off here. | Not required until the controllers have met. |
+| Every node is ready after healing (372) | The simulated operator gave up on a reload. | It keeps trying. |
+
+## Runs
+
+| seeds | failed | after |
+| --- | --- | --- |
+| 0 to 63 | 16 | the first build |
+| 0 to 299 | 37 | the IPFIX clock and congestion fixes; 34 saw the cache |
+| 0 to 299 | 36 | "complete on two replicas"; nearly all the cache, and two false blocks |
+| 300 to 599 | 7 | the cache and tie fixes |
+| 0 to 199 | 0 | the false block, silent edge and lone controller fixes |
+| 1000 to about 1650, stopped | 10 | doubtful time. All ten pass after the last three fixes and two changed checks |
+| 0 to 199 | 0 | the step back and 404 fixes |
+| 0 to 199 | 0 | every fix above (2e7d7ba); 451 CPU-seconds |
+| 2000 to 2699, stopped near the end | 4 | the same commit; see below |
+
+**Ten thousand seeds have not been run.** That takes about 8 core-hours. Every new range so far has found something,
+so more will.
+
+## It can fail
+
+Each patch of [`experiments/mutations`](../experiments/mutations), on seeds 0 to 23, which pass without it:
+
+| broken | seeds that failed | caught by |
+| --- | --- | --- |
+| deduplication | 2 | P2: something counted twice; P1: a false block |
+| partial marking | 8 | P2: a complete window was low |
+| the quiet timer | 14 | P3: a rule went early |
+| the sync before a save | 5 | P4: a saved minute was lost, or changed |
