@@ -26,6 +26,10 @@ use crate::span::{Ms, SECOND, Span};
 
 /// A smaller change of offset is drift or jitter.
 const STEP: Ms = 80;
+/// Records are promised to land within this of their true time.
+pub(crate) const EXACT: Ms = 50;
+/// On coarse evidence the offset rises by a millisecond in this many, which is five times a poor crystal's drift.
+const DRIFT_RATIO: Ms = 1_000;
 /// A step of this much or more shows in a whole-second header at once, or soon enough.
 pub(crate) const NEARLY_A_SECOND: Ms = SECOND - STEP * 3 / 2;
 /// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
@@ -435,7 +439,11 @@ impl Clock {
         if excess <= STEP || !self.runs {
             // Slack can make up most of a rise, and then it says nothing about the clock.
             if best.low - self.offset <= STEP || !self.runs {
-                (self.offset, self.slack) = (best.low, best.slack);
+                // A coarse sample is an upper bound, and no reason to give up an estimate that it allows.
+                let drifted = self.offset + (now - round.began) / DRIFT_RATIO;
+                let coarse = self.runs && best.slack > EXACT;
+                self.offset = if coarse { drifted.clamp(best.low - best.slack, best.low) } else { best.low };
+                self.slack = best.slack;
             }
             return None;
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_model::{ExporterHealth, ExporterState};
 
+use crate::clock::EXACT;
 use crate::exporter::Exporter;
 use crate::span::{Ms, SECOND};
 use crate::stream::{Stream, WARM_UP};
@@ -11,8 +12,6 @@ use crate::windows::SHORTEST_WAIT;
 
 /// With more lag than this, a flood that needs half a second to prove itself cannot be blocked within three.
 pub(crate) const PROMPT: Ms = 2_200;
-/// Records are promised to land within this of their true time.
-const EXACT: Ms = 50;
 
 /// `shift` is true time less monotonic time.
 pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth {

@@ -296,3 +296,28 @@ fn a_router_that_sends_in_rare_bursts_is_placed_within_the_precision_that_its_he
         }
     }
 }
+
+#[test]
+fn a_clock_that_was_known_finely_is_not_moved_by_a_spell_of_late_bursts() {
+    for phase in (100..1000).step_by(200) {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.wall += phase);
+        for (from, lag) in [(10_000, 70), (30_000, 140)] {
+            let router = rig.run_to(from).router();
+            (router.period, router.lag) = (500, lag);
+        }
+        rig.run_to(50_000);
+        let errors = rig.counted.iter().map(|counted| (counted.end - rig.truth[counted.number]).abs());
+        let worst = errors.max().unwrap();
+        assert!(worst <= 50, "phase {phase}: {worst} ms off");
+    }
+}
+
+#[test]
+fn drift_is_followed_in_a_router_that_sends_in_bursts() {
+    for ppm in [-200, 200] {
+        let mut rig = Rig::with(Format::Ipfix, |router| {
+            (router.period, router.drift_ppm, router.wall) = (1000, ppm, router.wall + 500);
+        });
+        rig.run_to(600_000).assert_sound();
+    }
+}
