@@ -15,6 +15,8 @@ use crate::Now;
 
 /// A collector sends at least four deltas a second. After this long without a new one it counts as dead.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+/// A delta older than this does not show what its collector is waiting for now.
+const CURRENT: Duration = Duration::from_secs(1);
 /// How long a hole in a stream is expected to be filled by a resend.
 const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
@@ -51,6 +53,8 @@ struct Stream {
     seen_through: Time,
     /// When its highest sequence number last rose.
     advanced_at: Instant,
+    /// `read_at` on the monotonic clock. Long before `advanced_at` if the delta came from a spool.
+    current_at: Instant,
     hole_opened_at: Option<Instant>,
     /// The newest window that any of its deltas has named.
     newest_window: Epoch,
@@ -111,6 +115,7 @@ impl Streams {
             read_at: delta.read_at,
             seen_through: delta.seen_through,
             advanced_at: now.instant,
+            current_at: now.instant_of(delta.read_at),
             hole_opened_at: None,
             newest_window: Epoch::MIN,
             ack_due: false,
@@ -128,6 +133,7 @@ impl Streams {
                 self.stepped_back_to = Some(self.stepped_back_to.unwrap_or(delta.read_at).min(delta.read_at));
             }
             stream.advanced_at = now.instant;
+            stream.current_at = now.instant_of(delta.read_at);
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
             stream.seen_through = delta.seen_through;
@@ -191,6 +197,7 @@ impl Streams {
             Some(stream) if stream.read_at.epoch() <= epoch + 1 || stream.expects_resend(now) => {
                 Unclosed::Behind
             }
+            Some(stream) if now - stream.current_at > CURRENT => Unclosed::Behind,
             Some(_) => Unclosed::Waiting,
         }
     }

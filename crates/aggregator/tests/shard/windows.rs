@@ -243,18 +243,22 @@ async fn the_seconds_that_a_step_ahead_skips_never_existed_and_earlier_ones_stay
 
 #[tokio::test(start_paused = true)]
 async fn the_spool_of_a_restarted_collector_does_not_hold_a_window_open_past_four_seconds() {
-    let mut shard = Shard::start().await;
-    let epoch = shard.run_into_next_minute(0).await;
-    shard.collectors[0].reaches.clear();
-    let acknowledged = shard.collectors[0].sent.len();
-    while shard.clock.now() < Time::start_of(epoch + 2).plus_ms(-200) {
-        shard.run(0.05).await;
+    // The spool ends just before the window would be closed, or while its collector waits for an exporter.
+    for spool_ms in [1800, 2200] {
+        let mut shard = Shard::start().await;
+        let epoch = shard.run_into_next_minute(0).await;
+        shard.collectors[0].reaches.clear();
+        shard.collectors[0].wait = 2;
+        let acknowledged = shard.collectors[0].sent.len();
+        while shard.clock.now() < Time::start_of(epoch).plus_ms(spool_ms) {
+            shard.run(0.05).await;
+        }
+        let spool = shard.collectors[0].sent.split_off(acknowledged);
+        shard.restart_collector(0);
+        shard.run((3600 - spool_ms) as f64 / 1000.0).await;
+        shard.collectors[0].send_spool(&spool);
+        shard.run(1.2).await;
+        assert!(shard.clock.now() <= Time::start_of(epoch + 5));
+        assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
     }
-    let spool = shard.collectors[0].sent.split_off(acknowledged);
-    shard.restart_collector(0);
-    shard.run(1.8).await;
-    shard.collectors[0].send_spool(&spool);
-    shard.run(1.2).await;
-    assert!(shard.clock.now() <= Time::start_of(epoch + 5));
-    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
 }
