@@ -65,3 +65,11 @@ When true time steps back, collectors put two stretches of traffic in the same s
 0.85 times the limit crossed it after a step of 300 ms. A replica now notices a collector's time falling, and
 moves the affected windows to where the copies live: counts go on, and detection starts those seconds afresh.
 Windows age by the monotonic clock, so a step ahead does not drop a minute before it is saved.
+
+## A dead collector's spool held a window open
+
+Black-box checks found a window still open 4 to 5 s after its end, when a collector restarted. Its old stream,
+resent from the spool, counted as alive for 2 s, and a live stream that has not closed a window kept it open.
+The first fix let only slow exporters hold a window past its grace, and the check failed again: a spool that
+ends just before the close looks like a collector that waits for its exporters. A stream now counts as waiting
+only if its newest delta was made within the last second.

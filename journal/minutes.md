@@ -77,3 +77,12 @@ save. That day took 2.2 GB on disk, from 858 kB of agreed bytes a minute.
 Those figures are from before compression. A real minute of the 1 M records a second above was 3.42 MB, which is
 150 GB a month on each replica. The `zstd` program made it 2.04 MB at level 1 (43 ms), 1.72 MB at level 3 (62 ms)
 and 1.56 MB at level 9 (156 ms). The summary in a minute is now compressed at level 3.
+
+## Asking for a minute that has not settled
+
+Each request summarised every uncompacted window of the minute in one go on the detection thread, and then added
+up sixty windows by itself, in one of the 16 places that all archive queries share. With slow exporters or after
+a resend, dozens of windows are uncompacted. Now a replica makes one such answer at a time for all who wait,
+summarises one window between two rounds of detection, and takes none of those places. A request that comes
+during the work waits for the next answer, since joining would let `open` be said after another replica had said
+`complete`. Minutes to be saved are also summarised one window a tick, starting as their windows settle.

@@ -94,3 +94,13 @@ is not included. The first version is commit 25cd43b.
 
 The longest call delays evidence, so it goes straight into the time to block. The first version kept shares in
 maps by name and copied them on each recount; they are now arrays, and seconds are a ring.
+
+## Long flow records held a rule past 65 s
+
+With 35 s records a rule went about 71 s after its flood. An open second is allowed the most that came late in the
+last five settled seconds, so seconds read up to about 41 s after the flood carried the whole flood as allowance.
+They were read again only as they settled, 36 s later. Now they are read again when that estimate halves. This
+assumes nothing new: every second read after that moment already got the lower estimate.
+
+`acknowledged_at` stays the leader's stamp on the proposal. The time of the commit differs on each controller and
+is not in the log, so showing one agreed value would take a second log entry for every rule.

@@ -91,3 +91,18 @@ would catch it, at up to a second on every time to block. That was not built.
 
 An sFlow agent that restamps a backlog was left as it is. Spreading a burst over the pause before it would also
 hide a real burst after a real pause, and the datagrams are the same.
+
+## Late bursts moved a clock that was already known
+
+With the load generator starved, IPFIX came in rare, late bursts, and `complete` windows were 1.5 to 6% low.
+The first guess was that health understated the uncertainty. It did not: over six patterns of bursts and six
+phases, no record was further off than the stated precision.
+
+One real fault was in how the offset rises to follow drift. Each round took the best recent sample if that was
+within 80 ms, even if whole seconds made the sample only an upper bound. A clock learned from prompt datagrams,
+and then given bursts every 500 ms with lags of 70 and 140 ms, ended 114 ms off. Now a coarse sample raises the
+offset only as far as it proves, or by 1 ms a second for drift, and that case stays within 50 ms. The starved
+generator could not be replayed, so it is not shown that this was the whole cause.
+
+Marking every window of a coarse router partial was rejected. Routers that export on a timer are common, their
+windows would never complete, and a missing exporter's allowance would hold their rules.

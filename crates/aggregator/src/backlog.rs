@@ -24,12 +24,15 @@ const OVERHEAD_BYTES: usize = 2048;
 /// The replica is behind while a delta has waited this long, and for `CALM` after it has dropped one.
 const PROMPT: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(1);
+/// Dropped deltas are expected back until none has been dropped or resent for this long.
+const RESEND_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     waiting: VecDeque<(Instant, NodeName, Delta)>,
     bytes: usize,
     dropped_at: Option<Instant>,
+    resends_until: Option<Instant>,
 }
 
 pub(crate) fn is_stale(delta: &Delta, now: Now) -> bool {
@@ -41,9 +44,13 @@ fn cost(delta: &Delta) -> usize {
 }
 
 impl Backlog {
-    pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Instant) {
+    pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Now) {
+        let resent = now.instant - now.instant_of(delta.read_at) > LONGEST_WAIT;
+        if resent && self.expects_resends(now.instant) {
+            self.resends_until = Some(now.instant + RESEND_PAUSE);
+        }
         self.bytes += cost(&delta);
-        self.waiting.push_back((now, from, delta));
+        self.waiting.push_back((now.instant, from, delta));
     }
 
     pub(crate) fn pop(&mut self) -> Option<(NodeName, Delta)> {
@@ -58,6 +65,7 @@ impl Backlog {
         while self.bytes > MAX_BYTES || self.longest_wait(now) > LONGEST_WAIT {
             self.pop();
             self.dropped_at = Some(now);
+            self.resends_until = Some(now + RESEND_PAUSE);
             dropped += 1;
         }
         dropped
@@ -70,6 +78,11 @@ impl Backlog {
     /// Whether work that can wait should.
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
         self.longest_wait(now) > PROMPT || self.dropped_at.is_some_and(|at| now - at < CALM)
+    }
+
+    /// Whether deltas that were dropped here may still come again.
+    pub(crate) fn expects_resends(&self, now: Instant) -> bool {
+        self.resends_until.is_some_and(|until| now < until)
     }
 
     fn longest_wait(&self, now: Instant) -> Duration {

@@ -171,7 +171,7 @@ impl Replica {
     /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
     pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
         if is_stale(&delta, now) {
-            self.backlog.push(from.clone(), delta, now.instant);
+            self.backlog.push(from.clone(), delta, now);
         } else {
             self.merge(from, delta, now);
         }
@@ -343,8 +343,9 @@ impl Replica {
     }
 
     fn fetch(&mut self, now: Now) {
-        // Overloaded replicas would spend what time they have on copying each other's partial windows.
-        if self.is_caught_up() && self.is_behind(now) {
+        // Each overloaded replica lacks other deltas. A copy of one's window would take the place of deltas that
+        // this one has acknowledged, and then no resend could complete it.
+        if self.is_caught_up() && (self.is_behind(now) || self.backlog.expects_resends(now.instant)) {
             return;
         }
         for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {

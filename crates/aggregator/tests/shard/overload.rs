@@ -8,6 +8,7 @@ use floodwall_sketch::{Sample, Sketcher};
 use floodwall_wire::delta::{Ack, Close, Delta};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::{Reply, Standing, Status};
+use floodwall_wire::replica::{self, Beat, Exchange};
 
 use crate::harness::{HOST_PPS, plan, victim};
 
@@ -29,6 +30,9 @@ struct Rig {
     inbox: VecDeque<Delta>,
     ack: Option<Ack>,
     crossed_at: Option<i64>,
+    /// A window of which the sibling has more.
+    better_elsewhere: Option<Epoch>,
+    fetched_at: Option<i64>,
 }
 
 fn at(ms: i64) -> Now {
@@ -38,7 +42,7 @@ fn at(ms: i64) -> Now {
 impl Rig {
     fn new(merge_ms: i64, delay_ms: i64) -> Self {
         let mut plan = plan();
-        plan.members.retain(|member| ["a", "x"].contains(&&*member.name));
+        plan.members.retain(|member| ["a", "b", "x"].contains(&&*member.name));
         let (plans, metrics) = (Plans::new(plan.into()), Metrics::default());
         Self {
             replica: Replica::new("a".into(), 0, plans.clone(), metrics.clone(), at(0)),
@@ -52,6 +56,8 @@ impl Rig {
             inbox: VecDeque::new(),
             ack: None,
             crossed_at: None,
+            better_elsewhere: None,
+            fetched_at: None,
         }
     }
 
@@ -81,6 +87,22 @@ impl Rig {
         self.inbox.push_back(delta);
     }
 
+    fn beat(&self) -> Beat {
+        let standing = replica::Standing { complete: false, accounted: 1, packets: 1000, records: 1000 };
+        let windows = self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect();
+        Beat { caught_up: self.ms > 0, silent: Vec::new(), windows, complete: Default::default() }
+    }
+
+    /// A helping of resends in each of these seconds.
+    fn resend_through(&mut self, seconds: std::ops::Range<i64>) {
+        for second in seconds {
+            let ack = self.ack.clone().unwrap();
+            let owed = self.sent.iter().filter(|delta| !ack.merged.contains(&delta.sequence));
+            self.inbox.extend(owed.take(50).cloned());
+            self.run_to((second + 1) * 1000);
+        }
+    }
+
     fn run_to(&mut self, end_ms: i64) {
         while self.ms < end_ms {
             while self.sent.len() as i64 * PERIOD_MS + self.delay_ms <= self.ms {
@@ -91,12 +113,16 @@ impl Rig {
                 Some(delta) => self.replica.handle_delta(&"x".into(), delta, now),
                 None => self.replica.merge_stale(now),
             }
+            self.replica.handle_sibling(&"b".into(), Exchange::Beat(self.beat()), now);
             self.replica.detect(now);
             self.replica.handle_tick(now);
             while let Some(output) = self.replica.poll_output() {
                 match output {
                     Output::Ack(_, ack) => self.ack = Some(ack),
                     Output::Evidence(Evidence::Crossings(_)) => _ = self.crossed_at.get_or_insert(self.ms),
+                    Output::Sibling(_, Exchange::FetchWindow(_)) => {
+                        _ = self.fetched_at.get_or_insert(self.ms)
+                    }
                     _ => {}
                 }
             }
@@ -134,13 +160,7 @@ fn a_replica_with_half_the_time_it_needs_proves_a_flood_promptly_and_recovers() 
     rig.merge_ms = 5;
     rig.run_to(34_000);
     assert!(rig.ack.as_ref().is_some_and(|ack| !ack.behind));
-    // A helping of resends each second.
-    for second in 35..=45 {
-        let ack = rig.ack.clone().unwrap();
-        let owed = rig.sent.iter().filter(|delta| !ack.merged.contains(&delta.sequence));
-        rig.inbox.extend(owed.take(50).cloned());
-        rig.run_to(second * 1000);
-    }
+    rig.resend_through(34..45);
     assert!((START..START + 36).all(|epoch| rig.is_whole(epoch)));
 }
 
@@ -150,4 +170,19 @@ fn a_replica_with_time_to_spare_drops_nothing_of_a_collector_that_is_always_late
     rig.run_to(20_000);
     assert!((START..START + 16).all(|epoch| rig.is_whole(epoch)));
     assert!(rig.ack.is_some_and(|ack| !ack.behind) && rig.metrics.shed_deltas.get() == 0);
+}
+
+#[test]
+fn a_siblings_partial_window_is_not_copied_until_the_dropped_deltas_have_been_resent() {
+    let mut rig = Rig::new(2 * PERIOD_MS, 0);
+    rig.run_to(25_000);
+    rig.better_elsewhere = Some(START + 20);
+    rig.run_to(30_000);
+    rig.merge_ms = 5;
+    rig.run_to(33_000);
+    rig.resend_through(33..50);
+    assert!(rig.fetched_at.is_none() && rig.is_whole(START + 20));
+    rig.better_elsewhere = Some(START - 1);
+    rig.run_to(50_100);
+    assert!(rig.fetched_at.is_some());
 }
