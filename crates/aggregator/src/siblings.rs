@@ -187,7 +187,9 @@ impl Siblings {
     }
 
     fn better_elsewhere(&self, windows: &Windows, now: Now) -> impl Iterator<Item = Epoch> {
-        let standings = self.live(now.instant).flat_map(|(_, sibling)| &sibling.windows);
+        // Only those that `best_source` may choose: a copy from any other would never be good enough.
+        let sources = self.live(now.instant).filter(|(_, sibling)| sibling.caught_up);
+        let standings = sources.flat_map(|(_, sibling)| &sibling.windows);
         standings.filter_map(move |(epoch, theirs)| {
             let ours = windows.ledgers.get(epoch).map(|window| window.standing());
             let better = *theirs > ours.max(self.tried.get(epoch).copied());

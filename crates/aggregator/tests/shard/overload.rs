@@ -186,3 +186,30 @@ fn a_siblings_partial_window_is_not_copied_until_the_dropped_deltas_have_been_re
     rig.run_to(50_100);
     assert!(rig.fetched_at.is_some());
 }
+
+#[test]
+fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_over_and_over() {
+    let mut replica = Replica::new("a".into(), 0, Plans::new(plan().into()), Metrics::default(), at(0));
+    let beat = |caught_up, packets: Option<u64>| {
+        let standing = |packets| replica::Standing { complete: false, accounted: 1, packets, records: 1 };
+        let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
+        Exchange::Beat(Beat { caught_up, silent: Vec::new(), windows, complete: Default::default() })
+    };
+    for (name, beat) in [
+        ("b", beat(false, None)),
+        ("c", beat(false, None)),
+        ("b", beat(true, Some(1))),
+        ("c", beat(false, Some(2))),
+    ] {
+        replica.handle_sibling(&name.into(), beat, at(0));
+    }
+    let mut fetches = 0;
+    while let Some(output) = replica.poll_output() {
+        if let Output::Sibling(source, Exchange::FetchWindow(epoch)) = output {
+            fetches += 1;
+            assert_eq!(fetches, 1);
+            replica.handle_sibling(&source, Exchange::Window(epoch, None), at(0));
+        }
+    }
+    assert_eq!(fetches, 1);
+}
