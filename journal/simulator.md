@@ -49,7 +49,7 @@ not been traced. No block or rule was wrong in them.
 | --- | --- | --- |
 | An undisturbed window is complete (166) | A reload that is committed late makes windows partial, rightly. | After a reload, "undisturbed" also needs majorities of the controllers and shards. |
 | A majority lists the rules (355, 362) | A 503 during an election is allowed. One such election took over 2.5 s, between distant sites. | Not required for 2 s after a controller drops out. |
-| No other window counts anything twice (1146) | A window that says "true time stepped" may hold its neighbour's records. | Such windows are left out, like those with a router's clock in doubt. |
+| No other window counts anything twice (1146) | A window that says "true time stepped" may hold its neighbour's records. | Each stretch of such windows, or of those with a router's clock in doubt, is bounded by what was sent in it and its two neighbours. |
 | One wrong controller does not move true time (1106, 1275) | After a power cut everywhere, a minority has only the other nodes' clocks, a third of which are hours off here. | Not required until the controllers have met. |
 | Every node is ready after healing (372) | The simulated operator gave up on a reload. | It keeps trying. |
 

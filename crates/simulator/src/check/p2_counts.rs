@@ -23,6 +23,7 @@ const LEARNING_MS: i64 = 11_000;
 
 pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     let totals = record.truth.totals();
+    let mut in_doubt = BTreeMap::<Epoch, Count>::new();
     let mut complete_at = BTreeMap::<Epoch, Time>::new();
     for call in &record.windows {
         let (epoch, answer) = &call.answer;
@@ -51,6 +52,9 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 shown.total.within(truth.high),
                 totals,
             );
+        } else {
+            let most = in_doubt.entry(*epoch).or_default();
+            *most = if most.records < shown.total.records { shown.total } else { *most };
         }
         if shown.status == Status::Partial {
             outcome.require("P2: a partial window names what it lacks", !shown.missing.is_empty(), totals);
@@ -65,6 +69,31 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
             outcome
                 .require("P2: complete is final", shown.status == Status::Complete, || about(state(answer)));
         }
+    }
+    if record.clock_errors.iter().all(|(.., error_ms)| error_ms.abs() <= 1000) {
+        misplaced_only_once(&in_doubt, &totals, outcome);
+    }
+}
+
+/// A stretch of windows whose times are in doubt may hold its two neighbours' records, but no more.
+fn misplaced_only_once(
+    shown: &BTreeMap<Epoch, Count>,
+    truth: &BTreeMap<Epoch, Bounds>,
+    outcome: &mut Outcome,
+) {
+    let shown: Vec<_> = shown.iter().map(|(epoch, total)| (*epoch, *total)).collect();
+    for stretch in shown.chunk_by(|a, b| a.0 + 1 == b.0) {
+        let (first, last) = (stretch[0].0, stretch[stretch.len() - 1].0);
+        let held: Count = stretch.iter().map(|(_, total)| *total).sum();
+        let sent: Count = truth.range(first - 1..=last + 1).map(|(_, bounds)| bounds.high).sum();
+        outcome.require(
+            "P2: windows in doubt hold no more than was sent around them",
+            held.within(sent),
+            || {
+                let from = seconds(Time::start_of(first));
+                format!("{} windows from {from} hold {held:?} of {sent:?}", stretch.len())
+            },
+        );
     }
 }
 
