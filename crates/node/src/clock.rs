@@ -73,7 +73,7 @@ impl Clock {
         self.0.synced.load(Relaxed)
     }
 
-    /// Whether true time was measured only over congested paths, and may be off by over 50 ms.
+    /// Whether true time is a guess or was measured only over congested paths, and may be off by over 50 ms.
     pub fn is_doubtful(&self) -> bool {
         self.0.doubtful.load(Relaxed)
     }

@@ -211,7 +211,8 @@ impl Downlink {
         let clock = &self.env.clock;
         let (now, wall) = (clock.instant(), clock.wall_us());
         let true_time = clock.is_synced().then(|| now.0.saturating_add(clock.offset_us()));
-        let mut pong = Pong { ping_sent: ping.sent, wall, true_time, hearsay: Vec::new() };
+        let is_guess = clock.is_doubtful();
+        let mut pong = Pong { ping_sent: ping.sent, wall, true_time, is_guess, hearsay: Vec::new() };
         if from.role == Role::Controller {
             pong.hearsay = self.council.hearsay(wall - now.0, now);
         } else {
@@ -228,8 +229,10 @@ impl Downlink {
 
     fn count_votes(&self) {
         let (clock, now) = (&self.env.clock, self.env.clock.instant());
-        if let Some(offset) = self.council.offset(clock.wall_offset_us(), now) {
+        let wall_offset = clock.wall_offset_us();
+        if let Some(offset) = self.council.offset(wall_offset, now) {
             clock.correct(offset);
+            clock.set_doubtful(!self.council.is_settled(wall_offset));
         }
     }
 }

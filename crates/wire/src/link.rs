@@ -47,6 +47,8 @@ pub struct Pong {
     pub wall: i64,
     /// `None` until the controller has counted the votes.
     pub true_time: Option<i64>,
+    /// The votes that the controller has do not settle true time, so that is its best guess.
+    pub is_guess: bool,
     /// Only between controllers: what the sender knows of the others' clocks.
     pub hearsay: Vec<Hearsay>,
 }

@@ -7,6 +7,9 @@
 //! If no running controller has ever heard the missing one, the other nodes break the tie. Each one's first
 //! ping tells what it believed before this controller could sway it. Beliefs outlive their connections, or a
 //! controller that is cut off would change its mind, and those of nodes that have had true time come first.
+//!
+//! A belief is late by its path's delay, and may be nothing but a wrong clock. So time that rests on beliefs is
+//! handed out as a guess, and so is time that rests on votes measured through congestion.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +26,8 @@ const PATIENCE: Duration = Duration::from_millis(1000);
 const RECENT_US: i64 = 1_500_000;
 /// The nodes' belief is off by a path's delay. Controllers must agree, so less than this breaks no tie.
 const BELIEF_ERROR_US: u64 = 200_000;
+/// A missing vote can move the median between two others. Half a window's margin is allowed for that.
+const AGREEMENT_US: u64 = 25_000;
 
 pub(crate) struct Council {
     me: NodeName,
@@ -110,6 +115,16 @@ impl Council {
             Some(Hearsay { controller: name.clone(), ahead_us, age_us: now.0 - vote.at.0 })
         };
         self.others.iter().filter_map(tell).collect()
+    }
+
+    /// Whether the well-measured votes fix the median, whatever the rest may be.
+    pub(crate) fn is_settled(&self, wall_offset: i64) -> bool {
+        let measured = self.others.values().filter(|voter| !voter.gauge.is_doubtful());
+        let votes: Vec<i64> =
+            measured.filter_map(|voter| Some(voter.vote?.offset)).chain([wall_offset]).collect();
+        let seats = self.others.len() + 1;
+        let agree = |(low, high): (i64, i64)| low.abs_diff(high) <= AGREEMENT_US;
+        votes.len() == seats || (votes.len() * 2 > seats && middles(votes).is_some_and(agree))
     }
 
     /// True time's offset, given that of the local wall clock. `None` while too little is known.

@@ -14,23 +14,32 @@ const FRESH: Duration = Duration::from_millis(1200);
 
 /// Follows the median of what the controllers say true time is. With none in reach, the node's time runs on
 /// from its monotonic clock.
+///
+/// Running on is also better than a controller's guess, so guesses count only until the node has had the real
+/// thing. They have gauges of their own, or their round trips would go on narrowing the later ones.
 #[derive(Default)]
 pub(crate) struct Follower {
     gauges: BTreeMap<NodeName, Gauge>,
+    guesses: BTreeMap<NodeName, Gauge>,
+    has_had_true_time: bool,
 }
 
 impl Follower {
     /// Takes in a pong, and says whether that controller should be pinged again soon.
     pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
-        let gauge = self.gauges.entry(from.clone()).or_default();
-        pong.true_time.is_none_or(|time| gauge.handle_pong(pong.ping_sent, time, now))
+        let gauges = if pong.is_guess { &mut self.guesses } else { &mut self.gauges };
+        let gauge = gauges.entry(from.clone()).or_default();
+        let unsettled = pong.true_time.is_none_or(|time| gauge.handle_pong(pong.ping_sent, time, now));
+        self.has_had_true_time |= !pong.is_guess && gauge.reading().is_some();
+        unsettled
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
         self.gauges.get_mut(controller).into_iter().for_each(Gauge::handle_down);
+        self.guesses.remove(controller);
     }
 
-    /// Whether half or more of the controllers in reach have been heard only through congestion.
+    /// Whether the controllers in reach all guess, or half of the rest have been heard only through congestion.
     pub(crate) fn is_doubtful(&self, now: Instant) -> bool {
         let is_fresh = |gauge: &&Gauge| gauge.reading().is_some_and(|reading| now - reading.at <= FRESH);
         let fresh = self.gauges.values().filter(is_fresh);
@@ -39,7 +48,8 @@ impl Follower {
 
     /// True time's offset. Between two middle values, the one nearer to `current` wins.
     pub(crate) fn offset(&self, current: i64, now: Instant) -> Option<i64> {
-        let readings = self.gauges.values().filter_map(Gauge::reading);
+        let gauges = if self.has_had_true_time { &self.gauges } else { &self.guesses };
+        let readings = gauges.values().filter_map(Gauge::reading);
         let fresh = readings.filter(|reading| now - reading.at <= FRESH).map(|reading| reading.offset);
         let (low, high) = middles(fresh.collect())?;
         Some(if high.abs_diff(current) < low.abs_diff(current) { high } else { low })

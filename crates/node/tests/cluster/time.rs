@@ -120,6 +120,48 @@ async fn a_controller_that_restarts_alone_with_a_bad_clock_takes_the_nodes_time(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_controller_that_restarts_alone_far_away_does_not_set_the_nodes_back_by_the_delay() {
+    let mut cluster = Cluster::with_clock_errors(1, &[]);
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(90), ..Conditions::default() });
+    cluster.start_all();
+    wait_ms(3000).await;
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.start(&["ctl-a"]);
+    wait_ms(10_000).await;
+    for name in EDGES {
+        let clock = &cluster.nodes[name].clock;
+        let error = clock.now().ms_since(cluster.world.now());
+        assert!(error.abs() <= 2 && !clock.is_doubtful(), "{name} is {error} ms off");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_is_in_doubt_after_a_cold_start_until_a_majority_of_controllers_agrees() {
+    let errors = ["ctl-a", "edge-1", "edge-2"].map(|name| (name, -300));
+    let mut cluster = Cluster::with_clock_errors(1, &errors);
+    cluster.start(&EDGES);
+    for (controller, in_doubt) in [("ctl-a", true), ("ctl-b", true), ("ctl-c", false)] {
+        cluster.start(&[controller]);
+        wait_ms(5000).await;
+        for name in EDGES {
+            let clock = &cluster.nodes[name].clock;
+            assert!(clock.is_synced());
+            assert_eq!(clock.is_doubtful(), in_doubt, "{name}, after {controller} started");
+        }
+    }
+    cluster.assert_time(0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_controllers_that_agree_leave_no_doubt_about_the_time() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", 10), ("edge-1", HOUR_MS)]);
+    cluster.start(&[&["ctl-a", "ctl-b"], &EDGES[..]].concat());
+    wait_ms(2000).await;
+    cluster.assert_time(0, 2);
+    assert!(cluster.nodes.values().all(|node| !node.clock.is_doubtful()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_step_of_the_median_is_followed_and_one_of_a_node_s_own_clock_is_not() {
     let mut cluster = Cluster::with_clock_errors(1, &[]);
     cluster.start_all();
