@@ -31,17 +31,11 @@ Each has a regression test of its own. A seed replays only on the commit that it
 | 1618 | **A rule went 57 s after its flood.** | One edge dropped a third of it, and another, without the filter, exported a third. The larger of the two was under the limit. | They are added while an edge is silent. |
 | 135, 292 | A complete window became partial. | One replica said complete, and was then cut off with the collectors. | Complete is shown once two replicas have it. |
 | 1244, 1255 | A saved minute was a 404. | A controller that had just started judged "has not begun" by its own slow clock. | A 503 until it has true time. |
+| 154, 2104, 2148, 2456, 2552 | **A complete window held its neighbour's records,** after controllers restarted or were cut off. | A controller handed out its guess at true time as certain. | See [true time](true-time.md#guesses). |
 | about 1 in 9 | A saved minute was shown unsaved by another controller. | Its cache. The black-box checker found it at the same time. | See [serving windows](serving-windows.md). |
 
 A wrong guess: the false block looked like a clock error, as the one before it had been. Every window's total was
 right, though, which left only the slices.
-
-## Still open
-
-On 2e7d7ba, seeds 2104, 2148, 2456 and 2552 show a complete window with some of its neighbour's records. In each, a
-collector had true time wrong by 64 to 301 ms and did not know it, after controllers had restarted or been cut off
-from each other. Two of the errors equal the 300 ms that the one wrong controller's clock can be off. The cause has
-not been traced. No block or rule was wrong in them.
 
 ## Checks that were wrong
 
@@ -65,7 +59,8 @@ not been traced. No block or rule was wrong in them.
 | 1000 to about 1650, stopped | 10 | doubtful time. All ten pass after the last three fixes and two changed checks |
 | 0 to 199 | 0 | the step back and 404 fixes |
 | 0 to 199 | 0 | every fix above (2e7d7ba); 451 CPU-seconds |
-| 2000 to 2699, stopped near the end | 4 | the same commit; see below |
+| 2000 to 2699, stopped near the end | 4 | the same commit; all four followed a guess at true time |
+| 0 to 199 | 0 | guesses are marked |
 
 **Ten thousand seeds have not been run.** That takes about 8 core-hours. Every new range so far has found something,
 so more will.

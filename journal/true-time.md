@@ -53,6 +53,31 @@ answer for availability: a collector 300 ms off would close windows as complete 
 in them, and an aggregator a month ahead would delete saved minutes. Those two now wait for one controller,
 which need not have a quorum. Nothing could be blocked or shown without one anyway.
 
+## Guesses
+
+The simulator found complete windows with their neighbours' records, in four of about 700 seeds on 2e7d7ba and in
+seed 154 on 21986de. Each time a restarted controller lacked the votes to know true time, fell back on the nodes'
+beliefs, and handed out the result as certain. That went wrong in three ways:
+
+| seeds | collectors' error | how |
+| --- | --- | --- |
+| 2148 | 94 ms | A belief is late by its path's delay. Nodes that had the right time took their own back, late. |
+| 154, 2104 | 55 and 64 ms | The guess lasted under half a second, but was within a round trip of the truth. Intervals from before and after it met in a narrow, wrong intersection, which stayed in force. |
+| 2456, 2552 | 300 ms | After a power cut everywhere, only wrong clocks were in reach, or they won the tie. |
+
+| option | result |
+| --- | --- |
+| wait up to 3 s for a vote that is on its way | Seed 154 passed. The other four still failed. |
+| add half a round trip to each belief | Not built. It cannot help the third row, where the right time is not to be had. |
+| hand out no time without the votes | Not built. Nothing would be blocked after a cold start with a controller missing and a clock wrong. |
+| **mark the guess in the pong** | All five pass. Nodes that have had true time run on, so their windows stay complete. The rest are in doubt. |
+
+A change of timing can redraw a seed's later faults, and did for 154. The firmer evidence is two tests in
+`crates/node/tests/cluster/time.rs`, which fail without the mark: one by 46 ms, and one by showing no doubt.
+
+The price: after a cold start with one controller missing and the other two more than 25 ms apart, windows are
+partial until that changes. A controller's own time is still its guess, up to 185 ms off in seed 154.
+
 ## Kernel timestamps
 
 The kernel stamps datagrams with the wall clock, which can step while they wait in the socket. Reading the gap
