@@ -37,6 +37,12 @@ Each has a regression test of its own. A seed replays only on the commit that it
 A wrong guess: the false block looked like a clock error, as the one before it had been. Every window's total was
 right, though, which left only the slices.
 
+## Still open
+
+On c345e67 and b9899dd, seed 2134 gets a 503 for the latest window, "shard 1 cannot answer", with every majority in
+place. It comes 7 s after that shard was added, and 1 s after a paused controller resumed. No clock was wrong. The
+cause has not been traced.
+
 ## Checks that were wrong
 
 | check | why | now |
@@ -61,6 +67,7 @@ right, though, which left only the slices.
 | 0 to 199 | 0 | every fix above (2e7d7ba); 451 CPU-seconds |
 | 2000 to 2699, stopped near the end | 4 | the same commit; all four followed a guess at true time |
 | 0 to 199 | 0 | guesses are marked |
+| 2000 to 2699 | 1 | the same commit; see "Still open" |
 
 **Ten thousand seeds have not been run.** That takes about 8 core-hours. Every new range so far has found something,
 so more will.
