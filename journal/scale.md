@@ -1,0 +1,66 @@
+# Separate machines, and ten times the carrier
+
+The question was whether what holds on one machine holds across sites, and what breaks first as the load grows.
+All runs were on virtual machines with 4 or 8 cores, whose processors vary by up to two times and whose network
+is a user-space tunnel. `floodwall sim` played the routers, and `floodwall bench --judge` compared their truth with
+the cluster's answers; the black-box checker cannot attach to a running cluster. So saved minutes were not
+checked here. `docs/deployment.md` has the tables.
+
+## Live changes, on one machine
+
+`tests/live_changes.rs` reloads, adds, retires, replaces and restarts under load. Adding a shard was expected to
+fail, since rules' rows move. All five tests passed the first time. Reloading, adding shards and replacing a
+machine left no window partial; moving a router to another collector left five, and restarting the collectors seven.
+
+## Two changes made before the runs
+
+**Plans.** Every node asks one controller for a new plan in the same second. A test's 10,000 regular rows took
+470 kB a node as they were, and 18 kB with zstd. The 201,000 rows of the 10× load took 1.5 MB, and its 1,171
+nodes served 9 s after they started. Spreading the requests over the controllers was then not needed. Enforcers
+cannot do without the rows, because they check each filter against them.
+
+**Deltas.** At a 25 ms tick, 600 collectors and 56 shards would send 4 M messages a second, which at the 30 µs
+measured in `transport.md` is 120 cores. Above 16 shards the tick is now 100 ms. From 1× (50 ms) to 3× (100 ms)
+the median time to block rose by 34 ms. A merging tier in each site was not built, so the two are not compared.
+
+## The runs
+
+| run | set-up | result |
+| --- | --- | --- |
+| 1 | Three sites, 4 shards, routers on 15 machines of their own, 70 s | **Failed.** 600 floods blocked, p99 732 ms, but no window was complete and one total was high. |
+| 2 | Three sites, 8 shards, six failures, 270 s | **Void.** Most of the routers' truth was deleted before it was copied. It still showed a fault. |
+| 3 | 3×, one site | **Failed.** Windows called complete were low. |
+| 4 | 1×, one site | Passed. One of four generator machines was late on 0.6% of its ticks. |
+| 5 | As 2, after the overload fix, with one collector's routers on another machine | Passed: 2,400 floods, 1.67 M counts. |
+| 6 | The 10× routers, collectors and addresses at 48 M records/s, 24 shards, 54 machines | **No verdict.** Machines were up to 89% busy. The watcher had not finished its queries a minute after the load ended, and was stopped. |
+| 7 | As 3, with a generator thread for every four collectors, on a later build | Passed. It does not show that run 3's fault is gone. |
+| 8 | 10×, 56 shards, 84 machines, 60 s | **Failed, with no verdict on its answers.** Overloaded. |
+
+**Run 1.** The network carried the 12 M records/s, but lost 0.2% of them, on 10 of the 15 links, and any loss
+makes a window partial. One link added a lag of up to 375 ms, which was taken for a step of the routers' clocks.
+A window that said so, and was partial, was 0.0003% high in bytes. The judge counts that as wrong, and it was not
+traced further. Apart from that, aggregators averaged 0.93 of a core and reached 1.5 GiB, and one shard was often
+down to one reachable replica. The guess had been that four shards were enough; later runs have twice as many.
+
+**Run 2.** A minute after the site came back, some replicas, even ones that were never cut off, still used a
+whole core and 1.3 to 1.7 GiB, having copied 145 windows and discarded 120,000 to 150,000 duplicate deltas each.
+A replica that was behind now drops stale deltas and copies nothing. In run 5 the same replicas copied 70 windows, saw
+under 600 duplicates and ended at 0.7 GiB or less. Their main threads were still at 100% when sampled, and windows took
+30 s to be complete again, so recovery is slow.
+
+**Run 3.** Nine of 24 generators were saturated, so their routers sent IPFIX in bursts up to 340 ms apart. With
+whole-second headers that hides a router's clock, yet all 72 windows were complete, and an audited one was 0.25%
+under the truth. The generator provoked it, but the window should have been partial. No run has repeated that load
+since, so this is **open**.
+
+**Run 8.** No more machines could be had, so 500 cores also carried the routers and the tunnels, and 70 of 124
+generators fell behind. Aggregators that were sampled used 0.7 to 0.85 of a core, and one tunnel 0.77. Then 150
+of the 167 that answered dropped stale deltas: 139 M in all, against 178 M taken. The busiest merged 4.6 times the
+median's records, since popular prefixes are not spread by their load. In 215 s of life, of which 60 had load,
+the median aggregator used 160 s of CPU, so resending outlived the load that caused it. The two windows that were
+asked for by hand were partial, rightly, and took 1.8 to 3.5 s. The watcher saves only at its end, and was still
+asking three minutes later, so there are no times to block and no checked counts. The goals at ten times (every
+answer right, p99 of 750 ms, 1.3 times the CPU a record) are **not met**.
+
+Next, in this order: give the watcher a deadline, so that a slow cluster still gets a verdict; find why resends
+do not drain with 600 collectors; place rows by their load; then build the merging tier.
