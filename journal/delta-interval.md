@@ -59,3 +59,15 @@ each core free, so the benchmark makes one shard for each 2 M records a second.
 The goals at the 99th percentile (600 ms, 200 ms, and 100 ms after the truth) are missed in all these runs.
 The tail is 200 to 300 ms whatever the tick and the shards, so neither causes it. These runs start 300 floods
 within five seconds; one with 100 floods, in sFlow, had 631 ms. The cause was not found here.
+
+## 25 against 50 ms again, with six shards
+
+Alternately at `baseline`, 36 s and 400 floods a run, seeds 11 to 13.
+
+| tick | block p50 (ms) | p99 | cores |
+| --- | --- | --- | --- |
+| 50 ms | 550, 549, 549 | 680, 636, 693 | 13.2, 13.9, 13.4 |
+| 25 ms | 527, 527, 526 | 693, 648, 629 | 14.7, 15.5, 16.3 |
+
+The shorter tick takes 23 ms off the median, leaves the 99th percentile within the noise, and costs 15% more CPU.
+50 ms stays until the tail is gone.

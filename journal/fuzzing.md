@@ -27,7 +27,15 @@ The first run lasted 27 minutes, on a machine that other work kept four to six t
 The finding: an epoch within a minute of the least 64-bit number overflowed when rounded down to its minute.
 It now saturates, and the 12 inputs pass.
 
-Merging had been rewritten meanwhile, so the targets were rebuilt and went on from the same corpus.
+Merging had been rewritten meanwhile, so the targets were rebuilt and went on from the same corpus for 33
+minutes more, which makes an hour for each.
+
+| target | executions | edges covered | findings |
+| --- | --- | --- | --- |
+| `flows` | 6,681,530 | 5,336 | none |
+| `blocks` | 857,653 | 4,893 | none |
+| `messages` | 16,835,499 | 8,648 | none |
+| `stored` | 88,969,757 | 6,048 | none |
 
 ## Not covered
 

@@ -1,0 +1,35 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong. Start with
+the sketch. The files follow the data's path.
+
+- [The sketch](sketch.md)
+- [The flow decoder](decoder.md)
+- [Placing records when routers' clocks are wrong](router-clocks.md)
+- [True time between nodes](true-time.md)
+- [Counting a router once when it exports to two collectors](dual-export.md)
+- [The collector's cost for each record](counting.md)
+- [The time between deltas, and the number of shards](delta-interval.md)
+- [Delta identity, closes and the spool](delta-identity.md)
+- [The transport between nodes](transport.md)
+- [Judging two million hosts over a sliding second](detection.md)
+- [Knowing that a window is complete, and catching up](completeness.md)
+- [A replica that is short of processor time](overload.md)
+- [Agreeing on a saved minute](minutes.md)
+- [Serving windows without slowing detection](serving-windows.md)
+- [Taking the leader out of the time to block](failover.md)
+- [A controller that comes back](rejoining.md)
+- [Counting quiet seconds](quiet-counting.md)
+- [When the rule budget is short](rule-budget.md)
+- [Reconciling real edges](edges.md)
+- [Reading the customer file](customer-file.md)
+- [Hooks: where delivery is remembered](hooks.md)
+- [Feeding fifty dashboards](dashboard.md)
+- [The baseline](baseline.md)
+- [Black-box checks](black-box-checks.md)
+- [Fuzzing](fuzzing.md)
+- [Exporters that others wrote](other-exporters.md)
+- [Separate machines, and ten times the carrier](scale.md)
+- [Keeping the truth of 12 million records a second](simulated-traffic.md)
+- [The seeded simulator, and what it found](simulator.md)
+- [Stored files: damage, full disks and later versions](stored-files.md)
