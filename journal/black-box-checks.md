@@ -1,8 +1,42 @@
 # Black-box checks
 
 [`checker/`](../checker/README.md) was written from the promises and the user docs, without reading floodwall's
-code. All runs below were on a 32-vCPU virtual machine that other work held at a load average of 50 to 220. Most
-were run 16 to 20 at a time.
+code. All runs were on a 32-vCPU virtual machine. Before the final ones, other work held it at a load average of 50
+to 220, and most were run 16 to 20 at a time.
+
+## The final runs, on b9899dd
+
+The whole suite ran twice, with deadlines on and new seeds, 14 runs at a time. Builds and tests shared the machine,
+at a load average of up to 110, but the routers were never more than 181 ms late. Nothing was repeated on the same
+seed. **Four of the 92 runs failed, all as `Late`.** None had a wrong count, a false block, a lost rule or a crash.
+
+| seed | scripted scenarios passed | failed |
+| --- | --- | --- |
+| 7101 | 42 of 43 | `shard-outage`: F |
+| 7201 | 41 of 43 | `shard-outage`: F; `long-flows`: G |
+
+Each soak had 120 s of floods and faults, then 85 calm seconds, and blocked all of its 120 floods.
+
+| seed | records a second | faults | time to block, p50 and max | result |
+| --- | --- | --- | --- | --- |
+| 7101 | 58,000 | 25 | 0.70 and 0.94 s | pass |
+| 7102 | 58,000 | 13 | 0.66 and 0.86 s | pass |
+| 7103 | 58,000 | 24 | 0.71 and 0.95 s | pass |
+| 7201 | 58,000 | 16 | 0.68 and 0.91 s | pass |
+| 7202 | 58,000 | 17 | 0.69 and 0.94 s | FAIL: H |
+| 7204 | 1,007,000 | 25 | 0.69 and 1.01 s | pass |
+
+No higher load was tried. The three failures are open and untraced, and the routers were within 10 ms in each.
+
+| | promise | what happened |
+| --- | --- | --- |
+| F | A window settles within 4 s | All three replicas of a shard were paused for 7 s. 40 ms after they resumed, a window that had ended 6 s before (4.05 s on the second seed) was given as `open`, with nothing missing. |
+| G | An undisturbed window is complete | With no fault, and records that span 60 s, eight windows were never seen complete. Those printed were `partial` 61 s after their end, for "only one replica is reachable". That reason was untrue: no node lost a connection. |
+| H | A window settles within 4 s | A collector was down, a replica of each shard paused and a controller cut off, for about 8 s. 0.4 s after the controller was back, it gave two windows as `open`, 4.3 and 5.3 s after their end. |
+
+The scenarios behind C and E below passed both times, though H may be what is left of E. So did those that had only
+run with starved routers: `socket-drops`, `hot-victim` (451,000 records a second, the busiest shard at 1.05 times the
+mean CPU or less) and `thousand-floods` (all blocked within 0.83 s).
 
 ## How it knows the truth
 
@@ -24,11 +58,11 @@ in which they stay behind for 5 s is void: it fails, but its counts prove nothin
 | --- | --- | --- | --- |
 | A | `complete` and `saved` are final | One controller said complete, and another, asked 0.3 ms later, said open from its cache. Saved minutes did the same. It failed nearly every run. | fixed in 829a768 |
 | B | F2, P1 | Queries during an IPv6 spray froze all three replicas of a shard for seconds. In one run three floods were never blocked. | `carpets` passes since e6c237f |
-| C | P1; a 503 only when no right answer exists | Asking for a minute that has just ended stalls every replica. With 10,000 rows it took 1.5 s or gave a 503 at 20,000 records/s, and blocks took up to 7.5 s at 100,000. | still seen at e6c237f; not run since |
+| C | P1; a 503 only when no right answer exists | Asking for a minute that has just ended stalls every replica. With 10,000 rows it took 1.5 s or gave a 503 at 20,000 records/s, and blocks took up to 7.5 s at 100,000. | `busy-minutes` and `full-disks` pass at b9899dd |
 | D | The dashboard is at `/` | 404: it was not built yet. | passes at 7cbf1b2 |
-| E | A window settles within 4 s | Around a collector's restart in `collector-cut`, one is still open after 4.05 to 4.15 s, with routers 11 to 101 ms late. Soaks and `dead-collector` had some too. | still seen at 7cbf1b2 |
+| E | A window settles within 4 s | Around a collector's restart in `collector-cut`, one is still open after 4.05 to 4.15 s, with routers 11 to 101 ms late. Soaks and `dead-collector` had some too. | `collector-cut` passes at b9899dd; see H |
 
-## Every scripted run
+## Every earlier scripted run
 
 A time in brackets is how late the routers ran at worst, where that was 250 ms or more. The last column is seed 1
 with `--no-deadlines`, but seed 2 with deadlines for `dual-export`, `edges` and `late-bursts`.
@@ -90,7 +124,7 @@ Three kinds of failure came with starved routers, and need a quiet machine to se
   late for the first 15 s, so no sFlow datagram may have arrived within 20 ms. That is the likely cause, and is not proved.
 - `thousand-floods` blocked all 1,000 in 0.81 s with prompt routers, and in 2.8 s with routers 8.4 s late.
 
-## Soaks
+## Earlier soaks
 
 Each had 50,000 everyday records a second and a new flood every second. All five failed.
 
@@ -108,7 +142,7 @@ counted no out-of-memory kill, so it most likely came from outside the runs. `pa
 lost none. The checker now prints how a node ended.
 
 The carrier load has not been run, and the routers have not been shown to reach it. The most they have played is
-about 500,000 records a second.
+about a million records a second.
 
 ## The checker can fail
 

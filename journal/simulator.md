@@ -43,6 +43,19 @@ On c345e67 and b9899dd, seed 2134 gets a 503 for the latest window, "shard 1 can
 place. It comes 7 s after that shard was added, and 1 s after a paused controller resumed. No clock was wrong. The
 cause has not been traced.
 
+On b9899dd, 8 of 2,251 fresh seeds failed. None has been traced, so some may be faults of a check. No seed had a false
+or missed block, a wrong count in a complete window, a panic or a hang.
+
+| seed | kind | what was seen |
+| --- | --- | --- |
+| 101071 | wrong | **A rule went 57.3 s after its flood,** and an edge's filter at 56.9 s. A collector and a replica had been cut off as the flood ended. |
+| 100117 | wrong | **An open window held 1,436 records, of at most 960.** Routers exported to two collectors, and one had been cut off for 39 s while a shard was added. The window named that collector. |
+| 102000 | wrong | An open window had the right records and packets, but 0.4% too many bytes. A collector's true time had been 300 ms off. |
+| 101841, 101842 | wrong | A controller said that a saved minute "has not begun", within seconds of controllers restarting. In 101842 its time was two hours slow. The fix for 1244 does not cover this. |
+| 101884 | wrong | A controller that restarted while cut off with one aggregator had true time two hours slow for under 2 s, and so did the aggregator. |
+| 101578 | late | An undisturbed window was partial 4.5 s after its end, for "true time is uncertain". |
+| 101581 | late | A controller failed to list the rules, in a request that took 2.5 s from 10 ms after another lost power. |
+
 ## Checks that were wrong
 
 | check | why | now |
@@ -68,8 +81,9 @@ cause has not been traced.
 | 2000 to 2699, stopped near the end | 4 | the same commit; all four followed a guess at true time |
 | 0 to 199 | 0 | guesses are marked |
 | 2000 to 2699 | 1 | the same commit; see "Still open" |
+| 100000 to 102250 | 8 | b9899dd; see "Still open" |
 
-**Ten thousand seeds have not been run.** That takes about 8 core-hours. Every new range so far has found something,
+**Ten thousand seeds have not been run.** That takes 5 to 8 core-hours. Every new range so far has found something,
 so more will.
 
 ## It can fail
