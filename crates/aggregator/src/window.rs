@@ -18,6 +18,8 @@ use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
 
 /// How long after its end a window stays open for what may merely be on its way.
 const GRACE: Duration = Duration::from_millis(3200);
+/// How long a window that slow exporters kept open past its grace has to be seconded: a few of the siblings' beats.
+const SECONDING: Duration = Duration::from_millis(700);
 
 /// One reason why a window is not complete.
 #[derive(Clone, Debug, PartialEq)]
@@ -95,6 +97,8 @@ pub(crate) struct Window {
     pub(crate) revised: bool,
     /// Another replica has had it complete.
     pub(crate) seconded: bool,
+    /// Until when a complete window that no other replica has seconded is shown as open, and not as partial.
+    seconded_by: Instant,
     pub(crate) lacks: Vec<Lack>,
     /// When its counts, closes or status last changed.
     pub(crate) changed_at: Instant,
@@ -115,6 +119,7 @@ impl Window {
             status: Status::Open,
             revised: false,
             seconded: false,
+            seconded_by: ends_at + GRACE,
             lacks: Vec::new(),
             changed_at: now,
             version: 0,
@@ -163,7 +168,7 @@ impl Window {
     /// The status to show. "Complete" is final, so it is said only of what outlives this replica.
     pub(crate) fn shown_status(&self, now: Instant) -> Status {
         match self.status {
-            Status::Complete if !self.seconded && now - self.ends_at < GRACE => Status::Open,
+            Status::Complete if !self.seconded && now < self.seconded_by => Status::Open,
             Status::Complete if !self.seconded => Status::Partial,
             status => status,
         }
@@ -203,6 +208,7 @@ impl Window {
             }
             _ => false,
         };
+        let waited = self.lacks.iter().any(holds_open);
         let status = if self.status == Status::Complete || lacks.is_empty() {
             lacks.clear();
             Status::Complete
@@ -211,6 +217,9 @@ impl Window {
         } else {
             self.status
         };
+        if overdue && (self.status, status) == (Status::Open, Status::Complete) && waited {
+            self.seconded_by = around.now + SECONDING;
+        }
         if status != self.status {
             self.touch(around.now);
         }
@@ -248,5 +257,31 @@ impl Window {
             lacks.push(Lack::OtherPlan(id));
         }
         closed && !short
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_that_slow_exporters_kept_open_is_not_partial_while_a_sibling_seconds_it() {
+        let now = Instant(0) + Duration::from_secs(60);
+        let mut window = Window::new(Instant(0), Instant(0));
+        window.lacks = vec![Lack::Unclosed(0, Unclosed::Waiting)];
+        let streams = &Streams::default();
+        let around = Circumstances {
+            now,
+            plan: 0,
+            collectors: &[],
+            streams,
+            sibling_heard_at: Some(now),
+            attentive: true,
+        };
+        window.judge(0, &around);
+        assert_eq!(window.shown_status(now), Status::Open);
+        assert_eq!(window.shown_status(now + SECONDING), Status::Partial);
+        window.seconded = true;
+        assert_eq!(window.shown_status(now), Status::Complete);
     }
 }
