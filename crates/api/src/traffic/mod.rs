@@ -42,6 +42,8 @@ const WINDOW_LIFE: Life = Life::millis(100, 250);
 const MINUTE_LIFE: Life = Life::millis(700, 1000);
 /// A failure is remembered only long enough to spare the replicas a stampede.
 const FAILURE_LIFE: Life = Life::millis(50, 50);
+/// The end of the year 9999. A later minute is not worth asking about, and its milliseconds may overflow.
+const LAST_EPOCH: Epoch = 253_402_300_799;
 
 type Loaded = Result<Arc<View>, Error>;
 
@@ -70,12 +72,26 @@ impl<A: Aggregators> Traffic<A> {
     }
 
     pub async fn view(self: &Arc<Self>, period: Period) -> Loaded {
-        if period.epoch() > self.now().epoch() {
-            return Err(match self.replicas.aggregators.has_true_time() {
-                true => Error::NotFound(format!("{period} has not begun")),
-                false => Error::catching_up(),
-            });
+        if period.epoch() <= self.now().epoch() {
+            return self.cached(period).await;
         }
+        if !self.replicas.aggregators.has_true_time() {
+            return Err(Error::catching_up());
+        }
+        // True time may be hours behind here, and a saved minute must never be denied. So the replicas decide.
+        if matches!(period, Period::Minute(_)) && period.epoch() <= LAST_EPOCH {
+            match self.cached(period).await {
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    return Err(Error::Unavailable(format!("this controller's time is behind {period}")));
+                }
+            }
+        }
+        Err(Error::NotFound(format!("{period} has not begun")))
+    }
+
+    async fn cached(self: &Arc<Self>, period: Period) -> Loaded {
         let load = |previous: Option<Loaded>| {
             let traffic = self.clone();
             async move {

@@ -209,6 +209,19 @@ async fn a_controller_without_true_time_does_not_say_that_a_minute_has_not_begun
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_replicas_can_say_that_a_minute_has_not_begun() {
+    let (script, traffic) = healthy();
+    let (all, ahead) = ("0a 0b 0c 1a 1b 1c", Period::Minute(13_200));
+    for reply in [down(), Reply::Part(Part { saved: true, ..part(0, Status::Complete, 10) })] {
+        script.set(all, reply);
+        assert!(matches!(report(&traffic, ahead).await, Err(Error::Unavailable(_))));
+        assert!(matches!(report(&traffic, Period::Minute(i64::MAX - 7)).await, Err(Error::NotFound(_))));
+    }
+    script.set(all, Reply::NotFound);
+    assert_eq!(report(&traffic, ahead).await, Err(Error::NotFound("minute 13200 has not begun".into())));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_shard_is_named_and_never_shown_as_zero() {
     let (script, traffic) = healthy();
     script.set("1a 1b 1c", down());
