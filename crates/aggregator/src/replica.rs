@@ -21,7 +21,7 @@ use crate::readings::{Readings, Sources};
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, SILENCE, Streams};
 use crate::window::Circumstances;
-use crate::windows::{Merged, Windows};
+use crate::windows::{Merged, Windows, may_be_misrouted, may_hold_misrouted};
 use crate::{Metrics, Now, minute_of};
 
 /// The least time between acknowledgements, and between beats.
@@ -135,6 +135,10 @@ impl Replica {
 
     pub fn handle_plans(&mut self, plans: Plans) {
         self.windows.set_plans(&plans);
+        // A replica that was cut off with a collector has counted its parcels under the same old plan.
+        if !self.arbiter.shared().is_empty() {
+            self.windows.empty_misrouted(&plans, self.ticked.instant);
+        }
         self.plans = plans;
         self.index_members();
     }
@@ -214,7 +218,16 @@ impl Replica {
         for parcel in parcels {
             let delivery =
                 Delivery { stream: (collector, delta.incarnation), read_at: delta.read_at, parcel };
-            self.arbiter.handle_parcel(from, delivery, now.instant);
+            if delivery
+                .parcel
+                .blocks
+                .iter()
+                .any(|block| may_be_misrouted(&self.plans, block.epoch, block.plan))
+            {
+                self.arbiter.handle_misrouted(from, delivery, now.instant);
+            } else {
+                self.arbiter.handle_parcel(from, delivery, now.instant);
+            }
         }
         if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
             self.arbiter.handle_progress(collector, delta.read_at);
@@ -334,6 +347,10 @@ impl Replica {
     }
 
     fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, now: Now) {
+        let contributions = copy.streams.iter().map(|stream| &stream.contribution);
+        if may_hold_misrouted(&self.plans, epoch, contributions) && !self.arbiter.shared().is_empty() {
+            return;
+        }
         let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
         if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
             self.metrics.windows_copied.inc();

@@ -273,6 +273,30 @@ impl Windows {
         }
     }
 
+    /// Empties the windows that may hold what another shard has counted too. Counts are sums, so all must go.
+    /// Such a window falls short of its closes, and is partial.
+    pub(crate) fn empty_misrouted(&mut self, plans: &Plans, now: Instant) {
+        let empty = Summary::default().encode();
+        for (epoch, window) in &mut self.ledgers {
+            if window.status == Status::Complete
+                || !may_hold_misrouted(plans, *epoch, window.contributions.values())
+            {
+                continue;
+            }
+            for traffic in [&mut self.live, &mut self.copies] {
+                traffic.restore(*epoch, empty.clone()).expect("an empty summary is sound");
+                if window.status != Status::Open {
+                    traffic.settle(*epoch);
+                }
+            }
+            for contribution in window.contributions.values_mut() {
+                (contribution.merged, contribution.plans) = (Count::ZERO, None);
+            }
+            (window.total, window.detected) = (Count::ZERO, Count::ZERO);
+            window.touch(now);
+        }
+    }
+
     pub(crate) fn compact(&mut self, now: Time) {
         self.live.tidy(now);
         self.copies.tidy(now);
@@ -296,6 +320,23 @@ impl Windows {
             self.copies.forget_before(next_minute);
         }
     }
+}
+
+/// Whether `version` is older than a window's plan, and may have had other shards. Each shard chooses between
+/// two collectors' copies by itself, which is sound only if both divide the records alike.
+pub(crate) fn may_be_misrouted(plans: &Plans, epoch: Epoch, version: u64) -> bool {
+    let due = plans.at(epoch);
+    version < due.version && !plans.iter().any(|plan| plan.version == version && plan.shards == due.shards)
+}
+
+pub(crate) fn may_hold_misrouted<'a>(
+    plans: &Plans,
+    epoch: Epoch,
+    contributions: impl Iterator<Item = &'a Contribution>,
+) -> bool {
+    contributions
+        .filter_map(|contribution| contribution.plans)
+        .any(|(lowest, _)| may_be_misrouted(plans, epoch, lowest))
 }
 
 /// Enters a block in a window's ledger and, if the window is a copy, in the copy, unless it is there already.

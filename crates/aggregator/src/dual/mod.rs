@@ -208,11 +208,22 @@ impl Arbiter {
         clear
     }
 
-    pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
+    fn hear_parcel(&mut self, name: &NodeName, delivery: &Delivery, now: Instant) {
         let parcel = &delivery.parcel;
         let receiver = self.sources.entry(parcel.source).or_default().hear(delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
+    }
+
+    /// Leaves out a parcel whose records another shard may count from another collector. Its fingerprints
+    /// are kept, or the two collectors would seem to have different records.
+    pub(crate) fn handle_misrouted(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
+        self.hear_parcel(name, &delivery, now);
+        self.rule(delivery, Decision::Doubtful);
+    }
+
+    pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
+        self.hear_parcel(name, &delivery, now);
         self.consider(now, delivery, now);
         if self.waiting.len() > MAX_WAITING
             && let Some((_, oldest)) = self.waiting.pop_front()

@@ -14,6 +14,7 @@ use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Sample, Sketcher, Summary};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Close, Delta, Detail, Gap, Sighting};
+use floodwall_wire::dual::{Parcel, Stretch};
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::query::{Part, Query, Reply, Request};
 use ipnet::IpNet;
@@ -72,6 +73,8 @@ pub(crate) struct Collector {
     pub(crate) gaps: Vec<Gap>,
     /// The version of the plan that its closes name.
     pub(crate) plan: u64,
+    /// Whether its blocks go in parcels, as those of a router that exports to two collectors do.
+    pub(crate) in_parcels: bool,
 }
 
 impl Collector {
@@ -90,6 +93,7 @@ impl Collector {
             wait: 1,
             gaps: Vec::new(),
             plan: 1,
+            in_parcels: false,
         }
     }
 
@@ -143,7 +147,7 @@ impl Collector {
         let second = Volume { packets: self.flood * 20, bytes: self.flood * 2000 };
         let detail = Detail { exporters: vec![(ROUTER, second)], ..Detail::default() };
         let sighting = Sighting { target: victim(), epoch: now.epoch() - 1, detail };
-        let delta = Delta {
+        let mut delta = Delta {
             incarnation: self.incarnation,
             sequence: self.sent.len() as u64,
             read_at: now,
@@ -154,6 +158,16 @@ impl Collector {
             closes: closing.iter().map(close).collect(),
             sightings: Vec::from_iter((self.flood > 0 && now.slice() == 0).then_some(sighting)),
         };
+        if self.in_parcels {
+            delta.exports.parcels.push(Parcel {
+                source: 1,
+                exporter: ROUTER,
+                since: Time::start_of(self.first_window),
+                sent: Stretch { from: now, to: now },
+                prints: Vec::new(),
+                blocks: std::mem::take(&mut delta.blocks),
+            });
+        }
         self.env.net.broadcast(self.reaches.iter().copied(), &Message::Delta(delta.clone()));
         self.sent.push(delta);
     }
