@@ -343,7 +343,10 @@ fn unheard(
     let (mut names, mut most) = Unheard::default();
     for (name, edge) in silent {
         let mut peak = tally.share(edge.index).peak;
-        if is_share_unknown(edge.last_reported_before(epoch), rule, listening_since, now) {
+        let last_report = edge.last_reported_before(epoch);
+        if is_share_unknown(last_report, rule, listening_since, now)
+            || took_filter_unheard(edge, last_report, rule, now)
+        {
             peak = peak.zip(rule.measured(), u64::max);
         }
         names.extend((peak != Volume::ZERO && names.len() < EDGES_NAMED).then(|| NodeName::clone(name)));
@@ -362,4 +365,14 @@ fn is_share_unknown(last_report: Option<Epoch>, rule: &Rule, listening_since: Ep
     let had_filter_briefly = (began - SHARE_KNOWN_AFTER..began + SHARE_KNOWN_AFTER).contains(&last);
     let never_heard = last_report.is_none() && began <= listening_since && rule.installed_at.is_some();
     (never_heard || (had_filter_briefly && last_report.is_some())) && now - last < BENEFIT_OF_DOUBT
+}
+
+/// Whether an edge that was silent as a rule began got its filter at once all the same. Then it was this
+/// controller that was cut off, and the edge dropped a share that it never heard of.
+fn took_filter_unheard(edge: &Edge, last_report: Option<Epoch>, rule: &Rule, now: Epoch) -> bool {
+    let began = rule.acknowledged_at.epoch();
+    let installed = edge.installed_at(rule.first_version).into_iter().chain(rule.installed_at).min();
+    last_report.is_some_and(|last| last < began)
+        && installed.is_some_and(|at| at.epoch() < began + SHARE_KNOWN_AFTER)
+        && now - began < BENEFIT_OF_DOUBT
 }

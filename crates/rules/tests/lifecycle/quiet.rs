@@ -177,6 +177,17 @@ fn the_seconds_that_an_unknown_edge_missed_do_not_turn_quiet_when_it_returns() {
 }
 
 #[test]
+fn the_seconds_that_a_controller_missed_as_a_rule_began_are_not_quiet() {
+    let (mut rig, cut_off) = (Rig::new(), Second::quiet().dropped([None, None]));
+    rig.pass(7, &cut_off);
+    rig.flood(VICTIM, Class::Udp);
+    let rules = vec![(net(VICTIM), rig.now)];
+    rig.apply(floodwall_rules::Command::Installed { version: rig.ledger.version(), rules }).unwrap();
+    rig.pass(30, &cut_off);
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
 fn a_restarted_controller_counts_from_its_own_start() {
     let mut rig = Rig::flooded();
     rig.pass(50, &Second::quiet());
