@@ -156,6 +156,14 @@ One build had three of the bugs in `experiments/mutations/` together. `bad-datag
 
 The fourth, no sync before a save, was not tried: killing a process loses no unsynced write.
 
+## After the last fixes
+
+On 6d198ae, with seed 7301 and deadlines on, 43 of 43 scenarios passed. No soak was run on that commit.
+
+The `long-flows` failure was traced: a window that became complete late showed as partial until a sibling's next beat
+seconded it. It now stays open for that moment. Nothing was changed for `shard-outage`, which failed on both earlier
+seeds, so its pass here does not close it.
+
 ## Where the checker was wrong
 
 | check | mistake | now |

@@ -43,7 +43,7 @@ On c345e67 and b9899dd, seed 2134 gets a 503 for the latest window, "shard 1 can
 place. It comes 7 s after that shard was added, and 1 s after a paused controller resumed. No clock was wrong. The
 cause has not been traced.
 
-On b9899dd, 8 of 2,251 fresh seeds failed. None has been traced, so some may be faults of a check. No seed had a false
+On b9899dd, 8 of 2,251 fresh seeds failed. Four have since been fixed (below the table); the others are not traced. No seed had a false
 or missed block, a wrong count in a complete window, a panic or a hang.
 
 | seed | kind | what was seen |
@@ -55,6 +55,15 @@ or missed block, a wrong count in a complete window, a panic or a hang.
 | 101884 | wrong | A controller that restarted while cut off with one aggregator had true time two hours slow for under 2 s, and so did the aggregator. |
 | 101578 | late | An undisturbed window was partial 4.5 s after its end, for "true time is uncertain". |
 | 101581 | late | A controller failed to list the rules, in a request that took 2.5 s from 10 ms after another lost power. |
+
+Fixed by 6d198ae, each with a test. No fresh range has been run since.
+
+- **100117.** The cut-off collector's copy was counted under the old number of shards, and the other copy on the new
+  shard. Replicas now leave out such parcels, and empty the windows that they may have doubled.
+- **101841, 101842.** The controller judged "not begun" by its own time. It now asks the replicas. Why its time was
+  wrong is not traced.
+- **101071.** A cut-off controller took the edges to lack the filter, and counted the seconds that it had not heard as
+  quiet. An edge that takes over 2 s to install is still not covered.
 
 ## Checks that were wrong
 
