@@ -62,7 +62,7 @@ impl Drafts {
         }
         let Some(job) = &mut self.job else { return };
         while job.next < job.draft.start + 60 {
-            let was_cheap = replica.windows.has_summary(job.next);
+            let was_cheap = replica.has_summary(job.next);
             replica.extend_draft(&mut job.draft, job.next, now);
             job.next += 1;
             if !was_cheap {

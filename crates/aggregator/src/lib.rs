@@ -8,7 +8,6 @@ mod drafts;
 mod driver;
 mod dual;
 mod metrics;
-mod queries;
 mod readings;
 mod replica;
 mod siblings;

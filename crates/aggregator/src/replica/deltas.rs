@@ -1,0 +1,158 @@
+//! The path of a delta: through the backlog and the arbiter into the windows, and on to detection.
+
+use floodwall_model::{NodeName, Time};
+use floodwall_sketch::Block;
+use floodwall_wire::delta::Delta;
+use floodwall_wire::dual::Exports;
+use floodwall_wire::evidence::Evidence;
+
+use super::{Output, Replica};
+use crate::backlog::is_stale;
+use crate::dual::{Delivery, Ruling};
+use crate::streams::{CollectorId, SILENCE};
+use crate::windows::{Merged, may_be_misrouted};
+use crate::{Now, minute_of};
+
+impl Replica {
+    /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
+    pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
+        if is_stale(&delta, now) {
+            self.backlog.push(from.clone(), delta, now);
+        } else {
+            self.merge(from, delta, now);
+        }
+        self.metrics.shed_deltas.inc_by(self.backlog.shed(now.instant));
+    }
+
+    pub fn has_stale(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// Merges the stale delta that has waited longest.
+    pub fn merge_stale(&mut self, now: Now) {
+        if let Some((from, delta)) = self.backlog.pop() {
+            self.merge(&from, delta, now);
+        }
+    }
+
+    /// Whether it gets less processor time than its deltas need.
+    pub fn is_behind(&self, now: Now) -> bool {
+        self.backlog.is_behind(now.instant)
+    }
+
+    fn merge(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
+        let collector = self.streams.id(from);
+        if !self.streams.admit(collector, &delta, now) {
+            self.metrics.duplicate_deltas.inc();
+            return;
+        }
+        self.metrics.deltas.inc();
+        self.heard_epoch = self.heard_epoch.max(Some(delta.read_at.min(now.time).epoch()));
+        let Exports { folded, parcels } = std::mem::take(&mut delta.exports);
+        if folded.is_some_and(|folded| !self.arbiter.handle_folded(collector, from, &folded, now.instant)) {
+            self.metrics.blocks_refused.inc_by(delta.blocks.len() as u64);
+            delta.blocks.clear();
+        }
+        for block in &delta.blocks {
+            let merged = self.windows.merge(collector, &delta, block, now);
+            self.note_merged(merged, collector, delta.read_at, block, now);
+        }
+        for parcel in parcels {
+            let delivery =
+                Delivery { stream: (collector, delta.incarnation), read_at: delta.read_at, parcel };
+            if delivery
+                .parcel
+                .blocks
+                .iter()
+                .any(|block| may_be_misrouted(&self.plans, block.epoch, block.plan))
+            {
+                self.arbiter.handle_misrouted(from, delivery, now.instant);
+            } else {
+                self.arbiter.handle_parcel(from, delivery, now.instant);
+            }
+        }
+        if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
+            self.arbiter.handle_progress(collector, delta.read_at);
+        }
+        self.apply_rulings(now);
+        for close in std::mem::take(&mut delta.closes) {
+            self.windows.close((collector, delta.incarnation), delta.sequence, close, now);
+        }
+        for sighting in std::mem::take(&mut delta.sightings) {
+            let is_copy = |exporter| self.arbiter.leaves_out(collector, exporter);
+            self.readings.handle_sighting(collector, sighting, is_copy);
+        }
+        if !self.is_caught_up() {
+            self.replay.push_back((now.instant, collector, delta));
+        }
+    }
+
+    fn note_merged(
+        &mut self,
+        merged: Merged,
+        collector: CollectorId,
+        read_at: Time,
+        block: &Block,
+        now: Now,
+    ) {
+        match merged {
+            Merged::Counted { entries, revises } => {
+                self.metrics.entries.inc_by(entries as u64);
+                self.metrics.windows_revised.inc_by(revises.into());
+                self.metrics.delta_bytes.inc_by(block.entries.len() as u64);
+                self.metrics.records.inc_by(block.total.records);
+            }
+            Merged::TooOld => {
+                self.metrics.blocks_too_old.inc();
+                let resent = now.instant - now.instant_of(read_at) > SILENCE;
+                self.late.insert((minute_of(block.epoch), collector, resent));
+            }
+            Merged::Refused => {
+                self.metrics.blocks_refused.inc();
+            }
+        }
+    }
+
+    fn apply_rulings(&mut self, now: Now) {
+        while let Some(ruling) = self.arbiter.poll_ruling() {
+            match ruling {
+                Ruling::Count(Delivery { stream, read_at, parcel }) => {
+                    for block in &parcel.blocks {
+                        let merged = self.windows.merge_parcel(stream, read_at, block, now);
+                        self.note_merged(merged, stream.0, read_at, block, now);
+                    }
+                }
+                Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {
+                    for block in &parcel.blocks {
+                        self.metrics.copied_records.inc_by(block.total.records);
+                        if let Some(contribution) = self.windows.contribution(stream, block.epoch, now) {
+                            contribution.left_out += block.total;
+                        }
+                    }
+                }
+                Ruling::Doubt { stream, exporter, epoch } => {
+                    if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
+                        contribution.doubted.insert(exporter);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Looks for crossings in what has been merged.
+    pub fn detect(&mut self, now: Now) {
+        self.arbiter.handle_time(now.instant);
+        self.apply_rulings(now);
+        if let Some(time) = self.streams.take_step_back() {
+            self.windows.set_aside_from(time);
+        }
+        let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let heard = collectors.iter().filter_map(|id| self.streams.seen_through(*id, now.instant));
+        let mut crossings = self.windows.live.poll_crossings(now.time, heard.min().unwrap_or(now.time));
+        if !crossings.is_empty() {
+            self.metrics.crossings.inc_by(crossings.len() as u64);
+            self.unanswered.handle_found(&mut crossings, now.instant);
+            self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What a replica tells the other two, and what it copies from them.
+
+use std::time::Duration;
+
+use floodwall_model::{Epoch, NodeName};
+use floodwall_wire::query::Status;
+use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
+
+use super::{Output, Replica};
+use crate::Now;
+use crate::windows::may_hold_misrouted;
+
+/// A window that has not changed for this long should be the same on every replica.
+const STEADY: Duration = Duration::from_secs(1);
+/// The least time between two requests for the siblings' flood shares.
+const SHARES_INTERVAL: Duration = Duration::from_secs(3);
+const SHARES_PER_MESSAGE: usize = 64;
+
+impl Replica {
+    pub fn handle_sibling(&mut self, from: &NodeName, exchange: Exchange, now: Now) {
+        if !self.siblings.is_member(from) {
+            return;
+        }
+        match exchange {
+            Exchange::Beat(beat) => self.siblings.handle_beat(from, beat, &mut self.windows, now),
+            Exchange::FetchWindow(epoch) => {
+                let copy = self.windows.export(epoch, &self.streams);
+                self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Window(epoch, copy)));
+            }
+            Exchange::Window(epoch, copy) => {
+                if self.siblings.handle_copy(from, epoch)
+                    && let Some(copy) = copy
+                {
+                    self.adopt(epoch, copy, now);
+                }
+            }
+            Exchange::FetchShares(targets) => {
+                for shares in self.readings.export_shares(&targets, &self.streams).chunks(SHARES_PER_MESSAGE)
+                {
+                    self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Shares(shares.to_vec())));
+                }
+            }
+            Exchange::Shares(shares) => self.readings.handle_shares(shares, &mut self.streams),
+        }
+        self.fetch(now);
+    }
+
+    pub fn handle_down(&mut self, peer: &NodeName) {
+        self.siblings.handle_down(peer);
+    }
+
+    fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, now: Now) {
+        let contributions = copy.streams.iter().map(|stream| &stream.contribution);
+        if may_hold_misrouted(&self.plans, epoch, contributions) && !self.arbiter.shared().is_empty() {
+            return;
+        }
+        let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
+        if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
+            self.metrics.windows_copied.inc();
+            // A replica that missed deltas may have missed a flood's peak with them.
+            self.readings.doubt_shares();
+        }
+    }
+
+    pub(super) fn fetch(&mut self, now: Now) {
+        // Each overloaded replica lacks other deltas. A copy of one's window would take the place of deltas that
+        // this one has acknowledged, and then no resend could complete it.
+        if self.is_caught_up() && (self.is_behind(now) || self.backlog.expects_resends(now.instant)) {
+            return;
+        }
+        for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
+            self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
+        }
+        if now.instant >= self.next_shares && self.siblings.count_live(now.instant) > 0 {
+            let targets = self.readings.take_share_requests();
+            if !targets.is_empty() {
+                self.next_shares = now.instant + SHARES_INTERVAL;
+                self.tell_siblings(&Exchange::FetchShares(targets));
+            }
+        }
+    }
+
+    fn tell_siblings(&mut self, exchange: &Exchange) {
+        self.outputs
+            .extend(self.siblings.names().map(|name| Output::Sibling(name.clone(), exchange.clone())));
+    }
+
+    /// Acknowledges deltas, and tells the siblings what is here.
+    pub(super) fn beat(&mut self, now: Now) {
+        let behind = self.is_behind(now);
+        let acks = self.streams.take_acks(self.arbiter.shared(), behind);
+        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
+        let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
+        let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
+        self.metrics.silent_collectors.set(silent.len() as i64);
+        self.metrics.siblings.set(self.siblings.count_live(now.instant) as i64);
+        self.metrics.windows_held.set(self.windows.ledgers.len() as i64);
+        let windows = self.windows.ledgers.iter().map(|(epoch, window)| {
+            let steady = now.instant - window.changed_at.max(window.ends_at) >= STEADY;
+            (*epoch, steady.then(|| window.standing()))
+        });
+        let complete = self.windows.ledgers.iter().filter(|(_, window)| window.status == Status::Complete);
+        let complete = complete.map(|(epoch, _)| *epoch..epoch + 1).collect();
+        let beat = Beat { caught_up: self.is_caught_up(), silent, windows: windows.collect(), complete };
+        self.tell_siblings(&Exchange::Beat(beat));
+    }
+}

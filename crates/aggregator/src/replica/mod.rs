@@ -1,0 +1,161 @@
+//! The aggregator's core. This file has its state and its configuration, and each other file one of its jobs.
+
+mod deltas;
+mod exchange;
+mod minutes;
+mod queries;
+mod tick;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use floodwall_archive::Draft;
+use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
+use floodwall_wire::delta::{Ack, Delta};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::replica::Exchange;
+use ipnet::IpNet;
+
+use crate::backlog::Backlog;
+use crate::crossings::Unanswered;
+use crate::dual::Arbiter;
+use crate::readings::Readings;
+use crate::siblings::Siblings;
+use crate::streams::{CollectorId, SILENCE, Streams};
+use crate::windows::Windows;
+use crate::{Metrics, Now};
+
+/// What a replica wants done.
+#[derive(Debug)]
+pub enum Output {
+    /// For every controller.
+    Evidence(Evidence),
+    Ack(NodeName, Ack),
+    Sibling(NodeName, Exchange),
+    /// For the archive: a minute whose windows have settled, or have changed since.
+    Minute(Draft),
+    /// For the archive: records came for a minute whose windows are gone. `resent` if they are not new, so
+    /// that the other replicas may have had them in time.
+    Late {
+        minute: Epoch,
+        collector: NodeName,
+        resent: bool,
+    },
+}
+
+/// One replica of one shard.
+///
+/// Call the `handle_*` methods as things arrive, [`Self::detect`] after each batch of deltas and every 25 ms,
+/// and [`Self::handle_tick`] every 100 ms. Drain [`Self::poll_output`] after any of them. Call
+/// [`Self::merge_stale`] when nothing else waits.
+pub struct Replica {
+    me: NodeName,
+    shard: ShardId,
+    plans: Plans,
+    /// The collectors of each plan, by version.
+    collectors: BTreeMap<u64, Vec<CollectorId>>,
+    rules: BTreeMap<IpNet, ClassSet>,
+    /// The plan of the seconds that are being read now.
+    reading_plan: Arc<Plan>,
+    streams: Streams,
+    windows: Windows,
+    siblings: Siblings,
+    readings: Readings,
+    unanswered: Unanswered,
+    arbiter: Arbiter,
+    backlog: Backlog,
+    replay: VecDeque<(Instant, CollectorId, Delta)>,
+    /// The newest second in which a collector is known to have been reading.
+    heard_epoch: Option<Epoch>,
+    /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
+    drafted: BTreeMap<Epoch, (u64, Instant)>,
+    late: BTreeSet<(Epoch, CollectorId, bool)>,
+    started: Now,
+    ticked: Now,
+    attentive_from: Instant,
+    next_beat: Instant,
+    next_shares: Instant,
+    outputs: VecDeque<Output>,
+    metrics: Metrics,
+}
+
+impl Replica {
+    pub fn new(me: NodeName, shard: ShardId, plans: Plans, metrics: Metrics, now: Now) -> Self {
+        let mut replica = Self {
+            me,
+            shard,
+            plans: plans.clone(),
+            collectors: BTreeMap::new(),
+            rules: BTreeMap::new(),
+            reading_plan: plans.at(now.time.epoch()).clone(),
+            streams: Streams::default(),
+            windows: Windows::new(&plans, now),
+            siblings: Siblings::new(now.instant),
+            readings: Readings::new(now.instant),
+            unanswered: Unanswered::default(),
+            arbiter: Arbiter::default(),
+            backlog: Backlog::default(),
+            replay: VecDeque::new(),
+            heard_epoch: None,
+            drafted: BTreeMap::new(),
+            late: BTreeSet::new(),
+            started: now,
+            ticked: now,
+            attentive_from: now.instant + SILENCE,
+            next_beat: now.instant,
+            next_shares: now.instant,
+            outputs: VecDeque::new(),
+            metrics,
+        };
+        replica.index_members();
+        replica
+    }
+
+    /// Whether it holds what its siblings held when it started. It detects before that, but answers nothing.
+    pub fn is_caught_up(&self) -> bool {
+        self.siblings.is_caught_up()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn handle_plans(&mut self, plans: Plans) {
+        self.windows.set_plans(&plans);
+        // A replica that was cut off with a collector has counted its parcels under the same old plan.
+        if !self.arbiter.shared().is_empty() {
+            self.windows.empty_misrouted(&plans, self.ticked.instant);
+        }
+        self.plans = plans;
+        self.index_members();
+    }
+
+    fn index_members(&mut self) {
+        self.collectors.clear();
+        for plan in self.plans.iter() {
+            let ids = plan.with_role(Role::Collector).map(|member| self.streams.id(&member.name));
+            self.collectors.insert(plan.version, ids.collect());
+        }
+        let replicas = self.plans.newest().replicas(self.shard).map(|member| member.name.clone());
+        self.siblings.set_members(replicas.filter(|name| *name != self.me));
+        self.windows.live.set_replica(self.siblings.names().filter(|name| **name < self.me).count());
+    }
+
+    /// Takes the whole committed rule set: each target, and what its rule matches.
+    pub fn handle_rules(&mut self, rules: BTreeMap<IpNet, ClassSet>) {
+        self.windows.live.set_rules(rules.iter().map(|(target, classes)| (*target, *classes)));
+        let before = std::mem::replace(&mut self.rules, rules);
+        let mine = self.rules.keys().copied().filter(|target| {
+            if before.contains_key(target) { self.readings.watches(target) } else { self.reads(*target) }
+        });
+        self.readings.set_targets(mine.collect(), |target| self.unanswered.has_any_inside(target));
+        self.unanswered.handle_rules(&self.rules);
+    }
+
+    /// Whether this shard reads a ruled target. The first shard reads one whose row has been removed, so
+    /// that its rule can still go quiet.
+    fn reads(&self, target: IpNet) -> bool {
+        let plan = &self.reading_plan;
+        self.shard == plan.customers.covering(target).map_or(0, |id| plan.shard_of(plan.customers.row(id)))
+    }
+}

@@ -1,0 +1,72 @@
+//! A replica's answers about recent windows.
+
+use std::collections::BTreeSet;
+
+use floodwall_model::{Epoch, Missing};
+use floodwall_wire::query::{Reply, Standing, Status};
+
+use super::Replica;
+use crate::Now;
+use crate::window::Lack;
+
+fn unavailable(reason: &str) -> Reply {
+    Reply::Unavailable(reason.to_owned())
+}
+
+impl Replica {
+    /// The newest ended second for which this replica has heard from a collector.
+    pub fn latest(&self, now: Now) -> Reply {
+        match self.heard_epoch {
+            _ if !self.is_caught_up() => unavailable("the replica is catching up"),
+            Some(heard) => Reply::Latest(heard.min(now.time.epoch() - 1)),
+            None => unavailable("the replica has not heard from any collector"),
+        }
+    }
+
+    pub fn window(&mut self, epoch: Epoch, now: Now) -> Reply {
+        match self.standing(epoch, now) {
+            Reply::Standing(standing) => Reply::Part(standing.into_part(self.windows.summary(epoch))),
+            excuse => excuse,
+        }
+    }
+
+    pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {
+        if !self.is_caught_up() {
+            return unavailable("the replica is catching up");
+        }
+        if epoch > now.time.epoch() || self.shard >= self.plans.at(epoch).shards {
+            return Reply::NotFound;
+        }
+        if epoch == now.time.epoch() {
+            self.windows.open(epoch, now);
+        }
+        self.judge(epoch..=epoch, now);
+        if let Some(mut standing) = self.standing_of(epoch) {
+            standing.status = self.windows.ledgers[&epoch].shown_status(now.instant);
+            if standing.status == Status::Partial && standing.missing.is_empty() {
+                standing.missing.push(Lack::Alone.describe(&self.streams, self.shard));
+            }
+            return Reply::Standing(standing);
+        }
+        let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();
+        if self.windows.has_room_for(epoch, now)
+            && (unheard_may_hold || self.siblings.any_holds(epoch, now.instant))
+        {
+            return unavailable("only another replica can have that window");
+        }
+        Reply::NotFound
+    }
+
+    pub(super) fn standing_of(&self, epoch: Epoch) -> Option<Standing> {
+        let window = self.windows.ledgers.get(&epoch)?;
+        let lacks = window.lacks.iter().filter(|lack| window.is_missing(lack));
+        let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
+        Some(Standing {
+            status: window.status,
+            missing: missing.into_iter().collect(),
+            revised: window.revised,
+            shards: self.plans.at(epoch).shards,
+            total: self.windows.total(epoch),
+        })
+    }
+}

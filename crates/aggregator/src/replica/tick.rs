@@ -1,0 +1,124 @@
+//! What a replica does as time passes: opens windows, judges them, reads them and forgets them.
+
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Time};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::query::Status;
+
+use super::{Output, Replica};
+use crate::Now;
+use crate::readings::Sources;
+use crate::window::Circumstances;
+use crate::windows::Windows;
+
+/// The least time between acknowledgements, and between beats.
+const BEAT: Duration = Duration::from_millis(200);
+/// A longer time between two ticks means that this replica was paused.
+const PAUSE: Duration = Duration::from_secs(1);
+/// After a step back of more seconds than this, the windows held belong to another timeline and are dropped.
+const FAR_BACK: Epoch = 60;
+/// How long a replica that is catching up keeps the deltas that its sibling may not have had yet.
+const REPLAY: Duration = Duration::from_secs(3);
+
+impl Replica {
+    pub fn handle_tick(&mut self, now: Now) {
+        self.follow_time(now);
+        self.windows.live.flush();
+        self.judge(Epoch::MIN..=Epoch::MAX, now);
+        let repeats = self.unanswered.poll_repeats(now);
+        if !repeats.is_empty() {
+            self.outputs.push_back(Output::Evidence(Evidence::Crossings(repeats)));
+        }
+        if now.instant >= self.next_beat {
+            self.next_beat = now.instant + BEAT;
+            self.beat(now);
+        }
+        self.fetch(now);
+        let caught_up = self.is_caught_up();
+        self.replay.retain(|(at, ..)| !caught_up && now.instant - *at < REPLAY);
+        if now.instant >= self.attentive_from {
+            let sources = Sources {
+                shard: self.shard,
+                streams: &self.streams,
+                siblings: &self.siblings,
+                now: now.instant,
+            };
+            self.outputs
+                .extend(self.readings.poll(&self.windows, &sources).into_iter().map(Output::Evidence));
+            self.draft_minutes(now);
+        }
+        self.windows.compact(now.time);
+        if now.time.epoch() != self.ticked.time.epoch() {
+            self.tidy(now);
+        }
+        self.ticked = now;
+    }
+
+    /// Opens a window for each second that has passed, so that one from which no collector is heard is partial
+    /// and not absent. The seconds that a step of true time skips never existed.
+    fn follow_time(&mut self, now: Now) {
+        let elapsed = now.instant - self.ticked.instant;
+        if elapsed > PAUSE {
+            self.attentive_from = now.instant + PAUSE;
+        }
+        if now.time.epoch() < self.ticked.time.epoch() - FAR_BACK {
+            self.windows = Windows::new(&self.plans, now);
+            self.windows.live.set_rules(self.rules.iter().map(|(target, classes)| (*target, *classes)));
+            self.drafted.clear();
+            self.index_members();
+        }
+        self.heard_epoch = self.heard_epoch.min(Some(now.time.epoch()));
+        let since: Time = now.time.plus_ms(-(elapsed.as_millis() as i64));
+        for epoch in since.epoch()..=now.time.epoch() {
+            if self.shard < self.plans.at(epoch).shards {
+                self.windows.open(epoch, now);
+            }
+        }
+    }
+
+    /// Brings the status of some windows up to date.
+    pub(super) fn judge(&mut self, epochs: std::ops::RangeInclusive<Epoch>, now: Now) {
+        let mut settled = Vec::new();
+        for (epoch, window) in self.windows.ledgers.range_mut(epochs) {
+            let plan = self.plans.at(*epoch).version;
+            let around = Circumstances {
+                now: now.instant,
+                plan,
+                collectors: &self.collectors[&plan],
+                streams: &self.streams,
+                sibling_heard_at: self.siblings.heard_at(),
+                attentive: now.instant >= self.attentive_from && now.instant - self.ticked.instant <= PAUSE,
+            };
+            let before = window.status;
+            window.judge(*epoch, &around);
+            if window.status != before {
+                let complete = window.status == Status::Complete;
+                if complete { &self.metrics.windows_complete } else { &self.metrics.windows_partial }.inc();
+                settled.push(*epoch);
+            }
+        }
+        for epoch in settled {
+            self.windows.settle(epoch);
+        }
+    }
+
+    fn tidy(&mut self, now: Now) {
+        let plan = self.plans.at(now.time.epoch() - 2);
+        if plan.version != self.reading_plan.version {
+            self.reading_plan = plan.clone();
+            // A target that moves here with its row has had the start of its flood watched elsewhere.
+            let mine = self.rules.keys().copied().filter(|target| self.reads(*target)).collect();
+            self.readings.set_targets(mine, |_| false);
+        }
+        self.windows.forget_old(now);
+        self.arbiter.tidy(now.time, now.instant);
+        self.streams.forget_before(self.windows.horizon(), now.instant);
+        self.readings.forget_gone(&self.windows);
+        self.drafted = self.drafted.split_off(&self.windows.horizon());
+        for (minute, collector, resent) in std::mem::take(&mut self.late) {
+            let collector = self.streams.name(collector).clone();
+            self.outputs.push_back(Output::Late { minute, collector, resent });
+        }
+    }
+}
