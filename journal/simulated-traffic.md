@@ -48,6 +48,23 @@ beyond that skips records and says so, because a catch-up burst would be a real 
 - The judge called it an early withdrawal when a filter that no controller had acknowledged lapsed, as it
   is meant to. That is now a missed flood and nothing else.
 
+## A generator that ran late
+
+At the carrier's load, some ticks came 250 to 350 ms late even on 32 cores. The suspects were the audits, the
+pacing and the cost. Audits are replayed only after the run, so it was the cost of each thread: five threads took
+about half a core each, and a thread that needs more than its fair share falls behind for as long as the scheduler
+leaves it beside busy processes. A third of its time went on waiting for memory, one address at a time.
+
+Now a thread gets a quarter as many routers, and draws 64 addresses before it uses any. The records are the same.
+With a fifth of the carrier's routers for 10 s, on 8 cores shared with compilers, alternately:
+
+| | worst delay | records skipped | user time |
+| --- | --- | --- | --- |
+| before | 291 ms, 25 ms | 103,796, none | 3.4 s, 3.8 s |
+| after | 21 ms, 4 ms | none | 2.5 s, 1.9 s |
+
+Raising the threads' priority was not tried, because it needs root.
+
 ## Wrong counts on a starved machine
 
 The first six carrier runs shared the machine with compilers (load average 33 to 120), and the generator

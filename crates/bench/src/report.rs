@@ -98,6 +98,8 @@ pub(crate) struct Cost {
     pub(crate) cores: f64,
     pub(crate) records_per_cpu_second: f64,
     pub(crate) roles: BTreeMap<String, RoleCost>,
+    /// The cores of each shard's three replicas together, the busiest first.
+    pub(crate) shard_cores: Vec<f64>,
     /// All nodes together, second by second.
     pub(crate) resident_mib: Vec<f64>,
 }
@@ -185,8 +187,14 @@ impl Report {
     }
 
     fn write_cost(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if let Some(Cost { records_per_second, cores, records_per_cpu_second, roles, resident_mib }) =
-            &self.cost
+        if let Some(Cost {
+            records_per_second,
+            cores,
+            records_per_cpu_second,
+            roles,
+            shard_cores,
+            resident_mib,
+        }) = &self.cost
         {
             for (role, cost @ RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
                 let efficiency = records_per_second / cores.max(0.001) / 1e6;
@@ -199,6 +207,14 @@ impl Report {
                     write!(f, "  sends {messages:.0} messages/s, {megabytes:.1} MB/s; ")?;
                     writeln!(f, "one node at most {busiest:.2} cores, {connections} connections")?;
                 }
+            }
+            if let [busiest, _, ..] = shard_cores[..] {
+                let mean = shard_cores.iter().sum::<f64>() / shard_cores.len() as f64;
+                writeln!(
+                    f,
+                    "busiest shard: {busiest:.2} cores, {:.2} times the mean",
+                    busiest / mean.max(0.001)
+                )?;
             }
             let (efficiency, peak) =
                 (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));

@@ -51,7 +51,11 @@ pub(crate) struct Deadline<'a> {
     failed: AtomicBool,
 }
 
-impl Deadline<'_> {
+impl<'a> Deadline<'a> {
+    pub(crate) fn new(interrupted: &'a AtomicBool) -> Self {
+        Self { interrupted, failed: AtomicBool::new(false) }
+    }
+
     /// False if the run has been given up.
     pub(crate) fn sleep_until(&self, moment: Time) -> bool {
         while !self.interrupted.load(Ordering::Relaxed) && !self.failed.load(Ordering::Relaxed) {
@@ -87,7 +91,7 @@ impl Run<'_> {
         let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
         let mut traffic =
             Traffic::start(api, self.world, start, self.collectors.clone(), self.from, Some(obeyed))?;
-        let deadline = &Deadline { interrupted: self.interrupted, failed: AtomicBool::new(false) };
+        let deadline = &Deadline::new(self.interrupted);
         let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
         let mut seen = Observations {
             collectors: api.collectors()?.len(),
@@ -235,7 +239,7 @@ impl Run<'_> {
         let mut rules = BTreeMap::new();
         let mut due = self.start;
         while due < self.last_block() {
-            due = due.plus_ms(SWEEP_EVERY_MS).min(self.last_block());
+            due = due.plus_ms(SWEEP_EVERY_MS).max(wall_clock()).min(self.last_block());
             if !deadline.sleep_until(due) {
                 break;
             }

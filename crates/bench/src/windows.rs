@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::mpsc;
+use std::thread;
 use std::time::Instant;
 
+use anyhow::anyhow;
 use floodwall_model::{Count, Epoch, Protocol, Time, subnet_of};
 use floodwall_traffic::{Scenario, World, wall_clock};
 use ipnet::IpNet;
@@ -19,6 +22,8 @@ const SETTLE_MS: i64 = 4000;
 const AUDITS_MAX: i64 = 24;
 /// An incomplete window is asked about again this much later, by when spooled deltas should have come.
 const AGAIN_AFTER_SECONDS: i64 = 45;
+/// Questions that have not been put this long after the last window settled count as unanswered.
+const OVERTIME_MS: i64 = 10_000;
 const TARGETS_MAX: usize = 10_000;
 /// Routers' clocks are learned in their first five seconds, and their windows are partial until then.
 pub(crate) const WARM_UP_SECONDS: i64 = 6;
@@ -36,6 +41,15 @@ pub(crate) enum Question {
     /// Chosen hosts and subnets, of one protocol or all.
     Counts(Option<Protocol>),
 }
+
+const AUDIT: [Question; 6] = [
+    Question::Customers,
+    Question::Prefixes,
+    Question::Subnets,
+    Question::HeavyHitters,
+    Question::Counts(None),
+    Question::Counts(Some(Protocol::Udp)),
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -89,49 +103,72 @@ pub(crate) fn steady_windows(start: Time, scenario: &Scenario) -> Range<Epoch> {
 }
 
 /// Returns the answers, and the errors of the questions that got none.
+///
+/// Each window has a thread of its own, so slow answers about one do not give the next more time to settle.
 pub(crate) fn watch(
     api: &Api,
     world: &World,
     start: Time,
     deadline: &Deadline,
 ) -> (Vec<Answer>, Vec<(Time, String)>) {
+    let targets = targets(world);
+    let ask = |epoch, question| ask(api, epoch, question, &targets);
+    watch_with(&ask, world, start, deadline)
+}
+
+fn watch_with(
+    ask: &(impl Fn(Epoch, Question) -> anyhow::Result<Answer> + Sync),
+    world: &World,
+    start: Time,
+    deadline: &Deadline,
+) -> (Vec<Answer>, Vec<(Time, String)>) {
     let scenario = world.scenario();
-    let steady = steady_windows(start, scenario);
+    let steady = &steady_windows(start, scenario);
     let lag_ms = i64::from(scenario.routers.export_lag_ms) + i64::from(scenario.longest_flow()) * 1000;
+    let settled = |epoch: Epoch| Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms);
     let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
     let audited: Vec<Epoch> =
         audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
-    let targets = targets(world);
-    let (mut answers, mut unanswered, mut complete) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for epoch in start.epoch()..steady.end {
-        let settled = Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms);
-        if !deadline.sleep_until(settled) {
-            break;
-        }
-        let mut questions = vec![Question::Protocols];
+    let give_up_at = settled(steady.end).plus_ms(OVERTIME_MS);
+    let (results, gathered) = mpsc::channel();
+    // Returns whether the window was complete.
+    let note = |epoch, question| {
+        let result = if wall_clock() < give_up_at {
+            ask(epoch, question)
+        } else {
+            Err(anyhow!("earlier answers about window {epoch} left no time to ask for {question:?}"))
+        };
+        let is_complete = result.as_ref().is_ok_and(|answer| answer.window.status == Status::Complete);
+        _ = results.send(result.map_err(|error| (wall_clock(), format!("{error:#}"))));
+        is_complete
+    };
+    let follow = &|epoch: Epoch| {
+        let is_complete = note(epoch, Question::Protocols);
         if audited.contains(&epoch) {
-            questions.extend([
-                Question::Customers,
-                Question::Prefixes,
-                Question::Subnets,
-                Question::HeavyHitters,
-            ]);
-            questions.extend([Question::Counts(None), Question::Counts(Some(Protocol::Udp))]);
+            AUDIT.into_iter().for_each(|question| _ = note(epoch, question));
         }
-        let earlier = epoch - AGAIN_AFTER_SECONDS;
-        let again =
-            (steady.contains(&earlier) && !complete.contains(&earlier)).then_some((earlier, Question::Again));
-        for (epoch, question) in questions.into_iter().map(|question| (epoch, question)).chain(again) {
-            match ask(api, epoch, question, &targets) {
-                Ok(answer) => {
-                    let settles = question == Question::Protocols && answer.window.status == Status::Complete;
-                    complete.extend(settles.then_some(epoch));
-                    answers.push(answer);
-                }
-                Err(error) => unanswered.push((wall_clock(), format!("{error:#}"))),
-            }
+        let later = epoch + AGAIN_AFTER_SECONDS;
+        if !is_complete
+            && steady.contains(&epoch)
+            && later < steady.end
+            && deadline.sleep_until(settled(later))
+        {
+            note(epoch, Question::Again);
+        }
+    };
+    thread::scope(|scope| {
+        for epoch in (start.epoch()..steady.end).take_while(|epoch| deadline.sleep_until(settled(*epoch))) {
+            scope.spawn(move || follow(epoch));
+        }
+    });
+    let (mut answers, mut unanswered) = (Vec::new(), Vec::new());
+    for result in gathered.try_iter() {
+        match result {
+            Ok(answer) => answers.push(answer),
+            Err(failure) => unanswered.push(failure),
         }
     }
+    answers.sort_by_key(|answer| answer.window.epoch);
     (answers, unanswered)
 }
 
@@ -169,4 +206,44 @@ fn ask(api: &Api, epoch: Epoch, question: Question, targets: &[IpNet]) -> anyhow
         "{path} lacks a row for each target"
     );
     Ok(Answer { question, window, took_ms })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+    use std::sync::atomic::AtomicBool;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Watches 30 seconds whose last window settled `ago_ms` before now.
+    fn watch_past(
+        ago_ms: i64,
+        ask: impl Fn(Epoch, Question) -> anyhow::Result<Answer> + Sync,
+    ) -> Vec<(Time, String)> {
+        let world = World::new(Scenario::parse("seconds = 30").unwrap()).unwrap();
+        let start = Time::start_of(wall_clock().plus_ms(-ago_ms - SETTLE_MS).epoch() - 28);
+        watch_with(&ask, &world, start, &Deadline::new(&AtomicBool::new(false))).1
+    }
+
+    #[test]
+    fn a_window_is_asked_about_while_earlier_ones_are_still_unanswered() {
+        let asked = Mutex::new(BTreeSet::new());
+        let give_up_at = Instant::now() + Duration::from_secs(60);
+        let unanswered = watch_past(0, |epoch, _| {
+            asked.lock().unwrap().insert(epoch);
+            while asked.lock().unwrap().len() < 28 {
+                anyhow::ensure!(Instant::now() < give_up_at, "held up");
+                thread::sleep(Duration::from_millis(10));
+            }
+            Err(anyhow!("asked together"))
+        });
+        assert!(unanswered.len() >= 28 && unanswered.iter().all(|(_, why)| why != "held up"));
+    }
+
+    #[test]
+    fn questions_that_there_was_no_time_for_count_as_unanswered() {
+        let unanswered = watch_past(OVERTIME_MS + 2000, |_, _| unreachable!("it is too late to ask"));
+        assert!(unanswered.len() >= 28 + 4 * AUDIT.len());
+    }
 }

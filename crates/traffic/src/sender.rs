@@ -27,8 +27,9 @@ const LATE: Duration = Duration::from_millis(20);
 const EXCHANGE_EVERY_TICKS: u64 = 5;
 const COMPACT_EVERY_TICKS: u64 = 250;
 const DATAGRAMS_A_CALL: usize = 64;
-/// About half of what one core can send over loopback.
-const DATAGRAMS_A_THREAD: f64 = 100_000.0;
+/// About a tenth of a core. A thread that needs under its fair share keeps time beside busy processes, with no
+/// priority. One that needs half a core falls behind whenever it is put on the same core as two of them.
+const DATAGRAMS_A_THREAD: f64 = 25_000.0;
 
 /// This machine's clock.
 pub fn wall_clock() -> Time {
@@ -219,8 +220,10 @@ fn play(
             let batch = generator.export(position, wall_clock());
             sockets.iter().for_each(|socket| send(socket, batch, &mut headers, &mut pace));
         }
-        if pace.ticks % EXCHANGE_EVERY_TICKS == 0 {
-            let mut edge = shared.edge();
+        // Whoever holds the lock may be waiting for a core. The next exchange makes up for this one.
+        if pace.ticks % EXCHANGE_EVERY_TICKS == 0
+            && let Ok(mut edge) = shared.edge.try_lock()
+        {
             generator.set_blocks(edge.blocks.clone());
             for (target, dropped) in generator.take_drops() {
                 *edge.drops.entry(target).or_default() += dropped;

@@ -17,6 +17,9 @@ use crate::random::Dice;
 use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, Shape, require};
 use crate::truth::Stream;
 
+/// Most draws of an address miss the cache. Made in a loop of their own, they wait for memory together.
+const DRAWS_AT_ONCE: usize = 64;
+
 /// What is fixed about one router.
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
@@ -156,14 +159,20 @@ impl World {
         match stream {
             Stream::Background => {
                 let ipv6_threshold = if profile.format == Format::V5 { 0 } else { self.ipv6_threshold };
-                for record in first..first + u64::from(len) {
-                    let bits = profile.dice.bits(2 * record);
-                    let dst = if u32::from(bits as u16) < ipv6_threshold {
-                        self.background.v6.draw((bits >> 32) as u32)
-                    } else {
-                        self.background.v4.draw((bits >> 32) as u32)
-                    };
-                    each(&Packet::ordinary(dst, profile.dice.bits(2 * record + 1)), 1);
+                let end = first + u64::from(len);
+                let mut hosts = [IpAddr::from([0; 4]); DRAWS_AT_ONCE];
+                for from in (first..end).step_by(DRAWS_AT_ONCE) {
+                    for (record, host) in (from..end).zip(&mut hosts) {
+                        let bits = profile.dice.bits(2 * record);
+                        *host = if u32::from(bits as u16) < ipv6_threshold {
+                            self.background.v6.draw((bits >> 32) as u32)
+                        } else {
+                            self.background.v4.draw((bits >> 32) as u32)
+                        };
+                    }
+                    for (record, host) in (from..end).zip(hosts) {
+                        each(&Packet::ordinary(host, profile.dice.bits(2 * record + 1)), 1);
+                    }
                 }
             }
             Stream::Flood(flood) => {

@@ -8,11 +8,12 @@ mod tests;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use floodwall_model::Time;
+use floodwall_model::{Role, Time};
 use floodwall_traffic::{Truth, World};
 
 use crate::recording::Observations;
 use crate::report::{Cost, Report, RoleCost, Spread};
+use crate::usage::Usage;
 use crate::windows::Question;
 use crate::{Outage, Recording};
 
@@ -93,6 +94,19 @@ fn cost(truth: &Truth, seen: &Observations) -> Option<Cost> {
         cores,
         records_per_cpu_second: records_per_second / cores,
         roles,
+        shard_cores: shard_cores(&seen.usage, seconds),
         resident_mib,
     })
+}
+
+/// The replicas of a shard are named alike up to their last hyphen.
+fn shard_cores(usage: &Usage, seconds: f64) -> Vec<f64> {
+    let mut shards = BTreeMap::<&str, f64>::new();
+    for (name, node) in usage.nodes.iter().filter(|(_, node)| node.role == Role::Aggregator) {
+        let shard = name.rsplit_once('-').map_or(&**name, |(shard, _)| shard);
+        *shards.entry(shard).or_default() += node.spent.cpu_seconds / seconds;
+    }
+    let mut cores: Vec<f64> = shards.into_values().collect();
+    cores.sort_by(|a, b| b.total_cmp(a));
+    cores
 }
