@@ -39,9 +39,10 @@ right, though, which left only the slices.
 
 ## Still open
 
-On c345e67 and b9899dd, seed 2134 gets a 503 for the latest window, "shard 1 cannot answer", with every majority in
-place. It comes 7 s after that shard was added, and 1 s after a paused controller resumed. No clock was wrong. The
-cause has not been traced.
+Seed 2134, on c345e67 and b9899dd, is fixed. It got a 503 for the latest window, "shard 1 cannot answer ()", 7 s after
+that shard was added. Replicas were the first suspects, but the brackets were empty because the plan listed none. A
+paused controller had held a reload from before the shard, and proposed it on waking, which took the shard away. Nothing
+had enforced that shards cannot be removed. The replicated state now refuses such a plan as it is applied.
 
 On b9899dd, 8 of 2,251 fresh seeds failed. Four have since been fixed (below the table); the others are not traced. No seed had a false
 or missed block, a wrong count in a complete window, a panic or a hang.

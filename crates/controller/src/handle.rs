@@ -145,6 +145,9 @@ impl Handle {
         let draft = self.0.disk.offload(move || Draft::new(plan, now)).await;
         match self.propose(Change::Reload(Box::new(draft))).await? {
             Outcome::Reloaded(reloaded) => Ok(reloaded),
+            Outcome::ShardsMustStay(shards) => Err(Error::Plan(format!(
+                "the cluster has {shards} shards, and none can be removed, since each holds saved minutes"
+            ))),
             _ => Err(Unavailable::Rejoining.into()),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, NodeName, Plan, Plans, Role, Time};
+use floodwall_model::{Epoch, NodeName, Plan, Plans, Role, ShardId, Time};
 use floodwall_rules::{Command, Ledger, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,6 +63,8 @@ pub(crate) enum Outcome {
     Rules(Result<Option<Arc<Rule>>, Refusal>),
     Reloaded(Reloaded),
     Nothing,
+    /// A reload was refused, because it has fewer shards than this.
+    ShardsMustStay(ShardId),
 }
 
 /// The newest plan after a reload.
@@ -97,7 +99,7 @@ impl Machine for State {
                 let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
                 return outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome));
             }
-            Change::Reload(draft) => return Outcome::Reloaded(self.adopt(*draft, at)),
+            Change::Reload(draft) => return self.adopt(*draft, at),
             Change::Files(controller, draft) => self.handle_files(controller, draft, at),
             Change::OutrankPlan(held) => {
                 if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
@@ -138,7 +140,11 @@ impl State {
         }
     }
 
-    fn adopt(&mut self, Draft { plan, source }: Draft, at: Time) -> Reloaded {
+    fn adopt(&mut self, Draft { plan, source }: Draft, at: Time) -> Outcome {
+        // Checked as the log is applied, since a reload that a paused controller held can follow a newer one.
+        if let Some(plans) = self.plans.as_ref().filter(|plans| plan.shards < plans.newest().shards) {
+            return Outcome::ShardsMustStay(plans.newest().shards);
+        }
         let changed = self.differs_from(source);
         self.source = source;
         self.edits.clear();
@@ -158,6 +164,6 @@ impl State {
         if changed {
             self.ledger.apply_plan(newest, at);
         }
-        Reloaded { version: newest.version, from: newest.from, changed }
+        Outcome::Reloaded(Reloaded { version: newest.version, from: newest.from, changed })
     }
 }

@@ -57,6 +57,17 @@ async fn reload_that_drops_a_controller_or_a_witness_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reload_from_before_a_shard_was_added_does_not_take_the_shard_away() {
+    let cluster = Cluster::running(1).await;
+    let controller = &cluster.controllers["c0"];
+    controller.reload(Plan { shards: 2, ..plan("bolt") }).await.unwrap();
+    let refusal = controller.reload(plan("acme")).await;
+    assert!(matches!(refusal, Err(Error::Plan(why)) if why.contains("2 shards")));
+    sleep(Duration::from_millis(1500)).await;
+    assert_plan(&cluster, 2, "bolt");
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_edited_while_stopped_take_effect_even_if_they_undo_a_reload() {
     let mut cluster = reloaded_to_bolt().await;
     for (version, customer) in [(3, "acme"), (4, "cirrus")] {
