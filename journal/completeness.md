@@ -73,3 +73,19 @@ resent from the spool, counted as alive for 2 s, and a live stream that has not 
 The first fix let only slow exporters hold a window past its grace, and the check failed again: a spool that
 ends just before the close looks like a collector that waits for its exporters. A stream now counts as waiting
 only if its newest delta was made within the last second.
+
+## A replica that wakes called old windows open
+
+`shard-outage` (seeds 7101 and 7201) found a window `open` 6 s after its end, 50 ms after its three replicas resumed.
+For a second after a pause a replica gives up on no window, since the silence may be its own, and a minute saved
+then would lack deltas that were about to come. But it also *showed* those windows as open.
+
+A soak (seed 7202) had the same symptom just after a controller's cut healed, and the controller's cache was blamed.
+The timeline showed two replicas resuming 0.8 s earlier. Their `open` had beaten their siblings' `partial`.
+
+What a replica shows is now apart from what it acts on. Past its grace a window is shown as partial, unless the
+collector had slow exporters when it was last heard. A 503 would have been simpler, but refuses an answer that exists.
+The tests found two more faults nearby. A window that passed during the pause was a 404 until the next tick. And one
+completed in the last moments of its grace was partial, for "only one replica is reachable", until the next beat. That
+was also what `long-flows` (seed 7201) had seen. A replica now beats as soon as a window is complete, and a sibling's
+word has 600 ms to come.

@@ -66,6 +66,10 @@ impl Stream {
         now - self.advanced_at < SILENCE
     }
 
+    fn has_slow_exporters(&self) -> bool {
+        self.read_at.ms_since(self.seen_through) > SLOW_EXPORT_MS
+    }
+
     fn expects_resend(&self, now: Instant) -> bool {
         self.merged.len() > 1 && self.hole_opened_at.is_some_and(|at| now - at < RESEND_WAIT)
     }
@@ -183,10 +187,14 @@ impl Streams {
     /// Whether a collector has read well past a window, and has exporters too slow to have reported on it.
     pub(crate) fn waits_for_exporters(&self, id: CollectorId, epoch: Epoch, now: Instant) -> bool {
         self.live(id, now).any(|stream| {
-            stream.first_window <= epoch
-                && stream.read_at.epoch() > epoch + 1
-                && stream.read_at.ms_since(stream.seen_through) > SLOW_EXPORT_MS
+            stream.first_window <= epoch && stream.read_at.epoch() > epoch + 1 && stream.has_slow_exporters()
         })
+    }
+
+    /// Whether a collector had such exporters when it was last heard, however long ago that was.
+    pub(crate) fn had_slow_exporters(&self, id: CollectorId) -> bool {
+        let streams = self.collectors[usize::from(id)].streams.values();
+        streams.max_by_key(|stream| stream.current_at).is_some_and(Stream::has_slow_exporters)
     }
 
     pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {

@@ -18,8 +18,8 @@ use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
 
 /// How long after its end a window stays open for what may merely be on its way.
 const GRACE: Duration = Duration::from_millis(3200);
-/// How long a window that slow exporters kept open past its grace has to be seconded: a few of the siblings' beats.
-const SECONDING: Duration = Duration::from_millis(700);
+/// How much longer it stays open if it is complete here, and only a sibling's word for that is awaited.
+const SECONDING: Duration = Duration::from_millis(600);
 
 /// One reason why a window is not complete.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,6 +39,17 @@ impl Lack {
     /// Whether a running collector has yet to have its say.
     pub(crate) fn is_awaited(&self) -> bool {
         matches!(self, Self::Unclosed(_, Unclosed::Waiting | Unclosed::Behind))
+    }
+
+    /// Only slow exporters keep a window open past its grace. Slow deltas make it partial until they come.
+    fn holds_open(&self, epoch: Epoch, around: &Circumstances) -> bool {
+        let Self::Unclosed(id, why) = self else { return false };
+        match why {
+            Unclosed::Waiting => true,
+            Unclosed::Behind => around.streams.waits_for_exporters(*id, epoch, around.now),
+            Unclosed::Silent => !around.attentive && around.streams.had_slow_exporters(*id),
+            Unclosed::Lost | Unclosed::NotListening => false,
+        }
     }
 
     fn is_certain(&self) -> bool {
@@ -97,8 +108,8 @@ pub(crate) struct Window {
     pub(crate) revised: bool,
     /// Another replica has had it complete.
     pub(crate) seconded: bool,
-    /// Until when a complete window that no other replica has seconded is shown as open, and not as partial.
-    seconded_by: Instant,
+    /// Until when it is shown as open, if it is neither partial nor seconded. `None` while a slow exporter holds it.
+    open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
     /// When its counts, closes or status last changed.
     pub(crate) changed_at: Instant,
@@ -119,7 +130,7 @@ impl Window {
             status: Status::Open,
             revised: false,
             seconded: false,
-            seconded_by: ends_at + GRACE,
+            open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,
             version: 0,
@@ -165,12 +176,15 @@ impl Window {
         }
     }
 
-    /// The status to show. "Complete" is final, so it is said only of what outlives this replica.
+    /// The status to show. "Complete" is final, so it is said only of what outlives this replica. And a client is
+    /// owed a settled window on time, even by a replica that has yet to find out what it slept through.
     pub(crate) fn shown_status(&self, now: Instant) -> Status {
         match self.status {
-            Status::Complete if !self.seconded && now < self.seconded_by => Status::Open,
-            Status::Complete if !self.seconded => Status::Partial,
-            status => status,
+            Status::Complete if self.seconded => Status::Complete,
+            Status::Open | Status::Complete if self.open_until.is_none_or(|until| now < until) => {
+                Status::Open
+            }
+            _ => Status::Partial,
         }
     }
 
@@ -179,9 +193,11 @@ impl Window {
         self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
     }
 
-    /// Whether a lack is worth telling: an open window is expected to lack the closes of running collectors.
-    pub(crate) fn is_missing(&self, lack: &Lack) -> bool {
-        self.status != Status::Open || !(lack.is_awaited() || *lack == Lack::Alone)
+    /// The lacks that are worth telling: an open window is expected to lack the closes of running collectors.
+    pub(crate) fn shown_lacks(&self, shown: Status) -> Vec<&Lack> {
+        let expected = |lack: &Lack| shown == Status::Open && (lack.is_awaited() || *lack == Lack::Alone);
+        let unseconded = shown == Status::Partial && self.lacks.is_empty();
+        self.lacks.iter().filter(|lack| !expected(lack)).chain(unseconded.then_some(&Lack::Alone)).collect()
     }
 
     /// Brings `status` and `lacks` up to date. Status only ever moves from open to partial to complete.
@@ -199,31 +215,37 @@ impl Window {
         if around.sibling_heard_at.is_none_or(|at| at < self.ends_at) {
             lacks.push(Lack::Alone);
         }
-        let overdue = around.attentive && around.now - self.ends_at >= GRACE;
-        // Only slow exporters keep a window open past its grace. Slow deltas make it partial until they come.
-        let holds_open = |lack: &Lack| match lack {
-            Lack::Unclosed(_, Unclosed::Waiting) => true,
-            Lack::Unclosed(id, Unclosed::Behind) => {
-                around.streams.waits_for_exporters(*id, epoch, around.now)
-            }
-            _ => false,
-        };
-        let waited = self.lacks.iter().any(holds_open);
+        let held = lacks.iter().any(|lack| lack.holds_open(epoch, around));
+        let overdue = around.attentive && !held && around.now - self.ends_at >= GRACE;
         let status = if self.status == Status::Complete || lacks.is_empty() {
             lacks.clear();
             Status::Complete
-        } else if lacks.iter().all(Lack::is_certain) || (overdue && !lacks.iter().any(holds_open)) {
+        } else if overdue || lacks.iter().all(Lack::is_certain) {
             Status::Partial
         } else {
             self.status
         };
-        if overdue && (self.status, status) == (Status::Open, Status::Complete) && waited {
-            self.seconded_by = around.now + SECONDING;
+        if self.status == Status::Open {
+            self.move_deadline(status, held, around);
         }
         if status != self.status {
             self.touch(around.now);
         }
         (self.status, self.lacks, self.judged) = (status, lacks, Some(self.version));
+    }
+
+    /// Sets `open_until`, as an open window is found to have this status.
+    fn move_deadline(&mut self, status: Status, held: bool, around: &Circumstances) {
+        let grace_ends = self.ends_at + GRACE;
+        self.open_until = match status {
+            Status::Open if held => None,
+            Status::Open => Some(grace_ends),
+            Status::Complete if self.open_until.is_none() && around.attentive => {
+                Some(grace_ends.max(around.now) + SECONDING)
+            }
+            Status::Complete => Some(grace_ends + SECONDING),
+            Status::Partial => Some(self.ends_at),
+        };
     }
 
     /// Adds what the window lacks of one collector. Returns whether it has all that the collector has.
@@ -268,7 +290,7 @@ mod tests {
     fn a_window_that_slow_exporters_kept_open_is_not_partial_while_a_sibling_seconds_it() {
         let now = Instant(0) + Duration::from_secs(60);
         let mut window = Window::new(Instant(0), Instant(0));
-        window.lacks = vec![Lack::Unclosed(0, Unclosed::Waiting)];
+        window.open_until = None;
         let streams = &Streams::default();
         let around = Circumstances {
             now,

@@ -43,7 +43,8 @@ impl Replica {
     }
 
     fn part(&mut self, epoch: Epoch) -> Option<Part> {
-        Some(self.standing_of(epoch)?.into_part(self.windows.summary(epoch)))
+        let window = self.windows.ledgers.get(&epoch)?;
+        Some(self.describe(epoch, window, window.status).into_part(self.windows.summary(epoch)))
     }
 
     fn has_settled(&self, start: Epoch, now: Now) -> bool {

@@ -7,7 +7,7 @@ use floodwall_wire::query::{Reply, Standing, Status};
 
 use super::Replica;
 use crate::Now;
-use crate::window::Lack;
+use crate::window::Window;
 
 fn unavailable(reason: &str) -> Reply {
     Reply::Unavailable(reason.to_owned())
@@ -37,16 +37,10 @@ impl Replica {
         if epoch > now.time.epoch() || self.shard >= self.plans.at(epoch).shards {
             return Reply::NotFound;
         }
-        if epoch == now.time.epoch() {
-            self.windows.open(epoch, now);
-        }
+        self.open_windows(now);
         self.judge(epoch..=epoch, now);
-        if let Some(mut standing) = self.standing_of(epoch) {
-            standing.status = self.windows.ledgers[&epoch].shown_status(now.instant);
-            if standing.status == Status::Partial && standing.missing.is_empty() {
-                standing.missing.push(Lack::Alone.describe(&self.streams, self.shard));
-            }
-            return Reply::Standing(standing);
+        if let Some(window) = self.windows.ledgers.get(&epoch) {
+            return Reply::Standing(self.describe(epoch, window, window.shown_status(now.instant)));
         }
         let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();
         if self.windows.has_room_for(epoch, now)
@@ -57,16 +51,15 @@ impl Replica {
         Reply::NotFound
     }
 
-    pub(super) fn standing_of(&self, epoch: Epoch) -> Option<Standing> {
-        let window = self.windows.ledgers.get(&epoch)?;
-        let lacks = window.lacks.iter().filter(|lack| window.is_missing(lack));
+    pub(super) fn describe(&self, epoch: Epoch, window: &Window, status: Status) -> Standing {
+        let lacks = window.shown_lacks(status).into_iter();
         let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
-        Some(Standing {
-            status: window.status,
+        Standing {
+            status,
             missing: missing.into_iter().collect(),
             revised: window.revised,
             shards: self.plans.at(epoch).shards,
             total: self.windows.total(epoch),
-        })
+        }
     }
 }

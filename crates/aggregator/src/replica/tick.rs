@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Time};
+use floodwall_model::Epoch;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
 
@@ -55,11 +55,8 @@ impl Replica {
         self.ticked = now;
     }
 
-    /// Opens a window for each second that has passed, so that one from which no collector is heard is partial
-    /// and not absent. The seconds that a step of true time skips never existed.
     fn follow_time(&mut self, now: Now) {
-        let elapsed = now.instant - self.ticked.instant;
-        if elapsed > PAUSE {
+        if now.instant - self.ticked.instant > PAUSE {
             self.attentive_from = now.instant + PAUSE;
         }
         if now.time.epoch() < self.ticked.time.epoch() - FAR_BACK {
@@ -69,7 +66,13 @@ impl Replica {
             self.index_members();
         }
         self.heard_epoch = self.heard_epoch.min(Some(now.time.epoch()));
-        let since: Time = now.time.plus_ms(-(elapsed.as_millis() as i64));
+        self.open_windows(now);
+    }
+
+    /// Opens a window for each second since the last tick, so that one from which no collector is heard is
+    /// partial and not absent. The seconds that a step of true time skips never existed.
+    pub(super) fn open_windows(&mut self, now: Now) {
+        let since = now.time.plus_ms(-((now.instant - self.ticked.instant).as_millis() as i64));
         for epoch in since.epoch()..=now.time.epoch() {
             if self.shard < self.plans.at(epoch).shards {
                 self.windows.open(epoch, now);
@@ -96,6 +99,10 @@ impl Replica {
                 let complete = window.status == Status::Complete;
                 if complete { &self.metrics.windows_complete } else { &self.metrics.windows_partial }.inc();
                 settled.push(*epoch);
+                if complete {
+                    // The siblings cannot show theirs as complete until they have heard of it.
+                    self.next_beat = now.instant;
+                }
             }
         }
         for epoch in settled {

@@ -152,7 +152,7 @@ impl Collector {
             sequence: self.sent.len() as u64,
             read_at: now,
             first_window: self.first_window,
-            seen_through: now,
+            seen_through: now.plus_ms(-1000 * (self.wait - 1)),
             blocks,
             exports: Default::default(),
             closes: closing.iter().map(close).collect(),
@@ -240,7 +240,10 @@ impl Shard {
         self.kill(name);
         let env = self.world.env(name);
         let monitor = env.monitor.clone();
-        self.replicas.insert(name, (tokio::spawn(floodwall_aggregator::run(env)), monitor));
+        self.replicas.insert(
+            name,
+            (tokio::spawn(self.world.processor(name).run(floodwall_aggregator::run(env))), monitor),
+        );
     }
 
     pub(crate) fn restart_collector(&mut self, index: usize) {

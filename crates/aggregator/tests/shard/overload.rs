@@ -213,3 +213,11 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
     }
     assert_eq!(fetches, 1);
 }
+
+#[test]
+fn a_window_that_passed_during_a_stall_is_partial_and_not_absent_even_before_the_next_tick() {
+    let mut rig = Rig::new(1, 0);
+    rig.run_to(5_000);
+    rig.ms = 12_000;
+    assert_eq!(rig.standing(START + 6).status, Status::Partial);
+}

@@ -289,3 +289,65 @@ async fn shared_parcels_counted_before_hearing_of_a_new_shard_are_taken_back() {
     let part = shard.part("a", Window(from)).await;
     assert_eq!((part.status, packets(&part)), (Status::Partial, 0));
 }
+
+/// Pauses every replica for seven seconds, and returns what `a` says of the pause's second window once it can.
+async fn asked_on_resuming(shard: &mut Shard) -> Part {
+    let epoch = shard.epoch() + 1;
+    shard.collectors[1].running = false;
+    REPLICAS.into_iter().for_each(|replica| shard.world.processor(replica).set_paused(true));
+    shard.run(7.0).await;
+    REPLICAS.into_iter().for_each(|replica| shard.world.processor(replica).set_paused(false));
+    shard.run(0.5).await;
+    shard.part("a", Window(epoch)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_resumes_shows_an_overdue_window_as_partial_at_once() {
+    let part = asked_on_resuming(&mut Shard::start().await).await;
+    assert!(missing(&part).contains(&(MissingKind::Collector, "y")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_resumes_still_shows_a_slow_exporters_window_as_open() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 60;
+    shard.run(1.0).await;
+    assert_eq!(asked_on_resuming(&mut shard).await.status, Status::Open);
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_that_wait_a_minute_for_an_exporter_go_from_open_straight_to_complete() {
+    let mut shard = Shard::start().await;
+    let first = shard.epoch();
+    shard.collectors[0].wait = 60;
+    shard.run(60.0).await;
+    for epoch in first..first + 5 {
+        loop {
+            let part = shard.part("a", Window(epoch)).await;
+            if part.status == Status::Complete {
+                break;
+            }
+            assert_eq!(part.status, Status::Open, "{:?}", part.missing);
+            shard.run(0.01).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_whose_last_close_comes_just_within_its_grace_is_never_partial() {
+    for close_ms in (2900..3200).step_by(50) {
+        let mut shard = Shard::start().await;
+        let epoch = shard.epoch() + 1;
+        shard.collectors[0].reaches.clear();
+        while shard.clock.now() < Time::start_of(epoch + 1).plus_ms(close_ms) {
+            shard.run(0.05).await;
+        }
+        shard.collectors[0].resend_all();
+        for _ in 0..20 {
+            let part = shard.part("a", Window(epoch)).await;
+            assert_ne!(part.status, Status::Partial, "{close_ms}: {:?}", part.missing);
+            shard.run(0.01).await;
+        }
+        assert_complete(&mut shard, "a", epoch..epoch + 1).await;
+    }
+}
