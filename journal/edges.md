@@ -34,5 +34,17 @@ return a second later. That fits a provisional filter lapsing, then at 8 to 9 s,
 the edge; the run was not traced further. They now wait 9 s, which leaves one of the 10 allowed for a real edge to
 remove them; 9.5 s was tried and failed the existing test of that limit. Reading that code showed a
 second way to the same gap: an enforcer that wakes from a pause runs its timers before it reads the commit in
-its socket. The last half second therefore counts from when the filter is found overdue. A commit that takes
-over 9 s to arrive still leaves a gap.
+its socket. The last half second therefore counts from when the filter is found overdue.
+
+A commit that takes over 9 s must still lift the filter, since one that no controller lists may stand for 10 s at
+most. The enforcer then refused that target for ten minutes, so the flood ran free until the commit. With the
+controllers' disks stalled, a test waited 10 s for the second filter and got none.
+
+| after a lapse, take the filter back on | outcome |
+| --- | --- |
+| any repeat | Evidence is repeated for 10 s, so a flood that is over would be blocked twice. |
+| the edge's own drop counter | The filter would never be removed, which breaks the 10 s. |
+| **evidence that arrived after the removal** | Chosen. In the same test the filter is back within 20 ms of the next proof, each time. |
+
+What remains is the time to prove the flood again: one delta if the edge exports what it drops, and a detection if
+not. Controllers resend only from 8 s on, or every renewed proof during an election would go to every edge.

@@ -102,5 +102,38 @@ last five settled seconds, so seconds read up to about 41 s after the flood carr
 They were read again only as they settled, 36 s later. Now they are read again when that estimate halves. This
 assumes nothing new: every second read after that moment already got the lower estimate.
 
-`acknowledged_at` stays the leader's stamp on the proposal. The time of the commit differs on each controller and
-is not in the log, so showing one agreed value would take a second log entry for every rule.
+## Slow edges
+
+A silent edge's share counted as known if it had reported 2 s into the *rule's* life. An edge that took 5 s to
+install had by then truthfully reported no drops, and when it went unheard its flood looked quiet: tests lost up to
+30 s of the hold. The share is now known only from a report 2 s after *that edge* installed. The exemption for an
+edge that was gone before the rule began needed two more conditions: the controller learned of the rule promptly, and
+nothing shows that the edge had the filter during the silence. A returning edge repeats its last 64 installation
+times so that this can be told. Doubting every returning edge would be simpler, but each restart of an enforcer
+would then restart every count.
+
+## Edges that cannot count
+
+A BGP edge reported "nothing dropped" each second. Behind routers that do not export what they discard, its rules
+went after a minute, mid-flood. Only traffic that is let through can say whether such a flood is over. The figures
+here are worked out, not measured.
+
+| option | a flood of 24 hours gets through | why, or why not |
+| --- | --- | --- |
+| silence is quiet (before) | about 180 times | Wrong by default. |
+| hold for ever | never | Every flood needs a person. |
+| lift the filter at one edge | in part, at each probe | One BGP edge usually feeds all routers, and the flood may not enter at the one chosen. |
+| probe with a rate limit | for 3 s at each probe | The limit is for each router and in bytes. To show "under the limit" it must pass that much at each, so a flood spread over many routers passes whole, and for longer than a fresh detection takes. Blackholes have no rate. |
+| infer that discards are exported, from a flood that stays visible | whenever the guess is wrong | A router whose BGP session is down looks the same, and hides the flood when it returns. |
+| **a hold 30 times as long, unless counters are posted or the operator declares the export** | 8 times | Chosen. |
+
+The price is that a ten-second flood keeps its filter for half an hour on an edge that is set up neither way. The
+rule says so, with the time left. A script that posts counters and dies falls back to the long hold.
+
+## The time of the acknowledgement
+
+`acknowledged_at` was the leader's stamp on the proposal: with disks that take 1 s, 1,001 ms before the commit. The
+time of a commit cannot be in its own entry, and a second entry for every rule would change the value under a client
+that had already read it. So the stamp stands if the commit follows within 100 ms, and otherwise the leader commits a
+correction. The first version let a controller that caught up after a cut date the rule from its own return, which a
+test of silent edges caught. It now needs to have heard an edge throughout, and takes the earliest edge's word.

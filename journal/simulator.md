@@ -64,7 +64,7 @@ Fixed by 6d198ae, each with a test. No fresh range has been run since.
 - **101841, 101842.** The controller judged "not begun" by its own time. It now asks the replicas. Why its time was
   wrong is not traced.
 - **101071.** A cut-off controller took the edges to lack the filter, and counted the seconds that it had not heard as
-  quiet. An edge that takes over 2 s to install is still not covered.
+  quiet. Slow edges are in [quiet counting](quiet-counting.md#slow-edges).
 
 ## Checks that were wrong
 

@@ -120,6 +120,8 @@ impl Driver {
             self.downlink.publish_plans(plans.clone());
         }
         self.metrics.observe(&state.ledger, newest);
+        drop(state);
+        self.handle.decide(Decider::handle_commit);
         true
     }
 

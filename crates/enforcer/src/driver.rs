@@ -32,7 +32,7 @@ pub async fn start(
     settings: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
     let (store, saved) = Store::open(&env.disk).await?;
-    let mut installed = Installed::default();
+    let mut installed = Installed::new(settings.hides_drops());
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
             if let Some((filter, at)) = settings.as_held(&Arc::new(filter.clone())).zip(*installed_at) {
@@ -123,7 +123,10 @@ impl Driver {
                 let clock = &self.handle.clock;
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
             }
-            Input::Up(_) => self.report(clock.instant(), clock.now()),
+            Input::Up(_) => {
+                self.handle.installed().repeat_installations();
+                self.report(clock.instant(), clock.now());
+            }
             Input::Rules(_) | Input::Down(_) | Input::Message(..) => {}
         }
     }
@@ -172,12 +175,12 @@ impl Driver {
         metrics.provisional.set(self.wanted.provisional_count() as i64);
         metrics.refused.set(refused.len() as i64);
         metrics.failing.set(installed.failure.is_some().into());
-        let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version.is_some();
+        let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version().is_some();
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());
         env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
-        let report = EdgeReport { trouble, pass_to, ..installed.report(now) };
+        let report = EdgeReport { trouble, pass_to, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
     }
 

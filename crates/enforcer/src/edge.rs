@@ -82,6 +82,11 @@ impl Settings {
         matches!(self, Self::Nftables {})
     }
 
+    /// Whether what it drops shows nowhere, unless its counters are posted.
+    pub(crate) fn hides_drops(&self) -> bool {
+        matches!(self, Self::Bgp(bgp) if !bgp.exports_discarded())
+    }
+
     /// What this kind of edge really does for a filter, if anything.
     pub(crate) fn as_held(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
         match self {
@@ -140,7 +145,7 @@ impl Keeper {
 
     async fn reconcile(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<(), EdgeError> {
         if !is_known {
-            self.handle.add_drops(edge.inspect().await?);
+            self.handle.count_drops(edge.inspect().await?);
         }
         let order = self.orders.borrow_and_update().clone();
         let Some(order) = order.filter(|order| order.authority > Authority::Saved || edge.is_empty()) else {

@@ -50,6 +50,12 @@ impl Handle {
 
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
     pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
+        self.installed().posted_at = Some(self.clock.instant());
+        self.count_drops(drops)
+    }
+
+    /// The same for the back end's own readings.
+    pub(crate) fn count_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         let (mut installed, now) = (self.installed(), self.clock.instant());
         let known =
             drops.into_iter().filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now));

@@ -1,15 +1,19 @@
 //! What the edge holds and has dropped, and the reports that tell the controllers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_model::{Epoch, Filter, Instant, Time, Volume};
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
+use floodwall_wire::edge::{Dropped, Drops, EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::meter::Meter;
 use crate::wanted::Filters;
+
+/// Counters that are posted from outside cover a second if a report came within this long of its end.
+const POSTED_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -21,10 +25,13 @@ pub(crate) struct Entry {
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
-    /// The version of the rule set that the edge holds, and since when.
-    pub(crate) version: Option<(u64, Time)>,
-    /// The versions installed since the last report.
-    unreported: Vec<(u64, Time)>,
+    /// The latest versions of the rule set that the edge has held, and since when. It holds the last.
+    versions: VecDeque<(u64, Time)>,
+    /// How many of them were installed since the last report.
+    unreported: usize,
+    /// What its filters drop shows only in counters that are posted from outside.
+    needs_posts: bool,
+    pub(crate) posted_at: Option<Instant>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
     /// The second whose drops are being gathered.
@@ -32,6 +39,15 @@ pub(crate) struct Installed {
 }
 
 impl Installed {
+    pub(crate) fn new(needs_posts: bool) -> Self {
+        Self { needs_posts, ..Self::default() }
+    }
+
+    /// The version of the rule set that the edge holds.
+    pub(crate) fn version(&self) -> Option<u64> {
+        self.versions.back().map(|(version, _)| *version)
+    }
+
     /// The edge now holds exactly these filters.
     pub(crate) fn handle_installed(&mut self, filters: &Filters, version: Option<u64>, now: Time) {
         let (mut gone, mut new) = (Vec::new(), Vec::new());
@@ -49,10 +65,12 @@ impl Installed {
             self.entries.remove(&target);
         }
         new.into_iter().for_each(|filter| self.insert(filter.clone(), now));
-        if let Some(version) = version.filter(|version| self.version.is_none_or(|(held, _)| held != *version))
-        {
-            self.version = Some((version, now));
-            self.unreported.push((version, now));
+        if let Some(version) = version.filter(|version| self.version() != Some(*version)) {
+            if self.versions.len() == INSTALLATIONS {
+                self.versions.pop_front();
+            }
+            self.versions.push_back((version, now));
+            self.unreported += 1;
         }
     }
 
@@ -66,22 +84,27 @@ impl Installed {
     }
 
     pub(crate) fn has_news(&self) -> bool {
-        !self.unreported.is_empty()
+        self.unreported > 0
+    }
+
+    /// Has the next report list every installation that is remembered, for a controller that missed some.
+    pub(crate) fn repeat_installations(&mut self) {
+        self.unreported = self.versions.len();
     }
 
     /// The installations not yet reported, and the drops of a second that has ended. A second that passed
     /// while this node was paused gets no report, so the controllers do not take it for quiet.
-    pub(crate) fn report(&mut self, now: Time) -> EdgeReport {
-        let mut installed = std::mem::take(&mut self.unreported);
-        if installed.is_empty() {
-            installed.extend(self.version);
-        }
+    pub(crate) fn report(&mut self, now: Time, instant: Instant) -> EdgeReport {
+        let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
+        let installed = self.versions.range(reported..).copied().collect();
+        let is_blind = self.needs_posts && self.posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| {
+            let uncounted = if is_blind { self.entries.keys().copied().collect() } else { Vec::new() };
             let filters = self.entries.iter_mut().filter_map(|(target, entry)| {
                 entry.meter.take().map(|(rate, added)| Dropped { target: *target, rate, added })
             });
-            Drops { epoch, filters: filters.collect() }
+            Drops { epoch, filters: filters.collect(), uncounted }
         });
         EdgeReport { installed, drops, ..EdgeReport::default() }
     }

@@ -2,8 +2,8 @@
 //!
 //! A provisional filter takes the leader out of the time to block. It is refused if anything that could
 //! forbid it has been committed since it was judged, it gives way to the committed filter for its target, and
-//! it lapses if none comes. A lapsed one is not taken again, so a controller without a quorum cannot keep a
-//! block alive by repeating it.
+//! it lapses if none comes. A lapsed one is taken again only on evidence that arrived after it was removed, so
+//! a flood that goes on is blocked again at once, and repeating old evidence keeps nothing alive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,8 +21,8 @@ use itertools::{EitherOrBoth, Itertools};
 const PROVISIONAL_FOR: Duration = Duration::from_millis(8500);
 /// How much longer it waits once it is found overdue. After a pause, its commit may be waiting unread.
 const GRACE: Duration = Duration::from_millis(500);
-/// For how long a target whose provisional filter lapsed gets no other.
-const LAPSED_FOR: Duration = Duration::from_secs(600);
+/// For how long a lapse is remembered. By then any evidence from before it is stale.
+const LAPSED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
 
@@ -62,7 +62,7 @@ pub(crate) struct Wanted {
     committed: Option<Arc<RuleSet>>,
     authority: Authority,
     provisional: BTreeMap<IpNet, Awaiting>,
-    /// The targets whose provisional filters lapsed, and until when that counts.
+    /// The targets whose provisional filters lapsed, and when. Each held a place in the budget for 9 s.
     lapsed: BTreeMap<IpNet, Instant>,
     filters: Arc<Filters>,
     refused: BTreeMap<IpNet, Forbidden>,
@@ -129,9 +129,11 @@ impl Wanted {
         {
             return;
         }
+        let arrived = Instant(instant.0 - now.ms_since(provisional.arrived_at).max(0) * 1000);
         for filter in provisional.filters {
             let target = filter.target;
-            let is_new = !self.filters.contains_key(&target) && !self.lapsed.contains_key(&target);
+            let is_new = !self.filters.contains_key(&target)
+                && self.lapsed.get(&target).is_none_or(|at| *at < arrived);
             let has_room = self.filters.len() < self.plan.policy.budget as usize;
             if is_new && has_room && policy::permit(&self.plan, target).is_ok() {
                 self.admit(&filter);
@@ -142,7 +144,7 @@ impl Wanted {
     }
 
     pub(crate) fn handle_tick(&mut self, instant: Instant) {
-        self.lapsed.retain(|_, until| *until > instant);
+        self.lapsed.retain(|_, at| instant - *at < LAPSED_FOR);
         for awaiting in self.provisional.values_mut().filter(|it| it.until <= instant && !it.is_overdue) {
             (awaiting.until, awaiting.is_overdue) = (instant + GRACE, true);
         }
@@ -150,9 +152,7 @@ impl Wanted {
             self.provisional.extract_if(.., |_, awaiting| awaiting.until <= instant).collect();
         for (target, _) in lapsed {
             self.remove(target);
-            if self.lapsed.len() < self.plan.policy.budget as usize {
-                self.lapsed.insert(target, instant + LAPSED_FOR);
-            }
+            self.lapsed.insert(target, instant);
         }
     }
 

@@ -85,7 +85,11 @@ fn decide(rules: usize, packets: u64) {
         }
         let rate = Volume { packets: if tenth < 50 { 1000 } else { packets }, bytes: 0 };
         let filters = ledger.filters().map(|filter| Dropped { target: filter.target, rate, added: rate });
-        let drops = Drops { epoch: now.epoch() - 1, filters: filters.filter(|_| rate.packets > 0).collect() };
+        let drops = Drops {
+            epoch: now.epoch() - 1,
+            filters: filters.filter(|_| rate.packets > 0).collect(),
+            uncounted: Vec::new(),
+        };
         let report = EdgeReport { drops: Some(drops), ..EdgeReport::default() };
         for edge in &plan.members {
             timed(&mut || decider.handle_edge(&edge.name, &report, context));

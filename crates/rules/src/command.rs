@@ -10,6 +10,8 @@ use crate::Progress;
 use crate::policy::Forbidden;
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
+///
+/// Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Starts or widens a rule, or raises an alert, for each.
@@ -34,6 +36,10 @@ pub enum Command {
     /// Raises the rule set's version above this one, which edges still have from controllers that lost
     /// their disks.
     Outrank(u64),
+    /// Ends rules whose floods have not shown for the long hold, while an edge could not count its drops.
+    Unseen(Vec<(IpNet, RuleId, u64)>),
+    /// These rules were committed at these times, well after they were proposed.
+    Acknowledged(Vec<(IpNet, RuleId, Time)>),
 }
 
 /// An operator's own rule.

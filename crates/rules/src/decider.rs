@@ -15,7 +15,8 @@ use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::edges::{Edge, Edges};
-use crate::quiet::{REVISABLE_SECONDS, Tally, Unheard};
+use crate::quiet::{REVISABLE_SECONDS, Tally};
+use crate::silence::{Listener, Unheard};
 use crate::verdict::Verdict;
 use crate::{Command, Ledger, Rule, is_fresh};
 
@@ -32,12 +33,13 @@ const ANSWERS: usize = 1000;
 /// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
 const STEP_MS: i64 = 500;
 const STEP_WITHIN: Duration = Duration::from_secs(60);
-/// An edge's share of a flood is known once it has reported this many seconds into the rule's life.
-const SHARE_KNOWN_AFTER: Epoch = 2;
-/// For how long a silent edge whose share is unknown is taken to carry the whole flood.
-const BENEFIT_OF_DOUBT: Epoch = 600;
-/// How many silent edges are named as the reason why a rule is held.
-const EDGES_NAMED: usize = 4;
+/// From this long after a provisional filter was first sent, each new proof sends it again: edges are about to
+/// remove it, and take it back only on evidence from after that.
+const RESEND_AFTER: Duration = Duration::from_secs(8);
+/// A rule is dated from its proposal, unless its commit came more than this much later.
+const PROMPT_COMMIT_MS: i64 = 100;
+/// For how long after it learns of a rule a controller may correct that date.
+const REDATE_FOR_MS: i64 = 10_000;
 
 /// What a decider is asked against.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +51,8 @@ pub struct Context<'a> {
     pub instant: Instant,
 }
 
-/// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second.
+/// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second and
+/// `handle_commit` whenever the ledger changes.
 /// After any of them, the leader proposes what `poll_commands` gives, and a controller whose ledger is
 /// current sends what `poll_provisional` gives to the enforcers.
 #[derive(Debug, Default)]
@@ -60,8 +63,6 @@ pub struct Decider {
     pub(crate) edges: Edges,
     /// The first second that this decider listened to, or the first since true time stepped.
     since: Epoch,
-    /// The second of the last tick.
-    latest: Epoch,
     anchor: Option<(Instant, Time)>,
     next_recount: Instant,
     recounted: bool,
@@ -73,13 +74,22 @@ struct Waiting {
     propose_at: Instant,
     /// The version against which its provisional filter was last sent.
     pushed: Option<u64>,
+    first_pushed_at: Option<Instant>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Watch {
     id: RuleId,
+    /// When this controller learned of the rule, or true time last stepped.
+    known_since: Time,
     pub(crate) tally: Tally,
     pub(crate) detail: Detail,
+}
+
+impl Watch {
+    fn is_inherited(&self, listening_since: Epoch) -> bool {
+        self.known_since.epoch() <= listening_since + 1
+    }
 }
 
 #[derive(Debug)]
@@ -113,8 +123,18 @@ impl Decider {
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
         for dropped in &drops.filters {
             if let Some(rule) = context.ledger.rule(dropped.target) {
-                self.watch(rule).tally.handle_drops(index, drops.epoch, dropped);
+                self.watch(rule, context).tally.handle_drops(index, drops.epoch, dropped);
             }
+        }
+        for rule in drops.uncounted.iter().filter_map(|target| context.ledger.rule(*target)) {
+            self.watch(rule, context).tally.handle_uncounted(index, enforcer, drops.epoch);
+        }
+    }
+
+    pub fn handle_commit(&mut self, context: Context<'_>) {
+        self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
+        for rule in context.ledger.rules() {
+            self.watch(rule, context);
         }
     }
 
@@ -136,10 +156,11 @@ impl Decider {
         let mut commands = Vec::from_iter(self.answers(context));
         if std::mem::take(&mut self.recounted) {
             commands.extend(
-                [self.installations(context), self.descriptions(context), self.endings(context)]
+                [self.datings(context), self.installations(context), self.descriptions(context)]
                     .into_iter()
                     .flatten(),
             );
+            commands.extend(self.endings(context));
         }
         commands
     }
@@ -157,6 +178,7 @@ impl Decider {
         let mut provisional = Provisional { version, arrived_at: context.now, filters: Vec::new() };
         for waiting in self.waiting.values_mut().filter(|waiting| !is_sent(waiting)) {
             waiting.pushed = Some(version);
+            waiting.first_pushed_at.get_or_insert(context.instant);
             if let Verdict::Start(permit) = judge(&waiting.crossing, context) {
                 let id = context.ledger.next_id(permit.target);
                 provisional.filters.push(permit.filter(id, waiting.crossing.classes, None));
@@ -173,7 +195,7 @@ impl Decider {
         let target = crossing.target;
         if let Some(rule) = context.ledger.answering(target) {
             let loud = crossing.span_end.plus_ms(-1).min(context.now).epoch();
-            self.watch(rule).tally.restart_after(loud);
+            self.watch(rule, context).tally.restart_after(loud);
         }
         if let Some(alert) = context.ledger.alert(target) {
             let watch = self.alert_watch(alert, context.instant);
@@ -188,28 +210,40 @@ impl Decider {
             watch.judge_at = context.instant + REJUDGE;
         }
         let is_open = |crossing: &Crossing| !matches!(judge(crossing, context), Verdict::Nothing);
-        // The first proof stands, so that `detected_at` is the earliest.
-        let has_earlier = self.waiting.get(&target).is_some_and(|waiting| is_open(&waiting.crossing));
-        if !has_earlier && self.waiting.len() < WAITING && is_open(&crossing) {
-            self.waiting.insert(target, Waiting { crossing, propose_at: context.instant, pushed: None });
+        let has_room = self.waiting.len() < WAITING;
+        match self.waiting.get_mut(&target).filter(|waiting| is_open(&waiting.crossing)) {
+            // The first proof stands while its filter does, so that `detected_at` is the earliest.
+            Some(waiting) => {
+                let is_overdue =
+                    waiting.first_pushed_at.is_some_and(|at| context.instant - at >= RESEND_AFTER);
+                if is_overdue && crossing.arrived_at > waiting.crossing.arrived_at && is_open(&crossing) {
+                    waiting.crossing = Crossing { detected_at: waiting.crossing.detected_at, ..crossing };
+                    waiting.pushed = None;
+                }
+            }
+            None if has_room && is_open(&crossing) => {
+                let waiting =
+                    Waiting { crossing, propose_at: context.instant, pushed: None, first_pushed_at: None };
+                self.waiting.insert(target, waiting);
+            }
+            None => {}
         }
     }
 
     fn handle_reading(&mut self, replica: &NodeName, epoch: Epoch, reading: Reading, context: Context<'_>) {
         let Some(rule) = context.ledger.rule(reading.target) else { return };
-        let watch = self.watch(rule);
+        let watch = self.watch(rule, context);
         watch.tally.handle_reading(replica, epoch, &reading, rule, context.plan);
         if watch.detail == Detail::default() {
             watch.detail = reading.detail;
         }
     }
 
-    fn watch(&mut self, rule: &Rule) -> &mut Watch {
+    fn watch(&mut self, rule: &Rule, context: Context<'_>) -> &mut Watch {
         let new = || {
             let mut tally = Tally::default();
-            // A rule may date from before a step in true time.
-            tally.restart_after(self.since.max(rule.acknowledged_at.epoch().min(self.latest)));
-            Watch { id: rule.id().clone(), tally, detail: Detail::default() }
+            tally.restart_after(context.now.epoch());
+            Watch { id: rule.id().clone(), known_since: context.now, tally, detail: Detail::default() }
         };
         let watch = self.watches.entry(rule.target()).or_insert_with(new);
         if watch.id != *rule.id() {
@@ -229,14 +263,16 @@ impl Decider {
 
     /// Starts every count again if true time has stepped: the seconds that it skipped were never quiet.
     fn follow_time(&mut self, context: Context<'_>) {
-        self.latest = context.now.epoch();
         let steady = self.anchor.filter(|(instant, time)| {
             (context.now.ms_since(*time) - (context.instant - *instant).as_millis() as i64).abs() < STEP_MS
         });
         if steady.is_none() {
-            self.since = self.latest;
+            self.since = context.now.epoch();
             self.edges.forget_seconds();
-            self.watches.values_mut().for_each(|watch| watch.tally.start_over(self.since));
+            for watch in self.watches.values_mut() {
+                watch.known_since = context.now;
+                watch.tally.start_over(self.since);
+            }
         }
         if steady.is_none_or(|(instant, _)| context.instant - instant > STEP_WITHIN) {
             self.anchor = Some((context.instant, context.now));
@@ -246,16 +282,15 @@ impl Decider {
     fn recount(&mut self, context: Context<'_>) {
         self.recounted = true;
         self.edges.follow(context.plan);
-        self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
-        if context.ledger.rules().len() == 0 {
+        self.handle_commit(context);
+        if self.watches.is_empty() {
             return;
-        }
-        for rule in context.ledger.rules() {
-            self.watch(rule);
         }
         let now = context.now.epoch();
         let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
+            let is_inherited = watch.is_inherited(self.since);
+            let listener = Listener { rule, known_since: watch.known_since.epoch(), is_inherited, now };
             // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
             let mut last = (Epoch::MIN, &[][..], Unheard::default());
             watch.tally.recount(rule, context.plan, now, |tally, epoch| {
@@ -264,7 +299,7 @@ impl Decider {
                 if std::mem::replace(&mut last.0, epoch) != epoch - 1
                     || !silent.iter().map(index).eq(last.1.iter().map(index))
                 {
-                    last = (epoch, silent, unheard(silent, epoch, tally, rule, self.since, now));
+                    last = (epoch, silent, listener.unheard(silent, epoch, tally));
                 }
                 Some(last.2.clone())
             });
@@ -283,6 +318,27 @@ impl Decider {
             is_open
         });
         (!crossings.is_empty()).then_some(Command::Answer(crossings))
+    }
+
+    /// When a new rule was committed, if that was well after its proposal. This controller's own news may have
+    /// been slow to come, so an edge that had the rule earlier knows better, and one that was cut off knows nothing.
+    pub(crate) fn late_commit(&self, rule: &Rule, now: Time) -> Option<Time> {
+        let is_late = |at: &Time| at.ms_since(rule.acknowledged_at) > PROMPT_COMMIT_MS;
+        let watch = self.watch_of(rule).filter(|watch| !watch.is_inherited(self.since))?;
+        let is_new = rule.installed_at.is_none() && now.ms_since(watch.known_since) < REDATE_FOR_MS;
+        let known = Some(watch.known_since).filter(|at| is_new && is_late(at))?;
+        if !self.edges.were_heard_throughout(rule.acknowledged_at.epoch() - 1..known.epoch() - 1) {
+            return None;
+        }
+        Some(self.edges.first_installed_at(rule.first_version).map_or(known, |at| at.min(known)))
+            .filter(is_late)
+    }
+
+    fn datings(&self, context: Context<'_>) -> Option<Command> {
+        let late: Vec<_> = (context.ledger.rules())
+            .filter_map(|rule| Some((rule.target(), rule.id().clone(), self.late_commit(rule, context.now)?)))
+            .collect();
+        (!late.is_empty()).then_some(Command::Acknowledged(late))
     }
 
     fn installations(&self, context: Context<'_>) -> Option<Command> {
@@ -307,14 +363,18 @@ impl Decider {
         (!details.is_empty()).then_some(Command::Describe(details))
     }
 
-    fn endings(&self, context: Context<'_>) -> Option<Command> {
-        let ended: Vec<_> = (context.ledger.rules().chain(context.ledger.alerts()))
-            .filter(|rule| {
-                rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold)
-            })
-            .map(|rule| (rule.target(), rule.id().clone(), rule.version))
-            .collect();
-        (!ended.is_empty()).then_some(Command::Quiet(ended))
+    fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
+        let (mut quiet, mut unseen) = (Vec::new(), Vec::new());
+        for rule in context.ledger.rules().chain(context.ledger.alerts()) {
+            let named = || (rule.target(), rule.id().clone(), rule.version);
+            if rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold) {
+                quiet.push(named());
+            } else if self.watch_of(rule).is_some_and(|watch| watch.tally.is_long_hold_over) {
+                unseen.push(named());
+            }
+        }
+        let quiet = (!quiet.is_empty()).then_some(Command::Quiet(quiet));
+        quiet.into_iter().chain((!unseen.is_empty()).then_some(Command::Unseen(unseen)))
     }
 
     /// An alert drops nothing, so it is quiet whenever no crossing comes.
@@ -329,50 +389,4 @@ impl Decider {
 
 fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
     context.ledger.judge(crossing, context.plan, context.now)
-}
-
-/// Those of the `silent` edges that may have been dropping a rule's flood in a second.
-fn unheard(
-    silent: &[(&NodeName, &Edge)],
-    epoch: Epoch,
-    tally: &Tally,
-    rule: &Rule,
-    listening_since: Epoch,
-    now: Epoch,
-) -> Unheard {
-    let (mut names, mut most) = Unheard::default();
-    for (name, edge) in silent {
-        let mut peak = tally.share(edge.index).peak;
-        let last_report = edge.last_reported_before(epoch);
-        if is_share_unknown(last_report, rule, listening_since, now)
-            || took_filter_unheard(edge, last_report, rule, now)
-        {
-            peak = peak.zip(rule.measured(), u64::max);
-        }
-        names.extend((peak != Volume::ZERO && names.len() < EDGES_NAMED).then(|| NodeName::clone(name)));
-        most += peak;
-    }
-    (names, most)
-}
-
-/// Whether a silent edge may hold a rule's filter without this controller having heard what it drops.
-///
-/// An edge that was already silent when the rule began never got the filter, so what passes it is exported.
-/// Only its last report before the silence counts: coming back says nothing of the seconds that it missed.
-fn is_share_unknown(last_report: Option<Epoch>, rule: &Rule, listening_since: Epoch, now: Epoch) -> bool {
-    let began = rule.acknowledged_at.epoch();
-    let last = last_report.unwrap_or(listening_since);
-    let had_filter_briefly = (began - SHARE_KNOWN_AFTER..began + SHARE_KNOWN_AFTER).contains(&last);
-    let never_heard = last_report.is_none() && began <= listening_since && rule.installed_at.is_some();
-    (never_heard || (had_filter_briefly && last_report.is_some())) && now - last < BENEFIT_OF_DOUBT
-}
-
-/// Whether an edge that was silent as a rule began got its filter at once all the same. Then it was this
-/// controller that was cut off, and the edge dropped a share that it never heard of.
-fn took_filter_unheard(edge: &Edge, last_report: Option<Epoch>, rule: &Rule, now: Epoch) -> bool {
-    let began = rule.acknowledged_at.epoch();
-    let installed = edge.installed_at(rule.first_version).into_iter().chain(rule.installed_at).min();
-    last_report.is_some_and(|last| last < began)
-        && installed.is_some_and(|at| at.epoch() < began + SHARE_KNOWN_AFTER)
-        && now - began < BENEFIT_OF_DOUBT
 }

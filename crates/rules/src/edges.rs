@@ -4,14 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Plan, Role, Time};
-use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
 
 use crate::quiet::REVISABLE_SECONDS;
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
 const REACH: Duration = Duration::from_secs(3);
-/// How many of an edge's latest installations are remembered.
-const INSTALLATIONS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Edge {
@@ -63,8 +61,9 @@ impl Edge {
         self.reported.contains(&epoch)
     }
 
-    pub(crate) fn last_reported_before(&self, epoch: Epoch) -> Option<Epoch> {
-        self.reported.range(..epoch).next_back().copied()
+    /// The nearest seconds before and after a silent one for which it reported.
+    pub(crate) fn reports_around(&self, epoch: Epoch) -> (Option<Epoch>, Option<Epoch>) {
+        (self.reported.range(..epoch).next_back().copied(), self.reported.range(epoch..).next().copied())
     }
 }
 
@@ -105,6 +104,17 @@ impl Edges {
         self.by_name
             .values()
             .try_fold(Time::default(), |last, edge| Some(last.max(edge.installed_at(version)?)))
+    }
+
+    /// When the first edge had `version`, as far as is known.
+    pub(crate) fn first_installed_at(&self, version: u64) -> Option<Time> {
+        self.by_name.values().filter_map(|edge| edge.installed_at(version)).min()
+    }
+
+    /// Whether some edge was heard in every one of `epochs`, or there are none to hear.
+    pub(crate) fn were_heard_throughout(&self, epochs: std::ops::Range<Epoch>) -> bool {
+        let was_heard = |edge: &Edge| epochs.clone().all(|epoch| edge.has_reported(epoch));
+        self.by_name.is_empty() || self.by_name.values().any(was_heard)
     }
 
     /// For each of `epochs`, the edges that have not said what they dropped in it.

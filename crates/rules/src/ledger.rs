@@ -62,7 +62,9 @@ impl Ledger {
             }
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),
-            Command::Quiet(ended) => self.quiet(ended, at),
+            Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
+            Command::Unseen(ended) => self.expire(ended, at, &EndedBy::Unseen),
+            Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
@@ -204,6 +206,16 @@ impl Ledger {
         format!("r{:016x}", xxh3_64_with_seed(target.to_string().as_bytes(), generation)).into()
     }
 
+    fn acknowledged(&mut self, rules: &[(IpNet, RuleId, Time)]) {
+        for (target, id, at) in rules {
+            if let Some(rule) =
+                self.rules.get_mut(target).filter(|rule| rule.id() == id && rule.installed_at.is_none())
+            {
+                Arc::make_mut(rule).redate(*at);
+            }
+        }
+    }
+
     fn installed(&mut self, version: u64, rules: &[(IpNet, Time)]) {
         self.installed_version = self.installed_version.max(version.min(self.version));
         for (target, at) in rules {
@@ -266,7 +278,7 @@ impl Ledger {
                 EndedBy::Operator { suppressed_until, .. } => suppressed_until,
                 _ => Time::default(),
             },
-            quiet_after: rule.hold_seconds.filter(|_| by == EndedBy::Quiet),
+            quiet_after: rule.hold_seconds.filter(|_| matches!(by, EndedBy::Quiet | EndedBy::Unseen)),
         };
         self.past.insert(target, past);
         if self.past.len() > REMEMBERED {

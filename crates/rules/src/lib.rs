@@ -14,6 +14,7 @@ mod ledger;
 pub mod policy;
 mod quiet;
 mod rule;
+mod silence;
 mod verdict;
 pub mod version;
 mod view;

@@ -12,6 +12,9 @@
 //! taken at its peak for this rule, fit in the room of any one replica: each replica's bound is valid by
 //! itself, so the best informed decides. Traffic that was really seen or dropped over the limit is final, and
 //! restarts the count. A second that is only blind may still become quiet when what it lacked arrives.
+//!
+//! An edge that can neither count nor export its drops stays blind for as long as the filter stands. Its seconds
+//! are never quiet, and only lifting the filter can tell. So they run a separate, much longer hold.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -21,6 +24,7 @@ use floodwall_wire::edge::Dropped;
 use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
+use crate::silence::Unheard;
 use crate::{Origin, Rule};
 
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
@@ -29,6 +33,8 @@ pub(crate) const REVISABLE_SECONDS: Epoch = 140;
 const DUE_SECONDS: Epoch = 5;
 /// Each second's drops are kept as long as its window, to be shown beside it.
 const SHOWN_SECONDS: Epoch = 120;
+/// While an edge cannot count its drops, a rule's hold is this many times as long.
+const LONG_HOLD_FACTOR: u32 = 30;
 
 /// Why a rule's count of quiet seconds is not running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +50,8 @@ pub enum Held {
     NoReading,
     /// These enforcers were dropping the flood, or may have been, and do not report.
     SilentEdges(Vec<NodeName>),
+    /// Nothing shows of the flood, but this edge would hide it. The long hold has so many seconds to run.
+    Uncounted { edge: NodeName, seconds_left: u32 },
 }
 
 impl fmt::Display for Held {
@@ -63,6 +71,11 @@ impl fmt::Display for Held {
             Self::SilentEdges(names) => {
                 write!(f, "no word from edges that may be dropping it: {}", names.join(", "))
             }
+            Self::Uncounted { edge, seconds_left } => write!(
+                f,
+                "{edge} cannot count what it drops, so the flood may go on unseen; held for {} more min",
+                seconds_left.div_ceil(60)
+            ),
         }
     }
 }
@@ -72,6 +85,8 @@ impl fmt::Display for Held {
 pub(crate) struct Share {
     pub(crate) peak: Volume,
     pub(crate) total: Volume,
+    /// There were seconds that it could not count, so `peak` is no bound.
+    pub(crate) was_uncounted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -97,6 +112,8 @@ pub(crate) struct Tally {
     /// From `banked_until` on.
     seconds: VecDeque<Second>,
     missing: Vec<Missing>,
+    /// The newest second in which an edge could not count its drops, and that edge.
+    uncounted: Option<(Epoch, NodeName)>,
     /// By the edge's index.
     pub(crate) shares: Vec<Share>,
     /// The newest second with a reading, and the traffic seen in it.
@@ -104,6 +121,7 @@ pub(crate) struct Tally {
     /// The drops of the recent seconds that had any, oldest first. The newest is still being added up.
     pub(crate) drops: VecDeque<(Epoch, Volume)>,
     pub(crate) quiet_seconds: u32,
+    pub(crate) is_long_hold_over: bool,
     pub(crate) held: Option<Held>,
 }
 
@@ -113,7 +131,7 @@ impl Tally {
         if epoch >= self.floor {
             self.floor = epoch + 1;
             self.forget_before(self.floor);
-            (self.quiet_seconds, self.held) = (0, Some(Held::Flood));
+            (self.quiet_seconds, self.is_long_hold_over, self.held) = (0, false, Some(Held::Flood));
         }
     }
 
@@ -156,11 +174,8 @@ impl Tally {
     }
 
     pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped) {
-        if self.shares.len() <= edge {
-            self.shares.resize(edge + 1, Share::default());
-        }
-        let share = &mut self.shares[edge];
-        *share = Share { peak: share.peak.zip(dropped.rate, u64::max), total: share.total + dropped.added };
+        let share = self.share_mut(edge);
+        (share.peak, share.total) = (share.peak.zip(dropped.rate, u64::max), share.total + dropped.added);
         if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);
             self.drops.push_back((epoch, Volume::ZERO));
@@ -171,6 +186,20 @@ impl Tally {
         if let Some(second) = self.second(epoch) {
             second.drops += dropped.rate;
         }
+    }
+
+    pub(crate) fn handle_uncounted(&mut self, edge: usize, name: &NodeName, epoch: Epoch) {
+        self.share_mut(edge).was_uncounted = true;
+        if self.uncounted.as_ref().is_none_or(|(newest, _)| epoch > *newest) {
+            self.uncounted = Some((epoch, name.clone()));
+        }
+    }
+
+    fn share_mut(&mut self, edge: usize) -> &mut Share {
+        if self.shares.len() <= edge {
+            self.shares.resize(edge + 1, Share::default());
+        }
+        &mut self.shares[edge]
     }
 
     pub(crate) fn share(&self, edge: usize) -> Share {
@@ -201,7 +230,12 @@ impl Tally {
         }
 
         let hold = rule.hold_seconds.unwrap_or(u32::MAX);
+        let long_hold = hold.saturating_mul(LONG_HOLD_FACTOR);
+        let counted_after = self.uncounted.as_ref().map_or(Epoch::MIN, |(epoch, _)| *epoch);
+        // The seconds in a row without a sign of the flood, and how many of them are surely quiet.
         let mut run = (self.banked_until - self.floor) as u32;
+        let counted = |run: u32, last: Epoch| last.saturating_sub(counted_after).clamp(0, run.into()) as u32;
+        let mut quiet = counted(run, self.banked_until - 1);
         for epoch in self.banked_until..now {
             let second = self.seconds.get((epoch - self.banked_until) as usize);
             let verdict = match second.filter(|second| second.bare_room.is_some()) {
@@ -217,9 +251,10 @@ impl Tally {
             };
             match verdict {
                 Ok(()) => (run, self.held) = (run + 1, None),
-                Err(_) if run >= hold || epoch > now - DUE_SECONDS => break,
+                Err(_) if quiet >= hold || run >= long_hold || epoch > now - DUE_SECONDS => break,
                 Err(why) => (run, self.held) = (0, Some(why)),
             }
+            quiet = counted(run, epoch);
             if epoch < oldest {
                 self.floor = epoch + 1 - Epoch::from(run);
                 self.forget_before(epoch + 1);
@@ -228,7 +263,11 @@ impl Tally {
         if let Some(Held::Missing(missing)) = &mut self.held {
             missing.clone_from(&self.missing);
         }
-        self.quiet_seconds = run;
+        (self.quiet_seconds, self.is_long_hold_over) = (quiet, run >= long_hold);
+        if let Some((_, edge)) = self.uncounted.as_ref().filter(|_| run > 0 && quiet == 0) {
+            self.held =
+                Some(Held::Uncounted { edge: edge.clone(), seconds_left: long_hold.saturating_sub(run) });
+        }
     }
 
     /// `None` for a second that no longer matters, or is too far ahead to be real.
@@ -248,9 +287,6 @@ impl Tally {
         self.banked_until = self.banked_until.max(epoch);
     }
 }
-
-/// Silent edges, and the most that they may have dropped in a second.
-pub(crate) type Unheard = (Vec<NodeName>, Volume);
 
 impl Second {
     fn has_room(&self, unheard: Volume) -> bool {

@@ -64,6 +64,14 @@ impl Rule {
         self.timeline.push(Step { at, change });
     }
 
+    /// Moves the acknowledgement, and any step that was proposed before it, to the time of the commit.
+    pub(crate) fn redate(&mut self, committed_at: Time) {
+        self.acknowledged_at = committed_at;
+        for step in self.timeline.iter_mut().filter(|step| step.change != Change::Detected) {
+            step.at = step.at.max(committed_at);
+        }
+    }
+
     pub(crate) fn note_crossed(&mut self, limits: impl IntoIterator<Item = ClassLimit>) {
         for new in limits {
             match self.crossed.iter_mut().find(|old| old.classes == new.classes) {
@@ -180,12 +188,17 @@ pub enum EndedBy {
     Plan(Unblocked),
     /// This rule took its place: a cover for a rule, or any rule for an alert.
     Replaced(RuleId),
+    /// The long hold ran out.
+    Unseen,
 }
 
 impl fmt::Display for EndedBy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Quiet => f.write_str("the flood was over"),
+            Self::Unseen => {
+                f.write_str("no sign of the flood for the long hold, but an edge could not count its drops")
+            }
             Self::Operator { by, .. } => write!(f, "withdrawn by {by}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),

@@ -142,6 +142,12 @@ impl Decider {
 
     /// `versions` are the edges' versions, sorted.
     fn view(&self, rule: &Arc<Rule>, versions: &[u64], context: Context<'_>) -> RuleView {
+        let mut rule = rule.clone();
+        // The ledger has the correction only one commit later.
+        if let Some(at) = self.late_commit(&rule, context.now) {
+            Arc::make_mut(&mut rule).redate(at);
+        }
+        let rule = &rule;
         let behind = versions.partition_point(|version| *version < rule.version);
         let installed_at = rule.installed_at.or_else(|| {
             let at = self.edges.installed_at(rule.first_version).filter(|_| self.edges.is_known())?;

@@ -4,10 +4,13 @@ use floodwall_model::{Epoch, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+/// How many of an edge's latest installations both sides remember.
+pub const INSTALLATIONS: usize = 64;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeReport {
     /// The versions of the rule set that the edge has installed since the last report, and when, oldest
-    /// first. The current one is repeated each second.
+    /// first. The current one is repeated each second, and earlier ones for a controller that was away.
     pub installed: Vec<(u64, Time)>,
     /// Left out while the edge's counters cannot be read.
     pub drops: Option<Drops>,
@@ -18,11 +21,13 @@ pub struct EdgeReport {
     pub pass_to: Vec<NodeName>,
 }
 
-/// What an edge dropped in one second. A filter left out dropped nothing.
+/// What an edge dropped in one second. A filter in neither list dropped nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drops {
     pub epoch: Epoch,
     pub filters: Vec<Dropped>,
+    /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.
+    pub uncounted: Vec<IpNet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -146,3 +146,41 @@ async fn drops_at_an_edge_that_cannot_reach_the_leader_hold_the_rule_while_they_
         assert_eq!(cluster.filters().len(), filters, "after {seconds} s of {packets} drops a second");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_outlasts_a_stuck_commit_is_blocked_again_as_soon_as_it_shows() {
+    let cluster = Cluster::running(1).await;
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.set_disk_latency(name, Duration::from_secs(40)));
+    let mut gaps = Vec::new();
+    for _ in 0..4 {
+        cluster.flood(host(7));
+        gaps.push(cluster.time_to_filter(host(7)).await);
+        let began = tokio::time::Instant::now();
+        while cluster.filters().contains_key(&host(7)) {
+            assert!(began.elapsed() < Duration::from_secs(10), "a filter with no rule must go");
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(gaps.iter().all(|gap| *gap < Duration::from_millis(20)), "{gaps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_is_dated_from_its_commit_however_long_ago_it_was_proposed() {
+    let cluster = Cluster::running(1).await;
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.set_disk_latency(name, Duration::from_secs(1)));
+    cluster.flood(host(7));
+    let leader = &cluster.controllers[cluster.roles()[0]];
+    while leader.peek(|ledger| ledger.rules().len() == 0) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let committed_at = cluster.world.now();
+    for _ in 0..3 {
+        for controller in cluster.controllers.values() {
+            let views = controller.read(|decider, context| decider.rules(context)).await.unwrap();
+            let error_ms = views[0].rule.acknowledged_at.ms_since(committed_at);
+            assert!(error_ms.abs() <= 100, "{} is {error_ms} ms off", controller.name());
+        }
+        sleep(Duration::from_secs(7)).await;
+    }
+}

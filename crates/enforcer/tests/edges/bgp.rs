@@ -180,6 +180,24 @@ async fn routes_return_after_gobgp_restarts_orphans_go_and_foreign_routes_stay()
     speakers.expect(&[(seven, DISCARD), (eight, &ours), ("10.0.5.0/24", "next_hop: 192.0.2.1")]).await;
 }
 
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn drops_are_uncounted_unless_counters_are_posted_or_the_routers_export_them() {
+    let _speakers = Speakers::start();
+    for exports in [false, true] {
+        let setting = if exports { "exports_discarded = true" } else { "" };
+        let rig =
+            Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {{}}\n{setting}")).await;
+        let uncounted = || Some(rig.reports.lock().unwrap().last()?.drops.as_ref()?.uncounted.len());
+        rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
+        wait_ms(1100).await;
+        until(Some(usize::from(!exports)), uncounted).await;
+        rig.handle.add_drops([]);
+        until(Some(0), uncounted).await;
+        until(Some(usize::from(!exports)), uncounted).await;
+    }
+}
+
 #[test]
 fn bad_settings_are_refused_with_their_cause() {
     for (settings, cause) in [

@@ -112,18 +112,26 @@ async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_filter_stays_if_committed_and_is_gone_for_good_within_ten_seconds_if_not() {
+async fn a_provisional_filter_stays_if_committed_and_is_gone_within_ten_seconds_if_not_until_there_is_newer_evidence()
+ {
     let rig = holding(1, &[]).await;
     [A, B].into_iter().for_each(|target| rig.push(1, 0, filter(target, &[])));
     wait_ms(100).await;
     let ahead = rig.handle.filters();
     assert_eq!(ahead.len(), 2);
     rig.install(2, &[filter(A, &[])]).await;
+    let mut newest = rig.world.now();
     for second in 1..30 {
-        rig.push(2, 0, filter(B, &[]));
+        if rig.targets() == [A, B] {
+            newest = rig.world.now();
+        }
+        rig.push(2, rig.world.now().ms_since(newest), filter(B, &[]));
         wait_ms(900).await;
         assert!(second < 10 || rig.handle.filters() == ahead[..1], "after {second} repeats");
     }
+    rig.push(2, 0, filter(B, &[]));
+    wait_ms(10).await;
+    assert_eq!(rig.targets(), [A, B]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -187,4 +195,21 @@ async fn a_commit_that_comes_just_after_its_provisional_filter_lapsed_puts_it_ba
     rig.commit(2, &[filter(A, &[])]);
     wait_ms(50).await;
     assert_eq!(rig.targets(), [A]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_was_away_is_told_when_the_versions_that_it_missed_were_installed() {
+    let rig = holding(1, &[]).await;
+    rig.world.cut(ENFORCER, CONTROLLERS[0]);
+    wait_ms(3000).await;
+    for (version, target) in [(2, A), (3, B)] {
+        rig.commit(version, &[filter(target, &[])]);
+        wait_ms(3000).await;
+    }
+    rig.reports.lock().unwrap().clear();
+    rig.world.heal();
+    wait_ms(3000).await;
+    let versions: Vec<_> =
+        rig.reports.lock().unwrap()[0].installed.iter().map(|(version, _)| *version).collect();
+    assert_eq!(versions, [1, 2, 3]);
 }

@@ -37,13 +37,13 @@ impl Ledger {
         }
     }
 
-    pub(super) fn quiet(&mut self, ended: &[(IpNet, RuleId, u64)], at: Time) {
+    pub(super) fn expire(&mut self, ended: &[(IpNet, RuleId, u64)], at: Time, by: &EndedBy) {
         for (target, id, version) in ended {
             let is_meant = |rule: &Arc<Rule>| rule.id() == id && rule.version == *version;
             if self.rule(*target).is_some_and(is_meant) {
-                self.end(*target, at, EndedBy::Quiet);
+                self.end(*target, at, by.clone());
             } else if self.alert(*target).is_some_and(is_meant) {
-                self.end_alert(*target, at, EndedBy::Quiet);
+                self.end_alert(*target, at, by.clone());
             }
         }
     }

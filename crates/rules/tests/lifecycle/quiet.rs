@@ -219,3 +219,90 @@ fn a_flood_that_keeps_returning_is_held_longer_until_it_stays_away() {
     }
     assert_eq!(holds, [60, 120, 240, 480, 480, 60]);
 }
+
+fn uncounted() -> Second {
+    Second { uncounted: true, ..Second::quiet() }
+}
+
+#[test]
+fn an_edge_that_cannot_count_holds_a_rule_for_half_an_hour_and_twice_that_each_time_the_flood_is_back() {
+    let mut rig = Rig::new();
+    for minutes in [30, 60, 120, 240, 240] {
+        rig.pass(1, &uncounted());
+        rig.flood(VICTIM, Class::Udp);
+        rig.pass((minutes - 5) * 60 + 30, &uncounted());
+        let view = rig.views().pop().expect("the rule is held");
+        let why = "edge-0 cannot count what it drops, so the flood may go on unseen; held for 5 more min";
+        assert_eq!((view.quiet_seconds, view.held.unwrap().to_string()), (0, why.into()));
+        assert!(matches!(rig.lasts(&uncounted()), Some(270..=274)));
+        let ending = rig.ledger.history().next().unwrap().ending.clone().unwrap();
+        assert!(ending.by.to_string().contains("could not count"), "{}", ending.by);
+    }
+}
+
+#[test]
+fn sixty_counted_seconds_end_a_rule_that_was_held_for_want_of_counters() {
+    let mut rig = Rig::flooded();
+    assert_held(&mut rig, &uncounted());
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
+fn a_flood_that_shows_restarts_the_long_hold() {
+    let mut rig = Rig::flooded();
+    rig.pass(1700, &uncounted());
+    rig.pass(1, &Second { uncounted: true, ..Second::seen(&[(Class::Udp, 1500)]) });
+    assert_held(&mut rig, &uncounted());
+}
+
+#[test]
+fn a_silent_edge_that_could_not_count_is_taken_to_carry_the_flood() {
+    let mut rig = Rig::flooded();
+    rig.pass(10, &uncounted());
+    let held = assert_held(&mut rig, &Second::quiet().dropped([None, Some(0)]));
+    assert_eq!(held, Held::SilentEdges(vec!["edge-0".into()]));
+}
+
+#[test]
+fn an_edge_that_was_slow_to_install_and_then_unheard_is_not_taken_to_have_dropped_nothing() {
+    let mut rig = Rig::new();
+    let installing = Second { stuck_at: Some(rig.ledger.version()), ..Second::seen(&[(Class::Udp, 2000)]) };
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(5, &installing);
+    rig.pass(30, &Second::quiet().dropped([None, None]));
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
+fn a_controller_that_was_cut_off_from_edges_that_were_slow_to_install_does_not_count_what_it_missed() {
+    let (mut rig, cut_off) = (Rig::new(), Second::quiet().dropped([None, None]));
+    rig.pass(7, &cut_off);
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(5, &cut_off);
+    let rules = vec![(net(VICTIM), rig.now)];
+    rig.apply(floodwall_rules::Command::Installed { version: rig.ledger.version(), rules }).unwrap();
+    rig.pass(30, &cut_off);
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
+fn a_controller_that_hears_of_a_rule_late_does_not_know_which_silent_edges_have_it() {
+    let (mut rig, cut_off) = (Rig::new(), Second::quiet().dropped([None, None]));
+    rig.pass(7, &cut_off);
+    let mut elsewhere = rig.ledger.clone();
+    let answer = floodwall_rules::Command::Answer(vec![rig.crossing(VICTIM, Class::Udp)]);
+    elsewhere.apply(&answer, rig.now, &rig.plan).unwrap();
+    rig.pass(30, &cut_off);
+    rig.ledger = elsewhere;
+    let held = assert_held(&mut rig, &Second::quiet().dropped([None, Some(0)]));
+    assert_eq!(held, Held::SilentEdges(vec!["edge-0".into()]));
+}
+
+#[test]
+fn an_edge_that_returns_and_only_then_installs_the_filter_does_not_restart_the_count() {
+    let (mut rig, without) = (Rig::new(), Second::quiet().dropped([Some(0), None]));
+    rig.pass(4, &without);
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(30, &without);
+    assert!(matches!(rig.lasts(&Second::quiet()), Some(30..=34)));
+}

@@ -67,6 +67,10 @@ pub(crate) fn withdraw(rule: &Rule, suppress_seconds: u32) -> Command {
 pub(crate) struct Second {
     pub(crate) replicas: [Option<Told>; 3],
     pub(crate) edges: [Option<u64>; 2],
+    /// The first edge cannot tell what it drops.
+    pub(crate) uncounted: bool,
+    /// The edges are stuck at this version of the rule set.
+    pub(crate) stuck_at: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -82,7 +86,12 @@ impl Second {
 
     pub(crate) fn seen(seen: &[(Class, u64)]) -> Self {
         let told = Some(Told { seen: seen.to_vec(), allowance: 0 });
-        Self { replicas: [told.clone(), told.clone(), told], edges: [Some(0); 2] }
+        Self {
+            replicas: [told.clone(), told.clone(), told],
+            edges: [Some(0); 2],
+            uncounted: false,
+            stuck_at: None,
+        }
     }
 
     pub(crate) fn missing(mut self, allowance: u64) -> Self {
@@ -149,7 +158,9 @@ impl Rig {
     }
 
     pub(crate) fn apply(&mut self, command: Command) -> Result<Option<Arc<Rule>>, Refusal> {
-        self.ledger.apply(&command, self.now, &self.plan)
+        let outcome = self.ledger.apply(&command, self.now, &self.plan);
+        self.decider.handle_commit(context!(self));
+        outcome
     }
 
     /// Fresh proof of a flood at twice a host's limit, from a replica that knows the rules.
@@ -269,9 +280,12 @@ impl Rig {
                 rate: dropped,
                 added: dropped,
             });
-            let drops = Some(Drops { epoch, filters: filters.filter(|_| dropped != Volume::ZERO).collect() });
+            let filters = filters.filter(|_| dropped != Volume::ZERO).collect();
+            let targets = self.ledger.filters().map(|filter| filter.target);
+            let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
+            let drops = Some(Drops { epoch, filters, uncounted });
             let report = EdgeReport {
-                installed: vec![(self.ledger.version(), self.now)],
+                installed: vec![(second.stuck_at.unwrap_or(self.ledger.version()), self.now)],
                 drops,
                 ..EdgeReport::default()
             };

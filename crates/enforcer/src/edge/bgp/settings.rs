@@ -17,6 +17,9 @@ struct Unchecked {
     api: SocketAddr,
     flowspec: Option<Flowspec>,
     blackhole: Option<Blackhole>,
+    /// The operator's word that every router behind this edge samples traffic before it discards it.
+    #[serde(default)]
+    exports_discarded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -90,6 +93,10 @@ impl TryFrom<Unchecked> for Settings {
 impl Settings {
     pub(super) fn api(&self) -> SocketAddr {
         self.0.api
+    }
+
+    pub(crate) fn exports_discarded(&self) -> bool {
+        self.0.exports_discarded
     }
 
     pub(super) fn flowspec(&self) -> Option<&Flowspec> {
