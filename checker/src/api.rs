@@ -1,11 +1,13 @@
 //! The HTTP client.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
 use ureq::Agent;
 use ureq::http::Request;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 #[derive(Clone)]
 pub(crate) struct Api {
@@ -14,8 +16,18 @@ pub(crate) struct Api {
 }
 
 impl Api {
+    /// A client for nodes on loopback, which speak plain HTTP.
     pub(crate) fn new(token: &str) -> Self {
-        let config = Agent::config_builder().proxy(None).http_status_as_error(false);
+        Self::trusting(token, &[])
+    }
+
+    pub(crate) fn trusting(token: &str, authorities: &[Certificate<'static>]) -> Self {
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, and nor have the nodes")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(authorities))
+            .unversioned_rustls_crypto_provider(provider);
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false).tls_config(tls.build());
         Self {
             agent: config.timeout_global(Some(Duration::from_secs(4))).build().into(),
             token: token.into(),

@@ -1,12 +1,12 @@
 //! A cluster of real processes, and the things that can be done to one.
 //!
-//! It lives in the network, mount and process namespaces that the suite made for this run. Each node runs under
-//! a group id of its own, which is how the packet filter tells whose connection is whose on one loopback.
+//! A scenario's cluster lives in the namespaces that the suite made for it. Each node runs under a group id of its
+//! own, which is how the packet filter tells whose connection is whose on one machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -14,31 +14,51 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
 
 const FIRST_GROUP: u32 = 50_000;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Node {
     pub name: String,
     pub role: String,
     pub http: String,
     pub data_dir: PathBuf,
-    pub flows: Option<SocketAddr>,
+    pub flows: Option<String>,
     pub shard: Option<usize>,
+    #[serde(default)]
+    pub place: Place,
+}
+
+/// What `floodwall.toml` says of a node.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub host: String,
+    #[serde(default)]
+    pub site: String,
+    pub peer_port: Option<u16>,
+}
+
+/// The disk on which a node starts again.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub(crate) enum Disk {
+    Own,
+    Old,
+    Empty,
 }
 
 #[derive(Deserialize)]
 struct Settings {
-    node: Vec<Ports>,
+    node: Vec<Placed>,
 }
 
 #[derive(Deserialize)]
-struct Ports {
+struct Placed {
     name: String,
-    peer_port: Option<u16>,
+    #[serde(flatten)]
+    place: Place,
 }
 
 pub(crate) struct Cluster {
@@ -46,7 +66,7 @@ pub(crate) struct Cluster {
     folder: PathBuf,
     pub nodes: Vec<Node>,
     pub token: String,
-    peer_ports: BTreeMap<String, u16>,
+    logs: PathBuf,
     running: BTreeMap<String, Child>,
     /// Senders and receivers between which packets are lost.
     cuts: BTreeSet<(String, String)>,
@@ -58,28 +78,72 @@ pub(crate) fn output(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
+pub(crate) fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.find(SocketAddr::is_ipv4).context("a host has no IPv4 address")
+}
+
+/// Where each collector takes flows.
+pub(crate) fn flow_addresses(nodes: &[Node]) -> Result<Vec<SocketAddr>> {
+    nodes.iter().filter_map(|node| node.flows.as_ref()).map(resolve).collect()
+}
+
+/// Replaces the first `old` in the `floodwall.toml` of `dir`.
+pub(crate) fn edit_settings(dir: &Path, old: &str, new: &str) -> Result<()> {
+    let path = dir.join("floodwall.toml");
+    let settings = fs::read_to_string(&path)?;
+    ensure!(settings.contains(old), "floodwall.toml has no `{old}`");
+    Ok(fs::write(path, settings.replacen(old, new, 1))?)
+}
+
+/// The nodes of the cluster in `dir`.
+pub(crate) fn nodes(binary: &Path, dir: &Path) -> Result<Vec<Node>> {
+    let mut nodes: Vec<Node> =
+        serde_json::from_str(&output(Command::new(binary).arg("nodes").arg(dir).arg("--json"))?)?;
+    let settings: Settings = toml::from_str(&fs::read_to_string(dir.join("floodwall.toml"))?)?;
+    for Placed { name, place } in settings.node {
+        nodes
+            .iter_mut()
+            .find(|node| node.name == name)
+            .with_context(|| format!("{name} is not listed"))?
+            .place = place;
+    }
+    Ok(nodes)
+}
+
+/// Replaces the packet filter's table called `name`, by way of a file in `folder`.
+pub(crate) fn load_filter(folder: &Path, name: &str, chains: &str) -> Result<()> {
+    let path = folder.join("cuts.nft");
+    fs::write(&path, format!("table ip {name}\ndelete table ip {name}\ntable ip {name} {{\n{chains}\n}}\n"))?;
+    output(Command::new("nft").arg("-f").arg(path)).map(drop)
+}
+
 impl Cluster {
+    /// The cluster, or one host's bundle of it, in the folder `cluster` of `folder`. No node runs yet.
+    pub(crate) fn open(binary: &Path, folder: &Path, logs: &Path) -> Result<Self> {
+        for part in [logs, &folder.join("skew"), &folder.join("copies")] {
+            fs::create_dir_all(part)?;
+        }
+        Ok(Self {
+            binary: binary.into(),
+            folder: folder.into(),
+            nodes: nodes(binary, &folder.join("cluster"))?,
+            token: String::new(),
+            logs: logs.into(),
+            running: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+        })
+    }
+
     pub(crate) fn init(binary: &Path, folder: &Path, plan: &Plan) -> Result<Self> {
         output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
-        for part in ["logs", "skew", "copies"] {
-            fs::create_dir_all(folder.join(part))?;
-        }
         let (dir, customers) = (folder.join("cluster"), folder.join("customers.csv"));
         fs::write(&customers, plan.customers.csv())?;
         let sizes = [("collectors", plan.collectors), ("shards", plan.shards), ("enforcers", plan.enforcers)];
         let sizes = sizes.map(|(role, count)| format!("--{role}={count}"));
         output(Command::new(binary).arg("init").arg(&dir).arg("--customers").arg(customers).args(sizes))?;
-        let mut cluster = Self {
-            binary: binary.into(),
-            folder: folder.into(),
-            nodes: Vec::new(),
-            token: String::new(),
-            peer_ports: BTreeMap::new(),
-            running: BTreeMap::new(),
-            cuts: BTreeSet::new(),
-        };
+        let mut cluster = Self::open(binary, folder, &folder.join("logs"))?;
         cluster.token = output(&mut cluster.command("token"))?.trim().into();
-        cluster.read_nodes()?;
+        cluster.filter_packets()?;
         for (old, new) in &plan.settings {
             cluster.edit_settings(old, new)?;
         }
@@ -102,18 +166,11 @@ impl Cluster {
     }
 
     pub(crate) fn edit_settings(&self, old: &str, new: &str) -> Result<()> {
-        let path = self.folder.join("cluster/floodwall.toml");
-        let settings = fs::read_to_string(&path)?;
-        ensure!(settings.contains(old), "floodwall.toml has no `{old}`");
-        Ok(fs::write(path, settings.replacen(old, new, 1))?)
+        edit_settings(&self.folder.join("cluster"), old, new)
     }
 
     pub(crate) fn read_nodes(&mut self) -> Result<()> {
-        self.nodes = serde_json::from_str(&output(self.command("nodes").arg("--json"))?)?;
-        let settings: Settings =
-            toml::from_str(&fs::read_to_string(self.folder.join("cluster/floodwall.toml"))?)?;
-        self.peer_ports =
-            settings.node.into_iter().filter_map(|node| Some((node.name, node.peer_port?))).collect();
+        self.nodes = nodes(&self.binary, &self.folder.join("cluster"))?;
         self.filter_packets()
     }
 
@@ -126,13 +183,12 @@ impl Cluster {
         self.nodes.iter().map(|node| node.name.clone()).filter(|name| name.starts_with(prefix)).collect()
     }
 
-    fn group(&self, name: &str) -> u32 {
+    pub(crate) fn group(&self, name: &str) -> u32 {
         FIRST_GROUP + self.nodes.iter().take_while(|node| node.name != name).count() as u32
     }
 
     pub(crate) fn start(&mut self, name: &str) -> Result<()> {
-        let log =
-            File::options().create(true).append(true).open(self.folder.join(format!("logs/{name}.log")))?;
+        let log = File::options().create(true).append(true).open(self.logs.join(format!("{name}.log")))?;
         let mut command = self.command("run");
         command.arg(name).gid(self.group(name));
         command.env("FLOODWALL_CLOCK_SKEW_DIR", self.folder.join("skew"));
@@ -176,7 +232,7 @@ impl Cluster {
         Ok(fs::rename(draft, self.folder.join("skew").join(name))?)
     }
 
-    pub(crate) fn wipe(&self, name: &str) -> Result<()> {
+    fn wipe(&self, name: &str) -> Result<()> {
         let data = &self.node(name).data_dir;
         if data.exists() {
             fs::remove_dir_all(data)?;
@@ -192,10 +248,19 @@ impl Cluster {
         self.signal(name, Signal::SIGCONT)
     }
 
-    pub(crate) fn restore_disk(&self, name: &str) -> Result<()> {
-        self.wipe(name)?;
-        let copy = self.folder.join("copies").join(name);
-        output(Command::new("cp").arg("-aT").arg(copy).arg(&self.node(name).data_dir)).map(drop)
+    pub(crate) fn has_copy(&self, name: &str) -> bool {
+        self.folder.join("copies").join(name).exists()
+    }
+
+    pub(crate) fn change_disk(&self, name: &str, disk: Disk) -> Result<()> {
+        if disk != Disk::Own {
+            self.wipe(name)?;
+        }
+        if disk == Disk::Old {
+            let copy = self.folder.join("copies").join(name);
+            output(Command::new("cp").arg("-aT").arg(copy).arg(&self.node(name).data_dir))?;
+        }
+        Ok(())
     }
 
     /// Takes all the room that is left on one of the plan's small disks, or gives it back.
@@ -220,30 +285,36 @@ impl Cluster {
         self.filter_packets()
     }
 
-    /// Marks each connection with the group that opened it, and drops on arrival, so that senders see no error.
+    /// Drops on arrival, so that senders see no error.
     fn filter_packets(&self) -> Result<()> {
         let mut drops = String::new();
         for (sender, receiver) in &self.cuts {
             for (client, server, side) in [(sender, receiver, "dport"), (receiver, sender, "sport")] {
-                if let Some(port) = self.peer_ports.get(server) {
+                if let Some(port) = self.node(server).place.peer_port {
                     writeln!(drops, "tcp {side} {port} ct mark {} drop", self.group(client))?;
                 }
             }
         }
+        let arrived = format!(
+            "chain arrived {{ type filter hook input priority 0; meta l4proto udp accept\n{drops}\n}}"
+        );
+        load_filter(&self.folder, "cuts", &(self.marking_chains() + &arrived))
+    }
+
+    /// Chains that mark each connection with the group that opened it.
+    pub(crate) fn marking_chains(&self) -> String {
         let groups = (FIRST_GROUP..).take(self.nodes.len());
         let marks = groups.map(|group| format!("{group} : {group}")).collect::<Vec<_>>().join(", ");
-        let rules = format!(
-            "table ip cuts
-            delete table ip cuts
-            table ip cuts {{
-                chain flows {{ type filter hook output priority raw; meta l4proto udp notrack; }}
-                chain opened {{ type filter hook output priority 0
-                    tcp flags == syn ct mark set meta skgid map {{ {marks} }}; }}
-                chain arrived {{ type filter hook input priority 0; meta l4proto udp accept\n{drops}\n}}
-            }}\n"
-        );
-        let path = self.folder.join("cuts.nft");
-        fs::write(&path, rules)?;
-        output(Command::new("nft").arg("-f").arg(path)).map(drop)
+        format!(
+            "chain flows {{ type filter hook output priority raw; meta l4proto udp notrack; }}
+            chain opened {{ type filter hook output priority 0
+                tcp flags == syn ct mark set meta skgid map {{ {marks} }}; }}\n"
+        )
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use crate::plan::{Format, Router, SCALE, Sample, TCP, UDP};
+use crate::plan::{Format, Router, SCALE, Sample, TCP, TICKS, UDP};
 
 /// Appends each value in network order.
 macro_rules! put {
@@ -48,6 +48,17 @@ impl Encoder {
     /// The most records in a datagram.
     pub(crate) fn capacity(&self) -> usize {
         if self.router.format == Format::Sflow { 10 } else { 30 }
+    }
+
+    /// Moves the sequence numbers on by at least as much as sending `records` over `ticks` would have.
+    pub(crate) fn skip(&mut self, records: u64, ticks: u64) {
+        let counted = match self.router.format {
+            Format::V5 => records,
+            Format::Ipfix => records + ticks.div_ceil(TICKS as u64),
+            Format::V9 | Format::Sflow => records / self.capacity() as u64 + ticks,
+        };
+        self.sequence = self.sequence.wrapping_add(counted as u32);
+        self.samples = self.samples.wrapping_add(records as u32);
     }
 
     /// A datagram sent at `now_ms`. An sFlow one is stamped with its samples' time, which they must share.

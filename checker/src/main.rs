@@ -5,6 +5,7 @@ mod check;
 mod cluster;
 mod customers;
 mod encode;
+mod fleet;
 mod plan;
 mod record;
 mod routers;
@@ -19,17 +20,24 @@ use std::process::{Command, ExitCode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
 
 use crate::run::Setting;
 use crate::scenarios::{SCRIPTED, soak};
 
+/// How many pieces of evidence are printed for each broken promise.
+const SHOWN: usize = 6;
+
 /// Runs floodwall clusters under load and faults, and checks their answers. Needs root, `ip` and `nft`.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Options {
+    #[command(subcommand)]
+    fleet: Option<fleet::Step>,
     /// The floodwall binary.
-    floodwall: PathBuf,
+    #[arg(required = true)]
+    floodwall: Option<PathBuf>,
     /// Scenarios by name, or `soak`. The default is every scripted one.
     scenarios: Vec<String>,
     #[arg(long, default_value_t = 1)]
@@ -51,6 +59,11 @@ struct Options {
 }
 
 impl Options {
+    fn binary(&self) -> Result<PathBuf> {
+        let path = self.floodwall.as_ref().context("no floodwall binary is named")?;
+        path.canonicalize().with_context(|| format!("{} is no file", path.display()))
+    }
+
     fn folder(&self, scenario: &str) -> Result<PathBuf> {
         Ok(std::path::absolute(self.out.join(format!("{scenario}-{}", self.seed)))?)
     }
@@ -58,22 +71,23 @@ impl Options {
 
 fn main() -> Result<ExitCode> {
     let options = Options::parse();
-    let passed = match &options.inside {
-        Some(name) => one(&options, name)?,
-        None => suite(&options)?,
+    let passed = match (&options.fleet, &options.inside) {
+        (Some(step), _) => step.run()?,
+        (None, Some(name)) => one(&options, name)?,
+        (None, None) => suite(&options)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn one(options: &Options, name: &str) -> Result<bool> {
-    let (binary, folder) = (options.floodwall.canonicalize()?, options.folder(name)?);
+    let (binary, folder) = (options.binary()?, options.folder(name)?);
     let report = scenarios::find(name)?(&Setting { binary, folder, seed: options.seed, soak: options.soak })?;
-    eprintln!("{}", report.text());
+    eprintln!("{}", report.text(SHOWN));
     Ok(report.passes(!options.no_deadlines))
 }
 
 fn suite(options: &Options) -> Result<bool> {
-    ensure!(options.floodwall.is_file(), "{} is no file", options.floodwall.display());
+    options.binary()?;
     let mut names: Vec<&str> = options.scenarios.iter().map(String::as_str).collect();
     if names.is_empty() {
         names.extend(SCRIPTED.iter().map(|(name, _)| name));

@@ -20,6 +20,7 @@ pub(crate) const SCALE: u64 = 1000;
 /// The ticks of a second that are over 50 ms from both its ends.
 const INNER: Range<i64> = 6..95;
 pub(crate) const PROTOCOLS: [&str; 6] = ["tcp", "udp", "icmp", "gre", "esp", "other"];
+pub(crate) const ICMP: u8 = 1;
 pub(crate) const TCP: u8 = 6;
 pub(crate) const UDP: u8 = 17;
 /// How many /24s, each its own customer's, `Plan::victim` draws from.
@@ -33,7 +34,7 @@ pub(crate) fn protocol_name(number: u8) -> &'static str {
     match number {
         TCP => "tcp",
         UDP => "udp",
-        1 | 58 => "icmp",
+        ICMP | 58 => "icmp",
         47 => "gre",
         50 => "esp",
         _ => "other",
@@ -221,7 +222,7 @@ impl Plan {
                 let mut skewed = |count: usize| (self.random.random::<f64>().powi(3) * count as f64) as usize;
                 let (customer, host) = (skewed(customers), skewed(400));
                 let to = if six { v6(customer, host).into() } else { v4(customer, host).into() };
-                let protocols = [TCP, TCP, TCP, TCP, UDP, UDP, if six { 58 } else { 1 }, 47, 50, 132];
+                let protocols = [TCP, TCP, TCP, TCP, UDP, UDP, if six { 58 } else { ICMP }, 47, 50, 132];
                 let protocol = protocols[self.random.random_range(0..protocols.len())];
                 let row = first + customer * 2 + usize::from(six);
                 rates[row] += rate / length as f64;

@@ -1,5 +1,7 @@
 //! Everything that a run saw: what was sent, what was answered, and when each fault happened.
 
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
@@ -31,6 +33,16 @@ impl Clock {
     }
 }
 
+/// What some routers did in one second of the plan.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Played {
+    pub second: usize,
+    pub records: u64,
+    pub lost: Vec<f64>,
+    pub lateness: f64,
+    pub longest_behind: f64,
+}
+
 #[derive(Default, Serialize)]
 pub(crate) struct Sent {
     pub records: u64,
@@ -42,7 +54,17 @@ pub(crate) struct Sent {
     pub longest_behind: f64,
 }
 
-#[derive(Clone, Copy, PartialEq, Debug, Serialize)]
+impl Sent {
+    pub(crate) fn add(&mut self, played: Played) {
+        self.records += played.records;
+        self.lost.extend(played.lost);
+        self.lateness.resize(self.lateness.len().max(played.second + 1), 0.0);
+        self.lateness[played.second] = self.lateness[played.second].max(played.lateness);
+        self.longest_behind = self.longest_behind.max(played.longest_behind);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Debug, Serialize, Deserialize)]
 pub(crate) enum Harm {
     Down,
     Paused,
@@ -58,7 +80,7 @@ pub(crate) struct Fault {
     pub during: Range<f64>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Hash, Debug, Serialize, Deserialize)]
 pub(crate) struct Count {
     pub records: u64,
     pub packets: u64,
@@ -71,7 +93,7 @@ impl Count {
     }
 }
 
-#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Hash, Debug, Serialize, Deserialize)]
 pub(crate) struct Row {
     pub key: String,
     #[serde(flatten)]
@@ -106,9 +128,18 @@ pub(crate) struct Breakdown {
     pub saved: bool,
     pub total: Count,
     pub rows: Vec<Row>,
+    /// Stands in for the rows once they have been held against the truth, and dropped to save room.
+    #[serde(default)]
+    pub audited: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+impl Breakdown {
+    pub(crate) fn digest_of_rows(&self) -> u64 {
+        self.audited.unwrap_or_else(|| foldhash::quality::FixedState::default().hash_one(&self.rows))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 pub(crate) enum By {
     Protocol,
     Customer,
@@ -119,30 +150,40 @@ pub(crate) enum By {
     Targets,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 pub(crate) struct Query {
     pub by: By,
-    pub protocol: Option<&'static str>,
+    /// An IP protocol number, which stands for its class.
+    pub protocol: Option<u8>,
 }
 
 /// A period, by its first second.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 pub(crate) enum Period {
     Latest,
     Window(i64),
     Minute(i64),
 }
 
-/// One request for a breakdown that got an HTTP answer.
-#[derive(Serialize)]
+/// One request for a breakdown.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub node: String,
     pub during: Range<f64>,
     pub period: Period,
     pub query: Query,
+    /// The HTTP status, or `NO_ANSWER`.
     pub code: u16,
     /// The breakdown, or the text that came in its place.
     pub body: Result<Breakdown, String>,
+}
+
+pub(crate) const NO_ANSWER: u16 = 0;
+
+impl Answer {
+    pub(crate) fn is_unavailable(&self) -> bool {
+        matches!(self.code, NO_ANSWER | 503)
+    }
 }
 
 /// A controller's rule or an enforcer's filter.
@@ -154,6 +195,7 @@ pub(crate) struct Rule {
     pub protocols: Vec<String>,
     pub except: Vec<IpNet>,
     pub detected_at: Option<f64>,
+    pub installed_at: Option<f64>,
     /// Only controllers give it.
     pub state: Option<String>,
 }
@@ -175,6 +217,41 @@ pub(crate) struct Listings {
     pub sightings: Vec<Sighting>,
     /// Listings that could not be read, or had a target or an id twice.
     pub malformed: Vec<String>,
+    /// The sighting of each id that the last listing had.
+    #[serde(skip)]
+    pub current: BTreeMap<String, usize>,
+}
+
+/// One listing, as its difference from the one before.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub during: Range<f64>,
+    /// Rules that are new or have changed.
+    pub listed: Vec<Rule>,
+    pub gone: Vec<String>,
+    pub malformed: Vec<String>,
+}
+
+impl Listings {
+    pub(crate) fn of(node: &str) -> Self {
+        Self { node: node.into(), ..Self::default() }
+    }
+
+    pub(crate) fn apply(&mut self, change: Change) {
+        let poll = self.polls.len();
+        self.polls.push(change.during);
+        self.malformed.extend(change.malformed);
+        for id in change.gone {
+            self.current.remove(&id);
+        }
+        for rule in change.listed {
+            self.current.insert(rule.id.clone(), self.sightings.len());
+            self.sightings.push(Sighting { rule, polls: poll..poll });
+        }
+        for &index in self.current.values() {
+            self.sightings[index].polls.end += 1;
+        }
+    }
 }
 
 #[derive(Default, Serialize)]

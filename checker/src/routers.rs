@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::encode::{Encoder, Flow};
-use crate::plan::{Format, Plan, Router, TICKS, tick};
-use crate::record::{Clock, Sent};
+use crate::plan::{Format, Plan, Router, Stream, TICKS, tick};
+use crate::record::{Clock, Played};
 
 const TICK_MS: i64 = 1000 / TICKS;
 /// floodwall takes a router's quickest datagrams to arrive within this time.
@@ -30,61 +30,82 @@ struct Exporter<'a> {
     templates_due: f64,
 }
 
-/// Plays the routers whose index leaves `part` when divided by `parts`.
+/// Plays the routers in `mine` from second `from` on, and tells of each second when it is over.
 pub(crate) fn play(
     plan: &Plan,
     collectors: &[SocketAddr],
     clock: Clock,
-    part: usize,
-    parts: usize,
-) -> Result<Sent> {
-    let mut exporters = Vec::new();
-    for (index, router) in plan.routers.iter().enumerate().skip(part).step_by(parts) {
-        exporters.push(Exporter {
+    mine: &[usize],
+    from: i64,
+    mut tell: impl FnMut(Played),
+) -> Result<()> {
+    let mut exporters: Vec<Option<Exporter>> = plan.routers.iter().map(|_| None).collect();
+    for &index in mine {
+        exporters[index] = Some(Exporter::new(plan, index, collectors, clock, from * TICKS)?);
+    }
+    let mut last_prompt = from as f64;
+    for second in from..plan.seconds.ceil() as i64 {
+        let mut played = Played { second: second as usize, ..Played::default() };
+        let near = |s: &&Stream| s.during.start < (second + 2) as f64 && ((second - 1) as f64) < s.during.end;
+        let streams: Vec<&Stream> = plan.streams.iter().filter(near).collect();
+        for now in second * TICKS..tick(plan.seconds).min((second + 1) * TICKS) {
+            let due = now as f64 / TICKS as f64;
+            clock.sleep_until(due);
+            for stream in &streams {
+                hand_out(stream, now, &mut exporters);
+            }
+            for exporter in exporters.iter_mut().flatten() {
+                exporter.export(due, clock, &mut played)?;
+            }
+            if clock.now() - due < PROMPT {
+                last_prompt = due;
+            }
+            played.longest_behind = played.longest_behind.max(due - last_prompt);
+            played.lateness = played.lateness.max(clock.now() - due);
+        }
+        tell(played);
+    }
+    Ok(())
+}
+
+/// Gives each router its turns of the records that end at tick `now`.
+fn hand_out(stream: &Stream, now: i64, exporters: &mut [Option<Exporter>]) {
+    let (first, end, turn) = (stream.before(now), stream.before(now + 1), stream.routers.len());
+    for start in (first..end).take(turn) {
+        if let Some(exporter) = &mut exporters[stream.routers[start as usize % turn]] {
+            exporter.waiting.extend((start..end).step_by(turn).map(|index| Flow {
+                sample: stream.table[index as usize % stream.table.len()],
+                weight: stream.weight,
+                start_ms: (now - stream.span) * TICK_MS,
+                end_ms: now * TICK_MS,
+            }));
+        }
+    }
+}
+
+impl<'a> Exporter<'a> {
+    /// One that starts at a tick after 0 numbers its datagrams as if all the earlier ones had been sent.
+    fn new(plan: &'a Plan, index: usize, collectors: &[SocketAddr], clock: Clock, from: i64) -> Result<Self> {
+        let router = &plan.routers[index];
+        let mut encoder = Encoder::new(router, address(index), clock.origin * 1000);
+        let share = |stream: &Stream| {
+            let turns = stream.routers.iter().filter(|&&router| router == index).count() as u64;
+            stream.before(from).div_ceil(stream.routers.len() as u64) * turns
+        };
+        encoder.skip(plan.streams.iter().filter(|s| s.before(from) > 0).map(share).sum(), from as u64);
+        Ok(Self {
             router,
             socket: UdpSocket::bind((address(index), 0))?,
             collectors: router.collectors.iter().map(|&collector| collectors[collector]).collect(),
-            encoder: Encoder::new(router, address(index), clock.origin * 1000),
+            encoder,
             random: StdRng::seed_from_u64(plan.random.clone().random::<u64>() ^ index as u64),
             waiting: VecDeque::new(),
             overtaken: None,
             templates_due: 0.0,
-        });
+        })
     }
-    let mut sent = Sent { lateness: vec![0.0; plan.seconds as usize + 1], ..Sent::default() };
-    let mut last_prompt = 0.0;
-    for now in 0..tick(plan.seconds) {
-        let due = now as f64 / TICKS as f64;
-        clock.sleep_until(due);
-        for stream in plan.streams.iter().filter(|s| s.during.start - 1.0 < due && due < s.during.end + 1.0) {
-            let (first, end, turn) = (stream.before(now), stream.before(now + 1), stream.routers.len());
-            for start in (first..end).take(turn) {
-                let router = stream.routers[start as usize % turn];
-                if router % parts == part {
-                    exporters[router / parts].waiting.extend((start..end).step_by(turn).map(|index| Flow {
-                        sample: stream.table[index as usize % stream.table.len()],
-                        weight: stream.weight,
-                        start_ms: (now - stream.span) * TICK_MS,
-                        end_ms: now * TICK_MS,
-                    }));
-                }
-            }
-        }
-        for exporter in &mut exporters {
-            exporter.export(due, clock, &mut sent)?;
-        }
-        if clock.now() - due < PROMPT {
-            last_prompt = due;
-        }
-        sent.longest_behind = sent.longest_behind.max(due - last_prompt);
-        let worst = &mut sent.lateness[due as usize];
-        *worst = worst.max(clock.now() - due);
-    }
-    Ok(sent)
-}
 
-impl Exporter<'_> {
-    fn export(&mut self, due: f64, clock: Clock, sent: &mut Sent) -> Result<()> {
+    fn export(&mut self, due: f64, clock: Clock, sent: &mut Played) -> Result<()> {
         if self.router.stall.contains(&due)
             || (tick(due) + i64::from(self.router.sequence)) % self.router.every != 0
         {

@@ -14,12 +14,11 @@ use serde_json::Value;
 
 use crate::api::Api;
 use crate::check::{self, Kind, Report};
-use crate::cluster::Cluster;
-use crate::customers::{around, net};
+use crate::cluster::{Cluster, Disk, flow_addresses};
 use crate::plan::Plan;
-use crate::record::{Answer, Breakdown, Clock, Fault, Harm, Listings, Period, Record, Sent};
+use crate::record::{Answer, Breakdown, Clock, Fault, Harm, Listings, Period, Played, Record};
 use crate::routers;
-use crate::watch::{SUMMARY, Watcher};
+use crate::watch::{SUMMARY, Watcher, targets};
 
 /// The records a second for which the routers get another thread.
 const THREAD_RATE: f64 = 100_000.0;
@@ -34,13 +33,6 @@ pub(crate) struct Setting {
     pub soak: crate::scenarios::soak::Options,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Disk {
-    Own,
-    Old,
-    Empty,
-}
-
 pub(crate) struct Run {
     pub cluster: Cluster,
     pub clock: Clock,
@@ -49,7 +41,7 @@ pub(crate) struct Run {
     pub report: Report,
     plan: Arc<Plan>,
     folder: PathBuf,
-    routers: Vec<JoinHandle<Result<Sent>>>,
+    routers: Vec<JoinHandle<Result<Vec<Played>>>>,
     askers: Vec<JoinHandle<Vec<Answer>>>,
     listers: Vec<JoinHandle<Listings>>,
 }
@@ -80,31 +72,56 @@ impl Run {
         run.clock = Clock::starting_soon();
         run.record.origin = run.clock.origin;
         println!("second 0 is Unix second {}", run.clock.origin);
-        run.spawn();
+        run.spawn()?;
         Ok(run)
     }
 
-    fn spawn(&mut self) {
+    fn spawn(&mut self) -> Result<()> {
         let (plan, clock) = (&self.plan, self.clock);
         let volume: f64 = plan.streams.iter().map(|s| s.rate * (s.during.end - s.during.start)).sum();
         let rate = volume / plan.seconds;
         let parts = ((rate / THREAD_RATE) as usize + 1).min(MOST_THREADS);
-        let collectors: Vec<_> = self.cluster.nodes.iter().filter_map(|node| node.flows).collect();
+        let collectors = flow_addresses(&self.cluster.nodes)?;
         for part in 0..parts {
             let (plan, collectors) = (plan.clone(), collectors.clone());
-            self.routers.push(spawn(move || routers::play(&plan, &collectors, clock, part, parts)));
+            let mine: Vec<usize> = (part..plan.routers.len()).step_by(parts).collect();
+            self.routers.push(spawn(move || {
+                let mut seconds = Vec::new();
+                routers::play(&plan, &collectors, clock, &mine, 0, |played| seconds.push(played))?;
+                Ok(seconds)
+            }));
         }
         let (stride, gap) = if rate > 1e6 || plan.blocks.len() > 100 { (23, 0.25) } else { (3, 0.05) };
         for (turn, name) in self.cluster.names("controller").iter().enumerate() {
-            let [windows, minutes, rules] = [(); 3].map(|()| self.watcher(name));
-            self.askers.push(spawn(move || windows.windows(turn, stride)));
-            self.askers.push(spawn(move || minutes.minutes()));
-            self.listers.push(spawn(move || rules.listings("rules", gap * 4.0)));
+            self.keep_asking(name, move |watcher, keep| watcher.windows(turn, stride, keep));
+            self.keep_asking(name, |watcher, keep| watcher.minutes(4, keep));
+            self.keep_listing(name, gap * 4.0);
         }
         for name in self.cluster.names("enforcer") {
-            let filters = self.watcher(&name);
-            self.listers.push(spawn(move || filters.listings("filters", gap)));
+            self.keep_listing(&name, gap);
         }
+        Ok(())
+    }
+
+    fn keep_asking(
+        &mut self,
+        name: &str,
+        ask: impl FnOnce(&Watcher, &mut dyn FnMut(Answer)) + Send + 'static,
+    ) {
+        let watcher = self.watcher(name);
+        self.askers.push(spawn(move || {
+            let mut answers = Vec::new();
+            ask(&watcher, &mut |answer| answers.push(answer));
+            answers
+        }));
+    }
+
+    fn keep_listing(&mut self, name: &str, gap: f64) {
+        let (watcher, mut seen) = (self.watcher(name), Listings::of(name));
+        self.listers.push(spawn(move || {
+            watcher.listings(gap, |change| seen.apply(change));
+            seen
+        }));
     }
 
     fn watcher(&self, name: &str) -> Watcher {
@@ -163,7 +180,7 @@ impl Run {
 
     /// Asks a controller for a period, and adds the answer to the record.
     pub(crate) fn ask(&mut self, name: &str, period: Period) -> Option<Breakdown> {
-        let answer = self.watcher(name).ask(period, SUMMARY)?;
+        let answer = self.watcher(name).ask(period, SUMMARY);
         let body = answer.body.clone().ok();
         self.record.answers.push(answer);
         body
@@ -215,11 +232,7 @@ impl Run {
     }
 
     pub(crate) fn restart(&mut self, name: &str, disk: Disk) -> Result<()> {
-        match disk {
-            Disk::Own => {}
-            Disk::Old => self.cluster.restore_disk(name)?,
-            Disk::Empty => self.cluster.wipe(name)?,
-        }
+        self.cluster.change_disk(name, disk)?;
         println!("{:8.2} {name}: starts on disk {disk:?}", self.clock.now());
         self.cluster.start(name)?;
         self.end(name, Harm::Down);
@@ -306,13 +319,8 @@ impl Run {
             }
         }
         let panicked = |_| anyhow!("a thread of the checker panicked");
-        self.record.sent.lateness = vec![0.0; seconds as usize + 1];
         for thread in self.routers {
-            let (part, sent) = (thread.join().map_err(panicked)??, &mut self.record.sent);
-            sent.records += part.records;
-            sent.longest_behind = sent.longest_behind.max(part.longest_behind);
-            sent.lost.extend(part.lost);
-            sent.lateness.iter_mut().zip(part.lateness).for_each(|(worst, late)| *worst = worst.max(late));
+            thread.join().map_err(panicked)??.into_iter().for_each(|played| self.record.sent.add(played));
         }
         for thread in self.askers {
             self.record.answers.extend(thread.join().map_err(panicked)?);
@@ -330,16 +338,4 @@ impl Run {
         check::all(&self.plan, &self.record, &mut self.report);
         Ok(self.report)
     }
-}
-
-/// What `POST …/counts` is asked for: some of each stream's hosts, their subnets, rows, and unused addresses.
-fn targets(plan: &Plan) -> Vec<IpNet> {
-    let mut targets = vec![net("172.16.0.250"), net("10.0.0.0/16"), net("172.16.0.0/13")];
-    for sample in plan.streams.iter().take(40).flat_map(|stream| stream.table.iter().take(20)) {
-        if let Some(row) = sample.row {
-            targets.extend([sample.to.into(), plan.customers.rows[row as usize].prefix]);
-            targets.extend(around(sample.to, if sample.to.is_ipv4() { 24 } else { 48 }));
-        }
-    }
-    targets
 }

@@ -53,13 +53,10 @@ pub(crate) fn truth<'a>(plan: &'a Plan, seconds: Range<i64>, query: Query, targe
         truth.rows.extend(targets.iter().map(|&target| (Key::Net(target), Bounds::default())));
     }
     let lengths: BTreeSet<u8> = targets.iter().map(IpNet::prefix_len).collect();
-    let (start, end) = (seconds.start * TICKS, seconds.end * TICKS);
-    let must = start + plan.margin + 1..(end - plan.margin).max(start + plan.margin + 1);
-    let may = start - plan.margin..end + plan.margin + 1;
-    let mut add = |sample: &Sample, bounds: Bounds| {
+    each_sample(plan, seconds, |sample, bounds| {
         let Some(row) = sample.row.map(|row| &plan.customers.rows[row as usize]) else { return };
         truth.total.add(&bounds);
-        if query.protocol.is_some_and(|wanted| wanted != protocol_name(sample.protocol)) {
+        if query.protocol.is_some_and(|wanted| protocol_name(wanted) != protocol_name(sample.protocol)) {
             return;
         }
         let key = match query.by {
@@ -78,7 +75,24 @@ pub(crate) fn truth<'a>(plan: &'a Plan, seconds: Range<i64>, query: Query, targe
             }
         };
         truth.rows.entry(key).or_default().add(&bounds);
-    };
+    });
+    truth
+}
+
+pub(crate) fn total(plan: &Plan, seconds: Range<i64>) -> Bounds {
+    let mut total = Bounds::default();
+    each_sample(plan, seconds, |sample, bounds| {
+        if sample.row.is_some() {
+            total.add(&bounds);
+        }
+    });
+    total
+}
+
+fn each_sample(plan: &Plan, seconds: Range<i64>, mut add: impl FnMut(&Sample, Bounds)) {
+    let (start, end) = (seconds.start * TICKS, seconds.end * TICKS);
+    let must = start + plan.margin + 1..(end - plan.margin).max(start + plan.margin + 1);
+    let may = start - plan.margin..end + plan.margin + 1;
     for stream in &plan.streams {
         if stream.span == 0 {
             short_flows(stream, &must, &may, &mut add);
@@ -86,7 +100,6 @@ pub(crate) fn truth<'a>(plan: &'a Plan, seconds: Range<i64>, query: Query, targe
             long_flows(stream, &must, &may, &mut add);
         }
     }
-    truth
 }
 
 fn short_flows(stream: &Stream, must: &Range<i64>, may: &Range<i64>, add: &mut impl FnMut(&Sample, Bounds)) {

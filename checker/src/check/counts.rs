@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use ipnet::IpNet;
 
 use super::{Kind, Report};
 use crate::customers::parse_net;
 use crate::plan::Plan;
-use crate::record::{Breakdown, By, Period, Query, Record, Status, overlap};
-use crate::truth::{Bounds, Key, Truth, truth};
+use crate::record::{Answer, Breakdown, By, Period, Query, Record, Status, overlap};
+use crate::truth::{Bounds, Key, Truth, total, truth};
 use crate::watch::SUMMARY;
 
 const THREADS: usize = 8;
@@ -22,11 +25,11 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
     for answer in &record.answers {
         let Ok(body) = &answer.body else { continue };
         let start = body.epoch - record.origin;
-        let length = if matches!(answer.period, Period::Minute(_)) { 60 } else { 1 };
+        let length = length(answer.period);
         if body.revised && length == 1 {
             revised.insert(start);
         }
-        if !during_step(plan, start..start + length) {
+        if body.audited.is_none() && !during_step(plan, start..start + length) {
             groups.entry((start, start + length, answer.query)).or_default().push((answer, body));
         }
     }
@@ -35,22 +38,16 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         let mut found = Vec::new();
         for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
-            // In a router's first five seconds its records may land next door, in windows that are not complete.
-            let warming = (*start < WARM && end - start == 1)
+            let warming = is_warming(*start..*end)
                 .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
             // A revised window was low until its last record came.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
             for (answer, body) in answers {
                 let whole = body.status == Status::Complete && answer.during.start >= settled_from;
-                let place = format!(
-                    "{:?} {query:?} from {} at {:.2}",
-                    answer.period, answer.node, answer.during.start
-                );
                 let truth = warming.as_ref().filter(|_| body.status != Status::Complete).unwrap_or(&truth);
-                let findings = numbers(truth, body, *query, whole).or_else(|| order(record, body, *query));
-                found.extend(
-                    findings.map(|(promise, text)| (promise, format!("{place}, {:?}: {text}", body.status))),
-                );
+                let findings =
+                    numbers(truth, body, *query, whole).or_else(|| order(&record.targets, body, *query));
+                found.extend(findings.map(|finding| placed(answer, body, finding)));
             }
         }
         found
@@ -64,6 +61,65 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
     });
     exactly_once(plan, record, report);
     once_while_warming(plan, record, report);
+}
+
+/// Judges answers as they come, for a run whose rows are too many to keep.
+pub(crate) struct Auditor<'a> {
+    plan: &'a Plan,
+    origin: i64,
+    targets: &'a [IpNet],
+    /// Summaries are asked for over and over, and their truth is six rows a period.
+    summaries: Mutex<BTreeMap<(i64, i64), Arc<Truth<'a>>>>,
+}
+
+impl<'a> Auditor<'a> {
+    pub(crate) fn new(plan: &'a Plan, origin: i64, targets: &'a [IpNet]) -> Self {
+        Self { plan, origin, targets, summaries: Mutex::default() }
+    }
+
+    /// Holds every number against the truth, and then replaces the rows with their digest.
+    pub(crate) fn audit(&self, answer: &mut Answer) -> Option<Finding> {
+        let body = answer.body.as_ref().ok()?;
+        let (start, whole) = (body.epoch - self.origin, body.status == Status::Complete);
+        let mut seconds = start..start + length(answer.period);
+        if !whole && is_warming(seconds.clone()) {
+            seconds = seconds.start - 1..seconds.end + 1;
+        }
+        let finding = numbers(&self.truth(seconds, answer.query), body, answer.query, whole)
+            .or_else(|| order(self.targets, body, answer.query))
+            .map(|finding| placed(answer, body, finding));
+        let body = answer.body.as_mut().ok()?;
+        body.audited = Some(body.digest_of_rows());
+        body.rows = Vec::new();
+        finding
+    }
+
+    fn truth(&self, seconds: Range<i64>, query: Query) -> Arc<Truth<'a>> {
+        let key = (seconds.start, seconds.end);
+        let work_out = || Arc::new(truth(self.plan, seconds, query, self.targets));
+        if query != SUMMARY {
+            return work_out();
+        }
+        let summaries = || self.summaries.lock().expect("no auditor panics");
+        let known = summaries().get(&key).cloned();
+        let truth = known.unwrap_or_else(work_out);
+        summaries().insert(key, truth.clone());
+        truth
+    }
+}
+
+fn length(period: Period) -> i64 {
+    if matches!(period, Period::Minute(_)) { 60 } else { 1 }
+}
+
+/// In a router's first five seconds its records may land next door, in windows that are not complete.
+fn is_warming(seconds: Range<i64>) -> bool {
+    seconds.start < WARM && seconds.end - seconds.start == 1
+}
+
+fn placed(answer: &Answer, body: &Breakdown, (promise, text): Finding) -> Finding {
+    let Answer { period, query, node, during, .. } = answer;
+    (promise, format!("{period:?} {query:?} from {node} at {:.2}, {:?}: {text}", during.start, body.status))
 }
 
 /// Whether a router's clock stepped just then. It has five seconds to be followed, as after its first datagram.
@@ -107,10 +163,9 @@ fn numbers(truth: &Truth, body: &Breakdown, query: Query, whole: bool) -> Option
     })
 }
 
-fn order(record: &Record, body: &Breakdown, query: Query) -> Option<Finding> {
+fn order(targets: &[IpNet], body: &Breakdown, query: Query) -> Option<Finding> {
     if query.by == By::Targets {
-        let asked =
-            body.rows.iter().map(|row| parse_net(&row.key)).eq(record.targets.iter().copied().map(Some));
+        let asked = body.rows.iter().map(|row| parse_net(&row.key)).eq(targets.iter().copied().map(Some));
         return (!asked)
             .then(|| ("counts has a row for each target, in order", format!("{} rows", body.rows.len())));
     }
@@ -138,7 +193,7 @@ fn exactly_once(plan: &Plan, record: &Record, report: &mut Report) {
     for stretch in totals.chunk_by(|a, b| a.0 + 1 == b.0) {
         let seconds = stretch[0].0..stretch[0].0 + stretch.len() as i64;
         let sum = std::array::from_fn(|unit| stretch.iter().map(|(_, total)| total[unit]).sum());
-        let bounds = truth(plan, seconds.clone(), SUMMARY, &[]).total;
+        let bounds = total(plan, seconds.clone());
         if within(sum, &bounds, [0; 3], true).is_err() {
             let evidence = format!("windows {seconds:?} add up to {sum:?}, truth {bounds:?}");
             report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
@@ -158,7 +213,7 @@ fn once_while_warming(plan: &Plan, record: &Record, report: &mut Report) {
         }
     }
     let sum = std::array::from_fn(|unit| most.values().map(|total| total[unit]).sum());
-    let bounds = truth(plan, -1..WARM + 1, SUMMARY, &[]).total;
+    let bounds = total(plan, -1..WARM + 1);
     if within(sum, &bounds, [0; 3], false).is_err() {
         let evidence = format!("the windows through {WARM} add up to {sum:?}, truth {bounds:?}");
         report.add(Kind::Wrong, "a record lands in exactly one window", evidence);

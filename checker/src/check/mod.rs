@@ -8,16 +8,17 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::counts::Auditor;
+pub(crate) use self::rules::{Blocked, percentiles};
 use crate::plan::Plan;
 use crate::record::Record;
-
-/// How many pieces of evidence are printed for each broken promise.
-const SHOWN: usize = 6;
 
 /// Routers that stay behind for this many seconds void the run: no collector could measure their clocks.
 const STARVED: f64 = 5.0;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 pub(crate) enum Kind {
     /// A wrong answer, which no shortage of CPU excuses.
     Wrong,
@@ -29,13 +30,14 @@ pub(crate) enum Kind {
 
 #[derive(Default)]
 pub(crate) struct Report {
-    findings: BTreeMap<(Kind, &'static str), Vec<String>>,
+    findings: BTreeMap<(Kind, String), Vec<String>>,
     figures: Vec<String>,
+    lines: Vec<String>,
 }
 
 impl Report {
-    pub(crate) fn add(&mut self, kind: Kind, promise: &'static str, evidence: String) {
-        self.findings.entry((kind, promise)).or_default().push(evidence);
+    pub(crate) fn add(&mut self, kind: Kind, promise: &str, evidence: String) {
+        self.findings.entry((kind, promise.into())).or_default().push(evidence);
     }
 
     pub(crate) fn figure(&mut self, text: String) {
@@ -46,11 +48,20 @@ impl Report {
         self.findings.keys().all(|(kind, _)| *kind == Kind::Late && !deadlines)
     }
 
-    pub(crate) fn text(&self) -> String {
+    /// A figure that takes a line of its own.
+    pub(crate) fn line(&mut self, text: String) {
+        self.lines.push(text);
+    }
+
+    /// The figures, and up to `shown` pieces of evidence for each broken promise.
+    pub(crate) fn text(&self, shown: usize) -> String {
         let mut text = self.figures.join("; ");
+        for line in &self.lines {
+            text += &format!("\n  {line}");
+        }
         for ((kind, promise), evidence) in &self.findings {
             text += &format!("\n  {kind:?}: {promise} ({} times)", evidence.len());
-            for line in evidence.iter().take(SHOWN) {
+            for line in evidence.iter().take(shown) {
                 text += &format!("\n    {line:.400}");
             }
         }
@@ -58,10 +69,11 @@ impl Report {
     }
 }
 
-pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) {
+/// Returns how long each prompt flood took to block.
+pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Blocked> {
     counts::check(plan, record, report);
     periods::check(plan, record, report);
-    rules::check(plan, record, report);
+    let blocked = rules::check(plan, record, report);
     let worst = record.sent.lateness.iter().copied().fold(0.0, f64::max);
     let behind = record.sent.longest_behind;
     if behind > STARVED {
@@ -70,6 +82,7 @@ pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) {
     }
     let rate = record.sent.records as f64 / plan.seconds;
     report.figure(format!("{rate:.0} records/s, routers at most {:.0} ms late", worst * 1000.0));
+    blocked
 }
 
 /// How late the checker's own routers ran around a time: if they were starved, so was the cluster.

@@ -45,18 +45,21 @@ fn place(answer: &Answer) -> String {
     format!("{:?} from {} at {:.2}: {what}", answer.period, answer.node, answer.during.start)
 }
 
-/// Whether the answering controller, or the cluster, had an excuse to give no answer or an old one.
-fn troubled(record: &Record, answer: &Answer) -> bool {
-    let lately = answer.during.start - 10.0..answer.during.end;
+/// Whether the node that was asked, or the cluster, had an excuse to give no answer or an old one.
+pub(super) fn troubled(record: &Record, node: &str, during: &Range<f64>) -> bool {
+    let lately = during.start - 10.0..during.end;
     record.outages.iter().any(|outage| overlap(outage, &lately))
-        || record.faults.iter().any(|fault| fault.node == answer.node && overlap(&fault.during, &lately))
+        || record.faults.iter().any(|fault| fault.node == node && overlap(&fault.during, &lately))
 }
 
 fn envelope(record: &Record, answer: &Answer, report: &mut Report) {
     let Ok(body) = &answer.body else {
-        if !matches!(answer.code, 404 | 503) {
+        if answer.code != 404 && !answer.is_unavailable() {
             report.add(Kind::Wrong, "an answer is a breakdown, a 404 or a 503", place(answer));
-        } else if answer.code == 503 && answer.during.start > WARM_UP && !troubled(record, answer) {
+        } else if answer.is_unavailable()
+            && answer.during.start > WARM_UP
+            && !troubled(record, &answer.node, &answer.during)
+        {
             report.add(
                 Kind::Late,
                 "a healthy controller answers while every shard has a majority",
@@ -88,7 +91,7 @@ fn envelope(record: &Record, answer: &Answer, report: &mut Report) {
                 "P4: the latest window has ended, and its age and staleness are true",
                 evidence(),
             );
-        } else if body.stale && !troubled(record, answer) {
+        } else if body.stale && !troubled(record, &answer.node, &answer.during) {
             report.add(Kind::Late, "P4: a healthy cluster is not stale", evidence());
         }
     }
@@ -162,14 +165,16 @@ fn minute(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
     if saved.status != Status::Complete && !disturbed(record, &(start..start + 60.0)) {
         report.add(Kind::Late, "an undisturbed minute is complete", place(first));
     }
-    let mut rows = BTreeMap::new();
-    for answer in answers.iter().filter(|answer| answer.during.start > first.during.end && answer.code != 503)
+    let mut digests = BTreeMap::new();
+    for answer in
+        answers.iter().filter(|answer| answer.during.start > first.during.end && !answer.is_unavailable())
     {
         match &answer.body {
             Ok(body) if body.saved => {
                 let same =
                     (body.status, &body.missing, body.total) == (saved.status, &saved.missing, saved.total);
-                if !same || *rows.entry(answer.query).or_insert(&body.rows) != &body.rows {
+                let digest = body.digest_of_rows();
+                if !same || *digests.entry(answer.query).or_insert(digest) != digest {
                     let evidence =
                         format!("{} {:?}; was {} {:?}", place(answer), body.total, place(first), saved.total);
                     report.add(Kind::Wrong, "P4: a saved minute never changes", evidence);

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use ipnet::IpNet;
 
+use super::periods::troubled;
 use super::{Kind, Report, lateness};
 use crate::plan::{Block, Plan};
 use crate::record::{Clock, Harm, Listings, Record, Sighting, overlap};
@@ -17,7 +18,30 @@ const EARLIEST_WITHDRAWAL: f64 = 59.0;
 /// Sixty-five, from the end of the second in which the flood ended.
 const LATEST_WITHDRAWAL: f64 = 66.0;
 const RECONCILING: f64 = 10.0;
+/// How far a node's idea of true time may be from the checker's.
+const CLOCK_DOUBT: f64 = 0.05;
+/// The longest that a healthy node may leave its client without a listing: one timeout, and the next request.
+const LONGEST_SILENCE: f64 = 5.0;
+/// With so many collectors, no one of them carries enough of a flood to hold its rule.
+const MANY_COLLECTORS: usize = 16;
 const GOES_IN_TIME: &str = "P3: a rule goes after 65 quiet seconds, and an orphan after 10";
+
+/// When a flood began, and how long it took until the slowest reachable edge had its filter.
+pub(crate) struct Blocked {
+    pub onset: f64,
+    /// By the edges' `installed_at`, which is checked against the listings.
+    pub stated: f64,
+    /// Until a listing that had it came back.
+    pub seen: f64,
+}
+
+/// The median, the 99th percentile and the largest.
+pub(crate) fn percentiles(times: impl Iterator<Item = f64>) -> Option<[f64; 3]> {
+    let mut times: Vec<f64> = times.collect();
+    times.sort_by(f64::total_cmp);
+    let largest = *times.last()?;
+    Some([times[times.len() / 2], times[times.len() * 99 / 100], largest])
+}
 
 /// What one node showed of one target.
 struct View<'a> {
@@ -25,6 +49,7 @@ struct View<'a> {
     is_edge: bool,
     /// While it was in force.
     sightings: Vec<&'a Sighting>,
+    withdrawing: Vec<&'a Sighting>,
 }
 
 impl View<'_> {
@@ -60,7 +85,8 @@ fn an_edge_is_recovering(record: &Record, poll: &Range<f64>) -> bool {
     faults.any(|fault| overlap(&fault.during, &(poll.start - RECONCILING..poll.end)))
 }
 
-pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
+/// What holds of every listing, whatever the floods.
+fn check_listings(plan: &Plan, record: &Record, report: &mut Report) {
     let wanted: BTreeSet<IpNet> = plan.blocks.iter().map(|block| block.target).collect();
     let mut targets = BTreeMap::new();
     for listings in record.rules.iter().chain(&record.filters) {
@@ -74,6 +100,12 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         if listings.polls.is_empty() {
             report.add(Kind::Vacuous, "every node lists its rules", format!("{} never did", listings.node));
         }
+        for silence in listings.polls.windows(2).map(|pair| pair[0].end..pair[1].end) {
+            if silence.end - silence.start > LONGEST_SILENCE && !troubled(record, &listings.node, &silence) {
+                let evidence = format!("{} gave no listing in {silence:.2?}", listings.node);
+                report.add(Kind::Late, "a healthy node lists its rules", evidence);
+            }
+        }
         for Sighting { rule, polls } in &listings.sightings {
             let evidence =
                 || format!("{} at {:.2}: {rule:?}", listings.node, listings.polls[polls.start].end);
@@ -85,38 +117,45 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
             }
         }
     }
+}
+
+pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Blocked> {
+    check_listings(plan, record, report);
+    let nodes = record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
+    let nodes: Vec<_> = nodes.map(|(of, is_edge)| (of, is_edge, by_target(of))).collect();
     let mut times = Vec::new();
     for block in &plan.blocks {
-        let nodes =
-            record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
-        let views: Vec<View> = nodes
-            .map(|(of, is_edge)| View {
-                of,
-                is_edge,
-                sightings: of
-                    .sightings
-                    .iter()
-                    .filter(|s| s.rule.target == block.target && !is_withdrawing(s))
-                    .collect(),
-            })
-            .collect();
-        let mut judge = Judge { record, block, views: &views, report };
+        let mut views = Vec::new();
+        for (of, is_edge, targets) in &nodes {
+            let listed = targets.get(&block.target).into_iter().flatten().copied();
+            let (withdrawing, sightings) = listed.partition(|sighting| is_withdrawing(sighting));
+            views.push(View { of, is_edge: *is_edge, sightings, withdrawing });
+        }
+        let mut judge = Judge { plan, record, block, views: &views, report };
         times.extend(judge.installed().filter(|_| block.prompt));
         judge.matches();
         judge.kept();
         judge.withdrawn();
     }
-    times.sort_by(f64::total_cmp);
-    if let Some(slowest) = times.last() {
-        let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
+    if let Some([median, p99, slowest]) = percentiles(times.iter().map(|time| time.seen)) {
         report.figure(format!(
             "{} floods seen blocked in {median:.2}/{p99:.2}/{slowest:.2} s (p50/p99/max)",
             times.len()
         ));
     }
+    times
+}
+
+fn by_target(listings: &Listings) -> BTreeMap<IpNet, Vec<&Sighting>> {
+    let mut targets = BTreeMap::<_, Vec<_>>::new();
+    for sighting in &listings.sightings {
+        targets.entry(sighting.rule.target).or_default().push(sighting);
+    }
+    targets
 }
 
 struct Judge<'a> {
+    plan: &'a Plan,
     record: &'a Record,
     block: &'a Block,
     views: &'a [View<'a>],
@@ -140,8 +179,20 @@ impl Judge<'_> {
         self.block.ended.unwrap_or(self.block.during.end + EARLIEST_WITHDRAWAL)
     }
 
-    /// Returns the time to block, as seen by polling.
-    fn installed(&mut self) -> Option<f64> {
+    /// When an edge says that it installed the filter. The listings on either side must bear that out.
+    fn stated(&mut self, edge: &View) -> Option<f64> {
+        let first = edge.sightings.first()?;
+        let stated = Clock { origin: self.record.origin }.at_unix_ms(first.rule.installed_at?);
+        let absent = edge.of.polls[..first.polls.start].last().map_or(0.0, |poll| poll.start);
+        let present = edge.first_seen()?;
+        if !(absent - CLOCK_DOUBT..present + CLOCK_DOUBT).contains(&stated) {
+            let text = format!("{} says {stated:.3}; it came in {absent:.3}..{present:.3}", edge.of.node);
+            self.say(Kind::Late, "a filter is in force from its installed_at", text);
+        }
+        Some(stated.clamp(absent, present))
+    }
+
+    fn installed(&mut self) -> Option<Blocked> {
         let (record, onset) = (self.record, self.block.during.start);
         if let Some(first) =
             self.views.iter().filter_map(View::first_seen).find(|&first| first < self.block.not_before)
@@ -153,7 +204,7 @@ impl Judge<'_> {
             self.say(Kind::Wrong, "P1: no flood is missed", "no controller listed a rule".into());
             return None;
         }
-        let mut slowest: f64 = 0.0;
+        let mut slowest = Blocked { onset, stated: 0.0, seen: 0.0 };
         for edge in self.views.iter().filter(|view| view.is_edge) {
             let seen = edge.first_seen().unwrap_or(f64::INFINITY);
             let lacking = edge.polls(due..seen.min(self.needed_until()), false);
@@ -167,7 +218,8 @@ impl Judge<'_> {
                 );
             }
             if !edge.recovering(record, &(onset..due), &UNREACHABLE) {
-                slowest = slowest.max(seen - onset);
+                slowest.seen = slowest.seen.max(seen - onset);
+                slowest.stated = slowest.stated.max(self.stated(edge).unwrap_or(seen) - onset);
             }
         }
         let calm = !record.faults.iter().any(|fault| overlap(&fault.during, &(onset - RECONCILING..due)));
@@ -220,19 +272,27 @@ impl Judge<'_> {
         }
     }
 
+    /// The latest that the count of quiet seconds may have begun. A failover may restart a count that is running,
+    /// and so may a failure that hides the flood's traffic.
+    fn quiet_from(&self) -> f64 {
+        let hiding = self.plan.collectors < MANY_COLLECTORS;
+        let restarts = |node: &str| node.starts_with("controller") || hiding && node.starts_with("collector");
+        let faults = self.record.faults.iter().filter(|fault| restarts(&fault.node));
+        let mut times: Vec<_> = faults.map(|fault| &fault.during).chain(&self.record.outages).collect();
+        times.sort_by(|a, b| a.start.total_cmp(&b.start));
+        times.into_iter().filter(|time| time.end.is_finite()).fold(self.block.during.end, |from, time| {
+            if time.start < from + LATEST_WITHDRAWAL { from.max(time.end + RECONCILING) } else { from }
+        })
+    }
+
     fn withdrawn(&mut self) {
-        let record = self.record;
-        // A failover may restart the count, and so may a failure that hides the flood's traffic.
-        let faults = record.faults.iter().filter(|fault| !fault.node.starts_with("enforcer"));
-        let ends =
-            faults.map(|fault| &fault.during).chain(&record.outages).map(|time| time.end + RECONCILING);
-        let quiet_from = ends.filter(|end| end.is_finite()).fold(self.block.during.end, f64::max);
+        let (record, quiet_from) = (self.record, self.quiet_from());
         let due = self.block.ended.map_or(quiet_from + LATEST_WITHDRAWAL, |ended| ended + 3.0);
         let acknowledged = self.acknowledged();
         for view in self.views {
-            let target = self.block.target;
-            let listed = view.of.sightings.iter().filter(|sighting| sighting.rule.target == target);
-            let last = listed.map(|sighting| view.of.polls[sighting.polls.end - 1].start).next_back();
+            let listed = view.sightings.iter().chain(&view.withdrawing);
+            let last = listed.map(|sighting| sighting.polls.end - 1).max().map(|poll| &view.of.polls[poll]);
+            let (last, listed_until) = (last.map(|poll| poll.start), last.map_or(0.0, |poll| poll.end));
             let ended = view.sightings.last().and_then(|sighting| view.of.polls.get(sighting.polls.end));
             if last.zip(ended).is_some_and(|(last, ended)| last > ended.end + RECONCILING) {
                 self.say(
@@ -241,16 +301,15 @@ impl Judge<'_> {
                     format!("{} until {last:.2?}", view.of.node),
                 );
             }
-            let withdrawing =
-                view.of.sightings.iter().filter(|s| s.rule.target == target && is_withdrawing(s));
-            let mut polls = withdrawing.flat_map(|sighting| &view.of.polls[sighting.polls.clone()]);
+            let mut polls =
+                view.withdrawing.iter().flat_map(|sighting| &view.of.polls[sighting.polls.clone()]);
             if let Some(poll) = polls.find(|poll| poll.start > due && !an_edge_is_recovering(record, poll)) {
                 let text = format!("{} was still withdrawing it at {:.2}", view.of.node, poll.start);
                 self.say(Kind::Late, GOES_IN_TIME, text);
             }
             let orphaned =
                 view.first_seen().filter(|_| acknowledged.is_none()).map(|first| first + RECONCILING);
-            let holding = view.polls(orphaned.unwrap_or(due)..f64::INFINITY, true);
+            let holding = view.polls(orphaned.unwrap_or(due)..listed_until, true);
             if let Some(poll) = holding.filter(|poll| !view.recovering(record, poll, &UNREACHABLE)).last() {
                 let text = format!("{} still had it at {:.2}", view.of.node, poll.start);
                 self.say(Kind::Late, GOES_IN_TIME, text);

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use super::{Report, all};
+use super::{Auditor, Report, all};
 use crate::plan::Plan;
-use crate::record::{Answer, Breakdown, Count, Listings, Period, Record, Row, Rule, Sighting, Status};
+use crate::record::{
+    Answer, Breakdown, Count, Fault, Harm, Listings, NO_ANSWER, Period, Record, Row, Rule, Sighting, Status,
+};
 use crate::truth::{Key, truth};
 use crate::watch::SUMMARY;
 
@@ -38,6 +40,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
         saved: true,
         total,
         rows,
+        audited: None,
     };
     let asked = seconds.end as f64 + 3.0;
     Answer {
@@ -53,13 +56,21 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
 /// A listing each second, with the flood's rule in those of `polls`.
 fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
     let (target, protocols) = (plan.blocks[0].target, vec!["udp".into()]);
-    let rule = Rule { id: "r".into(), target, protocols, except: Vec::new(), detected_at: None, state: None };
+    let rule = Rule {
+        id: "r".into(),
+        target,
+        protocols,
+        except: Vec::new(),
+        detected_at: None,
+        installed_at: None,
+        state: None,
+    };
     let sightings = vec![Sighting { rule, polls }];
     let polls = (0..90).map(|second| f64::from(second)..f64::from(second)).collect();
     vec![Listings { polls, sightings, ..Listings::default() }]
 }
 
-fn broken_by(spoil: impl FnOnce(&Plan, &mut Record)) -> Vec<&'static str> {
+fn broken_by(spoil: impl FnOnce(&Plan, &mut Record)) -> Vec<String> {
     let plan = plan();
     let mut answers: Vec<_> = (10..14).map(|at| answer(&plan, Period::Window(at), at..at + 1)).collect();
     answers.push(answer(&plan, Period::Minute(10), 10..70));
@@ -87,7 +98,8 @@ fn a_faultless_record_passes() {
 #[test]
 fn one_record_counted_twice_is_caught() {
     assert!(
-        broken_by(|_, record| first(record).total.records += 1).contains(&"P2: no count is over its bound")
+        broken_by(|_, record| first(record).total.records += 1)
+            .contains(&"P2: no count is over its bound".into())
     );
 }
 
@@ -109,7 +121,7 @@ fn a_record_may_land_next_door_in_the_first_seconds_but_not_twice() {
                 record.answers.push(answer);
             }
         })
-        .contains(&"a record lands in exactly one window")
+        .contains(&"a record lands in exactly one window".into())
     };
     assert_eq!((moved(100), moved(0)), (false, true));
 }
@@ -147,7 +159,7 @@ fn a_late_block_is_caught() {
 fn a_rule_on_another_target_is_caught() {
     let broken =
         broken_by(|_, record| record.filters[0].sightings[0].rule.target = "172.16.0.0/12".parse().unwrap());
-    assert!(broken.contains(&"no false or over-wide block"));
+    assert!(broken.contains(&"no false or over-wide block".into()));
 }
 
 #[test]
@@ -162,4 +174,45 @@ fn a_saved_minute_that_vanishes_is_caught() {
 #[test]
 fn a_run_with_no_complete_window_does_not_pass() {
     assert_eq!(broken_by(|_, record| record.answers.clear()), ["some windows are complete"]);
+}
+
+#[test]
+fn an_audit_catches_a_low_row_before_it_drops_the_rows() {
+    let plan = plan();
+    let [mut right, mut low] = [(); 2].map(|()| answer(&plan, Period::Window(10), 10..11));
+    low.body.as_mut().unwrap().rows[0].count.bytes -= 1;
+    let auditor = Auditor::new(&plan, 0, &[]);
+    assert_eq!(auditor.audit(&mut right), None);
+    assert_eq!(auditor.audit(&mut low).unwrap().0, "P2: no complete count is low");
+    let [right, low] = [right, low].map(|answer| answer.body.unwrap());
+    assert!(right.rows.is_empty());
+    assert_ne!(right.digest_of_rows(), low.digest_of_rows());
+}
+
+#[test]
+fn a_healthy_controller_that_gives_no_answer_is_caught() {
+    let broken = broken_by(|plan, record| {
+        let asked = answer(plan, Period::Window(10), 10..11);
+        record.answers.push(Answer { code: NO_ANSWER, body: Err(String::new()), ..asked });
+    });
+    assert_eq!(broken, ["a healthy controller answers while every shard has a majority"]);
+}
+
+#[test]
+fn a_filter_that_claims_to_be_older_than_it_is_is_caught() {
+    let broken = broken_by(|_, record| record.filters[0].sightings[0].rule.installed_at = Some(1500.0));
+    assert_eq!(broken, ["a filter is in force from its installed_at"]);
+}
+
+#[test]
+fn only_a_failover_during_the_quiet_count_excuses_a_late_withdrawal() {
+    let late_beside = |node: &str, at: f64| {
+        broken_by(|plan, record| {
+            record.filters = listings(plan, 3..80);
+            record.faults.push(Fault { node: node.into(), harm: Harm::Down, during: at..at + 1.0 });
+        })
+    };
+    assert!(late_beside("controller-0", 30.0).is_empty());
+    assert_eq!(late_beside("controller-0", 85.0).len(), 1);
+    assert_eq!(late_beside("aggregator-0-0", 30.0).len(), 1);
 }

@@ -3,11 +3,12 @@
 use anyhow::Result;
 
 use crate::check::Report;
+use crate::cluster::Disk;
 use crate::customers::{HOST_LIMIT, net};
 use crate::plan::{Plan, UDP};
 use crate::record::{Breakdown, Status};
 use crate::routers::address;
-use crate::run::{Disk, Run, Setting};
+use crate::run::{Run, Setting};
 
 fn names(body: &Breakdown, name: &str) -> bool {
     body.status == Status::Partial && body.missing.iter().any(|missing| missing.name == name)

@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use serde_json::json;
 
 use crate::check::Report;
+use crate::cluster::Disk;
 use crate::customers::net;
 use crate::plan::{PROTOCOLS, Plan};
-use crate::run::{Disk, Run, Setting};
+use crate::run::{Run, Setting};
 
 /// The leader is killed, paused, cut off, and cut off in each one direction, each time as floods start.
 pub(super) fn leader_faults(setting: &Setting) -> Result<Report> {

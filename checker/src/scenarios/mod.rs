@@ -4,6 +4,7 @@ mod collectors;
 mod commands;
 mod controllers;
 mod detection;
+mod fleet;
 mod interface;
 mod lifecycle;
 mod shards;
@@ -18,6 +19,7 @@ type Scenario = fn(&Setting) -> Result<Report>;
 
 /// The longest come first, so that a parallel run ends early.
 pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
+    ("fleet", fleet::fleet),
     ("full-disks", shards::full_disks),
     ("saved-minutes", shards::saved_minutes),
     ("long-flows", detection::long_flows),

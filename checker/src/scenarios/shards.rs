@@ -3,9 +3,10 @@
 use anyhow::{Context, Result};
 
 use crate::check::Report;
+use crate::cluster::Disk;
 use crate::plan::Plan;
 use crate::record::{Period, Status};
-use crate::run::{Disk, Run, Setting};
+use crate::run::{Run, Setting};
 
 /// One replica of each shard fails in each way, as floods start. No window and no block may suffer.
 pub(super) fn replica_faults(setting: &Setting) -> Result<Report> {

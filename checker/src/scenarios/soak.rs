@@ -7,43 +7,51 @@ use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use crate::check::Report;
+use crate::cluster::Disk;
 use crate::customers::HOST_LIMIT;
 use crate::plan::{Plan, UDP};
-use crate::run::{Disk, Run, Setting};
+use crate::run::{Run, Setting};
 
 /// The last part of the run, which has no faults, so that the rules can be seen to go.
-const CALM: f64 = 85.0;
+pub(crate) const CALM: f64 = 85.0;
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "soak")]
 #[command(next_help_heading = "Soak")]
 pub(crate) struct Options {
-    /// How long floods and faults go on. 85 calm seconds follow.
-    #[arg(long, default_value_t = 120)]
-    seconds: u32,
-    /// Everyday records a second.
-    #[arg(long, default_value_t = 50_000)]
-    rate: u32,
-    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(8..))]
-    routers: u16,
+    #[command(flatten)]
+    pub load: Load,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..))]
     collectors: u16,
-    #[arg(long, default_value_t = 2)]
-    shards: u16,
     #[arg(long, default_value_t = 3)]
     enforcers: u16,
-    /// Customers of 400 addresses each.
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..=32_768))]
-    customers: u16,
-    /// New floods a minute.
-    #[arg(long, default_value_t = 60)]
-    floods: u32,
 }
 
-#[derive(Clone, Copy)]
-enum Trouble {
+#[derive(Clone, Copy, clap::Args, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// How long floods and faults go on. 85 calm seconds follow.
+    #[arg(long, default_value_t = 120)]
+    pub seconds: u32,
+    /// Everyday records a second.
+    #[arg(long, default_value_t = 50_000)]
+    pub rate: u32,
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(8..))]
+    pub routers: u16,
+    #[arg(long, default_value_t = 2)]
+    pub shards: u16,
+    /// Customers of 400 addresses each.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..=32_768))]
+    pub customers: u16,
+    /// New floods a minute.
+    #[arg(long, default_value_t = 60)]
+    pub floods: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub(crate) enum Trouble {
     Restart(Disk),
     Pause,
     Cut { sending: bool, receiving: bool },
@@ -51,10 +59,10 @@ enum Trouble {
 }
 
 pub(super) fn soak(setting: &Setting) -> Result<Report> {
-    let end = 10.0 + f64::from(setting.soak.seconds);
+    let end = 10.0 + f64::from(setting.soak.load.seconds);
     let mut run = Run::start(setting, plan(setting, end))?;
     let mut random = StdRng::seed_from_u64(!setting.seed);
-    let shards = (0..setting.soak.shards).map(|shard| format!("aggregator-{shard}-"));
+    let shards = (0..setting.soak.load.shards).map(|shard| format!("aggregator-{shard}-"));
     let roles = ["controller", "collector", "enforcer"].map(String::from);
     let groups: Vec<Vec<String>> = shards.chain(roles).map(|prefix| run.cluster.names(&prefix)).collect();
     for name in run.at(3.0).cluster.names("") {
@@ -85,15 +93,15 @@ pub(super) fn soak(setting: &Setting) -> Result<Report> {
 }
 
 fn plan(setting: &Setting, end: f64) -> Plan {
-    let options = setting.soak;
-    let mut plan = Plan::silent(setting.seed, end + CALM, options.routers.into(), options.collectors.into());
-    (plan.shards, plan.enforcers) = (options.shards.into(), options.enforcers.into());
-    plan.background(options.rate.into(), options.customers.into());
+    let (options, load) = (setting.soak, setting.soak.load);
+    let mut plan = Plan::silent(setting.seed, end + CALM, load.routers.into(), options.collectors.into());
+    (plan.shards, plan.enforcers) = (load.shards.into(), options.enforcers.into());
+    plan.background(load.rate.into(), load.customers.into());
     for router in &mut plan.routers {
         router.clock_error_ms = plan.random.random_range(-2000..2000);
         router.duplicate = 0.01;
     }
-    for index in 0..options.floods * options.seconds / 60 {
+    for index in 0..load.floods * load.seconds / 60 {
         let from = plan.random.random_range(8..end as u32 - 3).into();
         let until = end.min(from + f64::from(plan.random.random_range(4..60)));
         plan.host_flood(from, until);
@@ -105,7 +113,7 @@ fn plan(setting: &Setting, end: f64) -> Plan {
     plan
 }
 
-fn trouble(random: &mut StdRng) -> Trouble {
+pub(crate) fn trouble(random: &mut StdRng) -> Trouble {
     match random.random_range(0..8) {
         0 => Trouble::Restart(Disk::Own),
         1 => Trouble::Restart(Disk::Old),

@@ -1,0 +1,218 @@
+//! Puts the machines' records and the timeline of outside harm together, and checks them as one run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::events::{self, Event};
+use super::workload::CATCHING_UP;
+use super::{Setup, workload};
+use crate::check::{self, Blocked, Kind, Report, percentiles};
+use crate::record::{Clock, Fault, Harm, Listings, Period, Record, Status, overlap};
+
+/// The goals for time to block across sites: the 99th percentile with no fault, and the longest through one.
+const HEALTHY_GOAL: f64 = 0.9;
+const FAILURE_GOAL: f64 = 2.0;
+/// Windows of the routers' first and the run's last seconds are left out of the shares.
+const EDGE_OF_RUN: i64 = 6;
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Timeline {
+    failure: Vec<Failure>,
+}
+
+/// Harm from outside, to every node of some hosts or sites. Times are Unix seconds.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Failure {
+    name: String,
+    on: Vec<String>,
+    /// None for harm that excuses nothing, such as a slow disk.
+    harm: Option<Harm>,
+    from: f64,
+    until: f64,
+}
+
+#[derive(Default)]
+struct Usage {
+    cpu: f64,
+    seconds: f64,
+    most_mib: f64,
+}
+
+#[derive(Default)]
+struct Gathered {
+    record: Record,
+    report: Report,
+    origin: Option<i64>,
+    listings: BTreeMap<String, Listings>,
+    usage: BTreeMap<String, Usage>,
+    finished: BTreeSet<Option<String>>,
+}
+
+pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) -> Result<Report> {
+    let (setup, mut gathered) = (Setup::read(dir)?, Gathered::default());
+    for node in setup.role("controller").chain(setup.edges()) {
+        gathered.listings.insert(node.name.clone(), Listings::of(&node.name));
+    }
+    for path in records {
+        events::read(path, |event| gathered.take(&setup, event))?;
+    }
+    let Gathered { mut record, mut report, origin, listings, usage, finished } = gathered;
+    record.origin = origin.context("the records are empty")?;
+    (record.filters, record.rules) = listings.into_values().partition(|of| of.node.starts_with("enforcer"));
+    record.answers.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
+    let timeline = match timeline {
+        Some(path) => toml::from_str(&fs::read_to_string(path)?).context("in the timeline")?,
+        None => Timeline::default(),
+    };
+    let failures = add_failures(&setup, timeline, &mut record)?;
+
+    let mut plan = setup.plan();
+    let hosts: BTreeSet<_> = setup.nodes.iter().map(|node| Some(node.place.host.clone())).collect();
+    for host in hosts.iter().chain([&None]).filter(|host| !finished.contains(host)) {
+        let evidence = format!("that of {} is cut short", host.as_deref().unwrap_or("the observer"));
+        report.add(Kind::Vacuous, "every record reaches the end of the run", evidence);
+    }
+    if !finished.contains(&None) {
+        plan.seconds = record.answers.last().map_or(0.0, |answer| answer.during.start);
+        plan.blocks
+            .iter_mut()
+            .filter(|block| block.during.start + 5.0 > plan.seconds)
+            .for_each(|b| b.due = None);
+    }
+    let blocked = check::all(&plan, &record, &mut report);
+    let seeded: Vec<_> = workload::faults(&setup).into_iter().map(|fault| fault.during).collect();
+    report.figure(format!("{} seeded faults, {} from outside", seeded.len(), failures.len()));
+    let phases = Phases { record: &record, blocked: &blocked, seconds: plan.seconds as i64 };
+    phases.report(&failures, &seeded, &mut report);
+    report_usage(&setup, &usage, &mut report);
+    Ok(report)
+}
+
+impl Gathered {
+    fn take(&mut self, setup: &Setup, event: Event) -> Result<()> {
+        match event {
+            Event::Playing { host, origin, at } => {
+                self.agree_on(origin)?;
+                // A fault that its host's power cut left open ended when the host came back.
+                for node in setup.nodes.iter().filter(|node| node.place.host == host) {
+                    self.mend(&node.name, at);
+                }
+            }
+            Event::Observing { origin } => self.agree_on(origin)?,
+            Event::Finished { host } => _ = self.finished.insert(host),
+            Event::Played(played) => self.record.sent.add(played),
+            Event::Harmed { node, harm, at, .. } => {
+                self.record.faults.push(Fault { node, harm, during: at..f64::INFINITY });
+            }
+            Event::Mended { node, at } => self.mend(&node, at),
+            Event::Usage { node, during, cpu, mib } => {
+                let usage = self.usage.entry(node).or_default();
+                usage.cpu += cpu;
+                usage.seconds += during.end - during.start;
+                usage.most_mib = usage.most_mib.max(mib);
+            }
+            Event::Answer(answer) => self.record.answers.push(answer),
+            Event::Listing { node, change } => {
+                self.listings.get_mut(&node).with_context(|| format!("{node} is not watched"))?.apply(change);
+            }
+            Event::Finding { kind, promise, evidence } => self.report.add(kind, &promise, evidence),
+        }
+        Ok(())
+    }
+
+    fn agree_on(&mut self, origin: i64) -> Result<()> {
+        ensure!(*self.origin.get_or_insert(origin) == origin, "the records have different starts");
+        Ok(())
+    }
+
+    fn mend(&mut self, node: &str, at: f64) {
+        for fault in self.record.faults.iter_mut().filter(|f| f.node == node && f.during.end.is_infinite()) {
+            fault.during.end = at;
+        }
+    }
+}
+
+/// Adds the timeline's faults to the record, and returns each failure's name and time.
+fn add_failures(setup: &Setup, timeline: Timeline, record: &mut Record) -> Result<Vec<(String, Range<f64>)>> {
+    let (clock, mut failures) = (Clock { origin: record.origin }, Vec::new());
+    for Failure { name, on, harm, from, until } in timeline.failure {
+        let during = clock.at_unix_ms(from * 1000.0)..clock.at_unix_ms(until * 1000.0);
+        for place in &on {
+            let hit = setup.nodes.iter().filter(|node| [&node.place.host, &node.place.site].contains(&place));
+            ensure!(hit.clone().next().is_some(), "the timeline names {place}, which is no host and no site");
+            let faults =
+                hit.filter_map(|n| Some(Fault { node: n.name.clone(), harm: harm?, during: during.clone() }));
+            record.faults.extend(faults);
+        }
+        failures.push((name, during));
+    }
+    Ok(failures)
+}
+
+/// Time to block and the share of complete windows, for each stretch of the run.
+struct Phases<'a> {
+    record: &'a Record,
+    blocked: &'a [Blocked],
+    seconds: i64,
+}
+
+impl Phases<'_> {
+    fn report(&self, failures: &[(String, Range<f64>)], seeded: &[Range<f64>], report: &mut Report) {
+        // A flood that began just before a fault, or while nodes caught up after it, went through it.
+        let hits = |fault: &Range<f64>, at: f64| overlap(&(at - CATCHING_UP..at + FAILURE_GOAL), fault);
+        let faults = || failures.iter().map(|(_, during)| during).chain(seeded);
+        self.phase("the whole run", |_| true, report);
+        let healthy = self.phase("no fault", |at| !faults().any(|fault| hits(fault, at)), report);
+        if let Some([_, p99, _]) = healthy.filter(|times| times[1] > HEALTHY_GOAL) {
+            report.add(Kind::Late, "with no fault, time to block has a p99 of 900 ms", format!("{p99:.3} s"));
+        }
+        for (name, during) in failures {
+            let times = self.phase(name, |at| hits(during, at), report);
+            if let Some([.., longest]) = times.filter(|times| times[2] > FAILURE_GOAL) {
+                let evidence = format!("{name}: {longest:.3} s");
+                report.add(Kind::Late, "through one failure, time to block is 2 s at most", evidence);
+            }
+        }
+        self.phase("seeded faults", |at| seeded.iter().any(|fault| hits(fault, at)), report);
+    }
+
+    fn phase(&self, name: &str, covers: impl Fn(f64) -> bool, report: &mut Report) -> Option<[f64; 3]> {
+        let mut complete = BTreeSet::new();
+        for answer in &self.record.answers {
+            if let (Period::Window(second), Ok(body)) = (answer.period, &answer.body) {
+                complete.extend(Some(second).filter(|_| body.status == Status::Complete));
+            }
+        }
+        let windows = || (EDGE_OF_RUN..self.seconds - EDGE_OF_RUN).filter(|&second| covers(second as f64));
+        let floods = || self.blocked.iter().filter(|flood| covers(flood.onset));
+        let times = percentiles(floods().map(|flood| flood.stated))?;
+        let [median, p99, longest] = times.map(|time| time * 1000.0);
+        report.line(format!(
+            "{name}: {} floods blocked in {median:.0}/{p99:.0}/{longest:.0} ms, {}/{} windows complete",
+            floods().count(),
+            windows().filter(|second| complete.contains(second)).count(),
+            windows().count(),
+        ));
+        Some(times)
+    }
+}
+
+fn report_usage(setup: &Setup, usage: &BTreeMap<String, Usage>, report: &mut Report) {
+    let cores = |usage: &Usage| usage.cpu / usage.seconds;
+    for role in ["collector", "aggregator", "controller", "enforcer"] {
+        let used = || setup.role(role).filter_map(|node| usage.get(&node.name));
+        report.line(format!(
+            "{role}s: {:.1} cores, the busiest {:.2}, the largest {:.0} MiB",
+            used().map(cores).sum::<f64>(),
+            used().map(cores).fold(0.0, f64::max),
+            used().map(|usage| usage.most_mib).fold(0.0, f64::max),
+        ));
+    }
+}

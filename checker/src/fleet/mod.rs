@@ -1,0 +1,157 @@
+//! A soak on several machines.
+//!
+//! No machine tells another what to do. `prepare` writes a folder that is copied to all of them, and from its seed
+//! each works out the same traffic and the same faults. Each host's `play` runs that host's nodes, their routers
+//! and their share of the faults. One `observe` asks and listens. All write what happens to files as they go, and
+//! `judge` reads those. The machines' own clocks must agree within 10 ms: they are the truth.
+
+mod events;
+mod host;
+mod judge;
+mod observer;
+mod workload;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use ureq::tls::Certificate;
+
+pub(crate) use self::judge::judge;
+use crate::api::Api;
+use crate::cluster::{self, Node, output};
+use crate::scenarios::soak::Load;
+
+/// Rules outlive their floods, the more so under failovers. Covers are for the `budget` scenario to check.
+const BUDGET: (&str, &str) = ("budget = 3000", "budget = 30000");
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Step {
+    /// Write the folder for a soak on several machines. Copy it to each.
+    Prepare {
+        floodwall: PathBuf,
+        dir: PathBuf,
+        /// The hosts, as for `floodwall init`. Its `exporters` must take in 127.0.0.0/8.
+        #[arg(long)]
+        inventory: PathBuf,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// The second at which the seeded faults begin. Harm from outside belongs before it.
+        #[arg(long, default_value_t = 10)]
+        faults_from: u32,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Run one host's nodes, routers and faults. After a power cut, run it again with the same arguments.
+    Play(host::Options),
+    /// Ask the controllers and one enforcer of each host, until the run ends.
+    Observe {
+        dir: PathBuf,
+        /// The Unix second at which traffic starts.
+        #[arg(long)]
+        start: i64,
+        /// The folder for its record.
+        #[arg(long)]
+        out: PathBuf,
+    },
+    /// Check the records of every `play` and of `observe` against the promises.
+    Judge {
+        dir: PathBuf,
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// The harm that was done from outside.
+        #[arg(long)]
+        timeline: Option<PathBuf>,
+        /// How many pieces of evidence to print for each broken promise.
+        #[arg(long, default_value_t = crate::SHOWN)]
+        shown: usize,
+    },
+}
+
+impl Step {
+    pub(crate) fn run(&self) -> Result<bool> {
+        match self {
+            Self::Prepare { floodwall, dir, inventory, seed, faults_from, load } => {
+                prepare(floodwall, dir, inventory, *seed, *faults_from, *load)?;
+            }
+            Self::Play(options) => host::play(options)?,
+            Self::Observe { dir, start, out } => observer::observe(&Setup::read(dir)?, *start, out)?,
+            Self::Judge { dir, records, timeline, shown } => {
+                let report = judge(dir, records, timeline.as_deref())?;
+                println!("{}", report.text(*shown));
+                return Ok(report.passes(true));
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// All that the machines share.
+#[derive(Serialize, Deserialize)]
+struct Setup {
+    seed: u64,
+    faults_from: u32,
+    load: Load,
+    nodes: Vec<Node>,
+    token: String,
+    authority: String,
+}
+
+impl Setup {
+    fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join("setup.json");
+        Ok(serde_json::from_slice(
+            &fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?,
+        )?)
+    }
+
+    fn api(&self) -> Result<Api> {
+        Ok(Api::trusting(&self.token, &[Certificate::from_pem(self.authority.as_bytes())?]))
+    }
+
+    fn role(&self, role: &str) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The enforcers that are listened to, and harmed: the first of each host.
+    fn edges(&self) -> Vec<&Node> {
+        let mut hosts = BTreeSet::new();
+        self.role("enforcer").filter(|node| hosts.insert(&node.place.host)).collect()
+    }
+}
+
+pub(crate) fn prepare(
+    floodwall: &Path,
+    dir: &Path,
+    inventory: &Path,
+    seed: u64,
+    faults_from: u32,
+    load: Load,
+) -> Result<()> {
+    fs::create_dir_all(dir)?;
+    let (cluster, customers) = (dir.join("cluster"), dir.join("customers.csv"));
+    // The customers do not depend on the number of collectors, which only `init` works out.
+    fs::write(&customers, workload::plan(seed, load, 1).customers.csv())?;
+    let mut init = Command::new(floodwall);
+    init.arg("init").arg(&cluster).arg("--customers").arg(customers).arg("--inventory").arg(inventory);
+    output(init.arg(format!("--shards={}", load.shards)))?;
+    for bundle in fs::read_dir(cluster.join("hosts"))? {
+        cluster::edit_settings(&bundle?.path(), BUDGET.0, BUDGET.1)?;
+    }
+    let setup = Setup {
+        seed,
+        faults_from,
+        load,
+        nodes: cluster::nodes(floodwall, &cluster)?,
+        token: output(Command::new(floodwall).arg("token").arg(&cluster))?.trim().into(),
+        authority: fs::read_to_string(cluster.join("secrets/authority.crt"))?,
+    };
+    ensure!(
+        setup.role("collector").count() >= 4,
+        "one collector of under four would hide too much of a flood"
+    );
+    Ok(fs::write(dir.join("setup.json"), serde_json::to_vec(&setup)?)?)
+}

@@ -1,0 +1,130 @@
+//! The traffic, the wrong clocks and the faults that every machine works out from the seed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ipnet::IpNet;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use super::Setup;
+use crate::cluster::Node;
+use crate::customers::{HOST_LIMIT, SUBNET_LIMIT, net};
+use crate::plan::{Plan, UDP};
+use crate::scenarios::soak::{CALM, Load, Trouble, trouble};
+
+/// How wrong a node's clock may be throughout.
+const SKEW_MS: i64 = 300;
+/// The only controller whose clock is ever wrong. With a second, true time itself would be.
+const WRONG_CONTROLLER: &str = "controller-2";
+/// How many times the quietest router's traffic the busiest has.
+const ROUTER_SPREAD: usize = 8;
+/// A flood lasts 100 s on average, so 600 new ones a minute make 1,000 at once.
+const FLOOD_SECONDS: Range<u32> = 4..197;
+/// A node has this long to catch up, so no round of faults follows another sooner.
+pub(super) const CATCHING_UP: f64 = 10.0;
+
+fn last_flood(load: Load) -> f64 {
+    10.0 + f64::from(load.seconds)
+}
+
+impl Setup {
+    pub(super) fn plan(&self) -> Plan {
+        plan(self.seed, self.load, self.role("collector").count())
+    }
+}
+
+pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
+    let end = last_flood(load);
+    let mut plan = Plan::silent(seed, end + CALM, load.routers.into(), collectors);
+    plan.background(load.rate.into(), load.customers.into());
+    let weights: Vec<usize> =
+        plan.routers.iter().map(|_| plan.random.random_range(1..=ROUTER_SPREAD)).collect();
+    for stream in plan.streams.iter_mut().filter(|stream| stream.inner) {
+        let turns = stream.routers.iter().flat_map(|&router| std::iter::repeat_n(router, weights[router]));
+        stream.routers = turns.collect();
+        stream.routers.shuffle(&mut plan.random);
+    }
+    for router in &mut plan.routers {
+        router.clock_error_ms = plan.random.random_range(-2000..2000);
+        router.duplicate = 0.01;
+    }
+    plan.customers.add("victim-v6", net("2001:db9::/32"), None);
+    plan.customers.add("victim-carpets", net("100.64.0.0/10"), None);
+    let count = load.floods * load.seconds / 60;
+    for index in 0..count {
+        let from = plan.phase((8.0 + (end - 12.0) * f64::from(index) / f64::from(count)).floor());
+        let until = end.min(from.floor() + f64::from(plan.random.random_range(FLOOD_SECONDS)));
+        let (target, limit) = match (index % 50, index / 50) {
+            (0, nth) => (net(&format!("100.{}.{}.0/24", 64 + nth / 256, nth % 256)), SUBNET_LIMIT),
+            (1..=5, _) => {
+                (net(&format!("2001:db9:{:x}::{:x}", index % 65_536, 1 + index / 65_536)), HOST_LIMIT)
+            }
+            _ => (plan.victim(), HOST_LIMIT),
+        };
+        // It is even while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
+        let proved = from.ceil() + 1.0;
+        spread(&mut plan, target, limit * 2.05, from..proved, false);
+        spread(&mut plan, target, limit * 2.05, proved..until, true);
+        plan.block(target, from..until).prompt = true;
+        if index % 10 == 0 {
+            let innocent = plan.victim();
+            spread(&mut plan, innocent, HOST_LIMIT * 0.85, from.floor()..until, true);
+        }
+    }
+    plan
+}
+
+/// Traffic that comes through every router, in a random order.
+fn spread(plan: &mut Plan, to: IpNet, rate: f64, during: Range<f64>, inner: bool) {
+    let mut random = StdRng::from_rng(&mut plan.random);
+    let stream = plan.traffic(to, UDP, rate, during);
+    stream.inner = inner;
+    stream.routers.shuffle(&mut random);
+}
+
+/// Each node's clock error in milliseconds.
+pub(super) fn skews(setup: &Setup) -> BTreeMap<&str, i64> {
+    let mut random = StdRng::seed_from_u64(setup.seed.rotate_left(32));
+    let mut skews = BTreeMap::new();
+    for Node { name, role, .. } in &setup.nodes {
+        let error = match role.as_str() {
+            "controller" => SKEW_MS * i64::from(name == WRONG_CONTROLLER),
+            _ => random.random_range(-SKEW_MS..=SKEW_MS),
+        };
+        skews.insert(name.as_str(), error);
+    }
+    skews
+}
+
+pub(super) struct Planned<'a> {
+    pub node: &'a Node,
+    pub trouble: Trouble,
+    pub during: Range<f64>,
+}
+
+/// Rounds of faults. As in `soak`, a round harms at most one node of each shard and of each other role.
+pub(super) fn faults(setup: &Setup) -> Vec<Planned<'_>> {
+    let mut random = StdRng::seed_from_u64(!setup.seed);
+    let replicas = |shard| setup.nodes.iter().filter(|node| node.shard == Some(shard)).collect();
+    let mut groups: Vec<Vec<&Node>> = (0..setup.load.shards.into()).map(replicas).collect();
+    groups.extend([setup.role("controller").collect(), setup.role("collector").collect(), setup.edges()]);
+    let (mut faults, mut time) = (Vec::new(), f64::from(setup.faults_from));
+    while time + 10.0 < last_flood(setup.load) {
+        let longest = random.random_range(0.0..7.0) + 3.0;
+        for group in &groups {
+            let Some(&(mut node)) = group.choose(&mut random).filter(|_| random.random_bool(0.5)) else {
+                continue;
+            };
+            let trouble = trouble(&mut random);
+            if node.role == "controller" && matches!(trouble, Trouble::ClockStep(_)) {
+                node = group.iter().find(|node| node.name == WRONG_CONTROLLER).unwrap_or(&node);
+            }
+            let during = time + random.random_range(0.0..1.5)..time + longest - random.random_range(0.0..1.5);
+            faults.push(Planned { node, trouble, during });
+        }
+        time += longest + CATCHING_UP + random.random_range(1.0..10.0);
+    }
+    faults
+}
