@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use floodwall_archive::{Archive, Surroundings};
 use floodwall_model::{NodeName, Role};
-use floodwall_node::{Env, Frame, Input, RuleSet, Uplink};
+use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::query::{Answer, Query, Request};
+use floodwall_wire::query::{Answer, Query, Reply, Request};
 use floodwall_wire::replica::Exchange;
 use rand::Rng;
 use serde::Serialize;
@@ -50,8 +50,6 @@ pub async fn run(env: Env) {
     let shard = env.me.shard.expect("every aggregator has a shard");
     let metrics = Metrics::default();
     metrics.register(&env.monitor);
-    let now = Now { instant: env.clock.instant(), time: env.clock.now() };
-    let replica = Replica::new(env.me.name.clone(), shard, plans.clone(), metrics.clone(), now);
     let around = Surroundings {
         me: env.me.clone(),
         net: env.net.clone(),
@@ -60,11 +58,47 @@ pub async fn run(env: Env) {
         monitor: env.monitor.clone(),
     };
     let (archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
-    let mut driver = Driver { uplink, replica, archive, drafts: Drafts::default(), metrics };
-    if let Some(rules) = driver.uplink.rules().cloned() {
-        driver.handle_rules(&rules);
+    let detect = async {
+        serve_minutes_until_synced(&mut uplink, &archive).await;
+        let env = &uplink.env;
+        let now = Now { instant: env.clock.instant(), time: env.clock.now() };
+        let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
+        let mut driver = Driver { uplink, replica, archive, drafts: Drafts::default(), metrics };
+        if let Some(rules) = driver.uplink.rules().cloned() {
+            driver.handle_rules(&rules);
+        }
+        driver.run().await;
+    };
+    tokio::join!(biased; detect, keep_minutes);
+}
+
+/// Windows need true time, and saved minutes do not. Deltas that come meanwhile are resent later.
+async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &Archive) {
+    let mut ticker = uplink.env.clock.ticker(DETECT);
+    while !uplink.env.clock.is_synced() {
+        let input = tokio::select! {
+            biased;
+            _ = ticker.tick() => continue,
+            input = uplink.next() => input,
+        };
+        match input {
+            Input::Plans(plans) => archive.set_plan(plans.newest()),
+            Input::Message(peer, Message::Minutes(exchange)) => archive.handle_sibling(peer.name, exchange),
+            Input::Message(peer, Message::Query(Query { id, request })) => {
+                let respond = responder(&uplink.env.net, peer.name, id);
+                match request {
+                    Request::Minute(start) => drop(archive.minute(start, false, Box::new(respond))),
+                    _ => respond(Reply::Unavailable("the replica does not have true time yet".into())),
+                }
+            }
+            _ => {}
+        }
     }
-    tokio::join!(biased; driver.run(), keep_minutes);
+}
+
+fn responder(net: &Net, to: NodeName, id: u64) -> impl FnOnce(Reply) + Send + use<> {
+    let net = net.clone();
+    move |reply| _ = net.send_bulk(&to, &Frame::new(&Message::Answer(Answer { id, reply })))
 }
 
 impl Driver {
@@ -153,10 +187,7 @@ impl Driver {
     }
 
     fn answer(&mut self, to: NodeName, Query { id, request }: Query, now: Now) {
-        let net = self.uplink.env.net.clone();
-        let respond = move |reply| {
-            net.send_bulk(&to, &Frame::new(&Message::Answer(Answer { id, reply })));
-        };
+        let respond = responder(&self.uplink.env.net, to, id);
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),

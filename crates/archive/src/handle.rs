@@ -72,7 +72,7 @@ impl Archive {
     pub fn start(life: Life, around: Surroundings, plan: &Plan) -> (Self, impl Future<Output = ()> + use<>) {
         let (inputs, inbox) = mpsc::channel(QUEUE);
         let (publish, view) = watch::channel(View::default());
-        let keeper = Keeper::new(around.me.name.clone(), life, around.clock.instant(), around.clock.now());
+        let keeper = Keeper::new(around.me.name.clone(), life, around.clock.instant());
         let archive = Self {
             me: around.me.clone(),
             inputs,
@@ -247,8 +247,14 @@ async fn keep(
     let damaged = gauge("archive_damaged_minutes", "Saved minutes found damaged since the start");
     let failing = gauge("archive_failing", "Whether the last write failed, as on a full disk");
     let mut ticker = clock.ticker(TICK);
-    let mut next_open = clock.instant();
+    let started = clock.instant();
+    let (mut next_open, mut is_dated) = (started, false);
     loop {
+        // A guess at true time may be hours off, and is put right once there is better.
+        if !is_dated && clock.is_synced() {
+            keeper.date_start(clock.time_at(started));
+            is_dated = !clock.is_doubtful();
+        }
         if keeper.needs_store() && clock.instant() >= next_open {
             next_open = clock.instant() + REOPEN;
             match disk.load(store::NAME, store::FORMAT, Store::open).await {

@@ -71,7 +71,9 @@ impl View {
 pub(crate) struct Keeper {
     me: NodeName,
     life: Life,
-    started: (Instant, Time),
+    started: Instant,
+    /// The same moment in true time, or `None` while the node has only its own clock.
+    started_at: Option<Time>,
     /// Sorted, this one included.
     replicas: Vec<NodeName>,
     retention_days: u32,
@@ -92,11 +94,12 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub(crate) fn new(me: NodeName, life: Life, now: Instant, time: Time) -> Self {
+    pub(crate) fn new(me: NodeName, life: Life, now: Instant) -> Self {
         Self {
             me,
             life,
-            started: (now, time),
+            started: now,
+            started_at: None,
             replicas: Vec::new(),
             retention_days: u32::MAX,
             store: None,
@@ -112,6 +115,11 @@ impl Keeper {
             damaged: 0,
             outbox: VecDeque::new(),
         }
+    }
+
+    /// Says when it started. Until then it proposes nothing, and vouches for no minute.
+    pub(crate) fn date_start(&mut self, at: Time) {
+        self.started_at = Some(at);
     }
 
     pub(crate) fn needs_store(&self) -> bool {
@@ -206,7 +214,8 @@ impl Keeper {
         Voter {
             life: self.life,
             turn: self.replicas.iter().take_while(|name| **name != self.me).count() as u32,
-            remembers: self.started.1.epoch() < start + 60 && !self.forgotten.contains(&start),
+            remembers: self.started_at.is_some_and(|at| at.epoch() < start + 60)
+                && !self.forgotten.contains(&start),
             unsettled: self.unsettled.contains(&start),
         }
     }
@@ -312,7 +321,7 @@ impl Keeper {
             tracing::error!(minute = start, "giving up a minute that could not be saved");
             self.forgotten.insert(span(start));
         }
-        if self.store.is_some() {
+        if self.store.is_some() && self.started_at.is_some() {
             for start in self.agreements.keys().copied().collect::<Vec<_>>() {
                 let voter = self.voter(start);
                 let actions =
@@ -323,7 +332,7 @@ impl Keeper {
         }
         let heard = self.repair.inventories().count();
         let heard_enough =
-            heard + 1 >= self.replicas.len() || (heard > 0 && now - self.started.0 >= START_WAIT);
+            heard + 1 >= self.replicas.len() || (heard > 0 && now - self.started >= START_WAIT);
         self.caught_up |=
             heard_enough && (self.failure.is_some() || (self.store.is_some() && self.repair.is_idle()));
     }
@@ -383,7 +392,7 @@ impl Keeper {
             unsaved: self.unsaved().map(|(start, value)| (start, value.clone())).collect(),
             saved_elsewhere,
             unsaved_elsewhere: union(|theirs| &theirs.unsaved),
-            unknown_before: (!all_heard).then_some(self.started.1.epoch()),
+            unknown_before: (!all_heard).then(|| self.started_at.map_or(Epoch::MAX, Time::epoch)),
             caught_up: self.caught_up,
             failure: self.failure.clone(),
             damaged: self.damaged,

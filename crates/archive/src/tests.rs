@@ -34,7 +34,8 @@ fn minute(start: Epoch) -> Minute {
 }
 
 fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {
-    let mut keeper = Keeper::new(name.into(), 0, Instant(0), time);
+    let mut keeper = Keeper::new(name.into(), 0, Instant(0));
+    keeper.date_start(time);
     let (store, contents) =
         Store::open(Arc::new(redb::Database::create(folder.join(name)).unwrap())).unwrap();
     keeper.handle_opened(store, contents);

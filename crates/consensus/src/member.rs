@@ -25,8 +25,11 @@ use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, Types, encode};
 use crate::{Calls, Charter, Machine};
 
-/// How long a read or a proposal waits for a leader: enough for one failover.
+/// How long a read or a proposal waits for a leader: by then a lost connection has been noticed.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// How much longer it waits while most members are connected, and so are about to elect one. A failover between
+/// distant sites takes over 2.5 s, and a split vote adds one more.
+const ELECTION_PATIENCE: Duration = Duration::from_millis(2500);
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
@@ -197,7 +200,18 @@ impl<M: Machine> Consensus<M> {
             };
             seat.raft.wait(None).applied_index_at_least(Some(index), "read").await.is_ok()
         };
-        if timeout(PATIENCE, catch_up).await != Ok(true) {
+        let give_up = async {
+            sleep(PATIENCE).await;
+            if self.reaches_majority() {
+                sleep(ELECTION_PATIENCE).await;
+            }
+        };
+        let caught_up = tokio::select! {
+            biased;
+            caught_up = catch_up => caught_up,
+            () = give_up => false,
+        };
+        if !caught_up {
             return Err(if self.0.standing.borrow().caught_up {
                 Unavailable::NoLeader
             } else {
@@ -228,6 +242,14 @@ impl<M: Machine> Consensus<M> {
             Ok(Response::Confirmed { .. }) => outcome::<M>(self.commit(leadership, encode(&command())).await),
             _ => Err(Unavailable::NoLeader),
         }
+    }
+
+    fn reaches_majority(&self) -> bool {
+        self.seat().is_some_and(|seat| {
+            let others = seat.charter.others(&self.0.me);
+            let connected = others.filter(|other| self.0.link.net.backlog(other).is_some());
+            connected.count() >= seat.charter.voters.len() / 2
+        })
     }
 
     async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {

@@ -43,7 +43,9 @@ impl Reason {
             Self::SocketDrop => "socket drop",
             Self::TooManyExporters => "too many exporters",
             Self::TimeStep => "true time stepped",
-            Self::TimeDoubt => "true time is uncertain: the paths to the controllers are congested",
+            Self::TimeDoubt => {
+                "true time is uncertain: too few controllers agree, or their paths are congested"
+            }
         }
     }
 

@@ -209,6 +209,9 @@ impl Downlink {
 
     fn handle_ping(&mut self, from: &Peer, ping: &Ping) {
         let clock = &self.env.clock;
+        if !clock.is_synced() {
+            self.count_votes();
+        }
         let (now, wall) = (clock.instant(), clock.wall_us());
         let true_time = clock.is_synced().then(|| now.0.saturating_add(clock.offset_us()));
         let is_guess = clock.is_doubtful();

@@ -28,6 +28,8 @@ pub(crate) struct Reporter {
     next_round: Instant,
     timer: Pin<Box<Sleep>>,
     health: Health,
+    /// Pings say so, and a controller that has too few votes believes only those that do.
+    pub(crate) has_had_true_time: bool,
 }
 
 impl Reporter {
@@ -40,6 +42,7 @@ impl Reporter {
             next_round: env.clock.instant(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             health: Health { ready: false, plan: None, detail: env.monitor.detail() },
+            has_had_true_time: false,
         }
     }
 
@@ -104,7 +107,7 @@ impl Reporter {
     fn ping(&self) -> Message {
         let sent = self.clock.instant().0;
         let believed = sent.saturating_add(self.clock.offset_us());
-        let ping = Ping { sent, wall: self.clock.wall_us(), believed, synced: self.clock.is_synced() };
+        let ping = Ping { sent, wall: self.clock.wall_us(), believed, synced: self.has_had_true_time };
         Message::ToController(ToController::Ping(ping))
     }
 }

@@ -66,8 +66,8 @@ pub struct Uplink {
 impl Uplink {
     /// Returns once the node has plans and true time. If no controller offers plans, cached ones will do.
     ///
-    /// Only an enforcer will start without true time. On a wrong clock, a collector would call windows
-    /// complete that hold another second's records, and an aggregator would delete minutes that are not old.
+    /// Only a collector waits for true time however long that takes: on a wrong clock, it would call windows
+    /// complete that hold another second's records. The others have filters or saved minutes to serve.
     pub async fn start(env: Env) -> Self {
         let give_up = env.clock.instant() + PATIENCE;
         let mut uplink = Self {
@@ -89,7 +89,7 @@ impl Uplink {
                 if !std::mem::replace(&mut warned, true) && !synced {
                     tracing::warn!("no controller has given the time yet");
                 }
-                if uplink.plans.is_some() && (synced || uplink.env.me.role == Role::Enforcer) {
+                if uplink.plans.is_some() && (synced || uplink.env.me.role != Role::Collector) {
                     break;
                 }
             }
@@ -205,6 +205,7 @@ impl Uplink {
                 if let Some(offset) = self.follower.offset(clock.offset_us(), now) {
                     clock.correct(offset);
                     clock.set_doubtful(self.follower.is_doubtful(now));
+                    self.reporter.has_had_true_time = self.follower.has_had_true_time();
                 }
             }
             FromController::Offer(offer) => {

@@ -35,7 +35,7 @@ pub struct Ping {
     pub wall: i64,
     /// What the sender takes true time to be.
     pub believed: i64,
-    /// It has that from the controllers, and not just from its wall clock.
+    /// It has that from controllers that knew it, and not from a guess or its own wall clock.
     pub synced: bool,
 }
 

@@ -256,6 +256,16 @@ impl Shard {
         );
     }
 
+    /// Restarts the controller as one of three, so that it has no true time to give.
+    pub(crate) fn restart_controller_alone(&mut self) {
+        let others = ["second", "third"].map(|name| member(name, Role::Controller, None));
+        others.iter().for_each(|other| self.world.add(other.clone()));
+        let env = self.world.env("controller");
+        self.net = env.net.clone();
+        self.controller = Downlink::new(env);
+        self.change_plan(|plan| plan.members.extend(others));
+    }
+
     pub(crate) fn monitor(&self, name: &str) -> &Monitor {
         &self.replicas[name].1
     }

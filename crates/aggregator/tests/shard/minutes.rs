@@ -171,3 +171,18 @@ async fn many_requests_for_an_unsaved_minute_are_all_answered_and_crowd_out_no_o
         assert!(matches!(answer, Reply::Part(part) if packets(part) == 60 * BACKGROUND), "{answer:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_without_true_time_serves_its_saved_minutes_and_denies_none() {
+    let mut shard = Shard::start().await;
+    let start = through_a_minute(&mut shard, 5).await;
+    let before = saved(&mut shard, "a", start).await;
+    REPLICAS.iter().for_each(|name| shard.kill(name));
+    shard.restart_controller_alone();
+    shard.world.step_clock("a", -7_200_000);
+    shard.restart("a");
+    shard.run(4.0).await;
+    assert_eq!(saved(&mut shard, "a", start).await, before);
+    assert!(matches!(shard.ask("a", Minute(start + 60)).await, Reply::Unavailable(_)));
+    assert!(!shard.monitor("a").is_ready());
+}

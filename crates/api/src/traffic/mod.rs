@@ -75,18 +75,18 @@ impl<A: Aggregators> Traffic<A> {
         if period.epoch() <= self.now().epoch() {
             return self.cached(period).await;
         }
-        if !self.replicas.aggregators.has_true_time() {
-            return Err(Error::catching_up());
-        }
-        // True time may be hours behind here, and a saved minute must never be denied. So the replicas decide.
+        // The time may be hours behind here, and a saved minute must never be denied. So the replicas decide.
         if matches!(period, Period::Minute(_)) && period.epoch() <= LAST_EPOCH {
             match self.cached(period).await {
                 Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-                Ok(_) => {
+                Ok(view) if !view.is_saved(self.now()) => {
                     return Err(Error::Unavailable(format!("this controller's time is behind {period}")));
                 }
+                answer => return answer,
             }
+        }
+        if !self.replicas.aggregators.has_true_time() {
+            return Err(Error::catching_up());
         }
         Err(Error::NotFound(format!("{period} has not begun")))
     }

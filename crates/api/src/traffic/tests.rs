@@ -209,10 +209,17 @@ async fn a_controller_without_true_time_does_not_say_that_a_minute_has_not_begun
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_controller_with_only_its_own_slow_clock_serves_a_saved_minute() {
+    let script = Script { just_started: true, ..Script::default() };
+    script.set("0a 1a", Reply::Part(Part { saved: true, ..part(0, Status::Complete, 10) }));
+    assert_eq!(report(&Traffic::new(script), Period::Minute(13_200)).await.unwrap()["saved"], true);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_replicas_can_say_that_a_minute_has_not_begun() {
     let (script, traffic) = healthy();
     let (all, ahead) = ("0a 0b 0c 1a 1b 1c", Period::Minute(13_200));
-    for reply in [down(), Reply::Part(Part { saved: true, ..part(0, Status::Complete, 10) })] {
+    for reply in [down(), Reply::Part(part(0, Status::Complete, 10))] {
         script.set(all, reply);
         assert!(matches!(report(&traffic, ahead).await, Err(Error::Unavailable(_))));
         assert!(matches!(report(&traffic, Period::Minute(i64::MAX - 7)).await, Err(Error::NotFound(_))));

@@ -41,7 +41,12 @@ impl Period {
     }
 
     pub(super) fn is_too_young_to_be_final(self, now: Time) -> bool {
-        now.ms_since(self.end()) < COMPLETE_FROM_MS - CLOCK_DOUBT_MS
+        self.is_younger_than(COMPLETE_FROM_MS - CLOCK_DOUBT_MS, now)
+    }
+
+    /// A period that exists, and has not begun by this clock, may be of any age.
+    fn is_younger_than(self, ms: i64, now: Time) -> bool {
+        self.epoch() <= now.epoch() && now.ms_since(self.end()) < ms
     }
 
     pub(super) fn end(self) -> Time {
@@ -187,7 +192,7 @@ impl View {
         match combined(
             self.parts.iter().map(|part| part.as_ref().map_or(Status::Partial, |part| part.status)),
         ) {
-            Status::Complete if now.ms_since(self.period.end()) < COMPLETE_FROM_MS => Status::Open,
+            Status::Complete if self.period.is_younger_than(COMPLETE_FROM_MS, now) => Status::Open,
             status => status,
         }
     }
@@ -212,8 +217,8 @@ impl View {
         self.parts.iter().enumerate().flat_map(of_shard).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    fn is_saved(&self, now: Time) -> bool {
-        now.ms_since(self.period.end()) >= COMPLETE_FROM_MS
+    pub(super) fn is_saved(&self, now: Time) -> bool {
+        !self.period.is_younger_than(COMPLETE_FROM_MS, now)
             && self.parts.iter().all(|part| part.as_ref().is_some_and(|part| part.saved))
     }
 

@@ -55,6 +55,30 @@ async fn killed_leader_is_replaced_within_three_seconds_even_between_sites() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_begins_as_the_leader_loses_power_outlasts_the_election_between_sites() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, 3);
+        cluster.world.set_conditions(BETWEEN_SITES);
+        cluster.start_all().await;
+        sleep(Duration::from_millis(5000 + 37 * seed)).await;
+        let [leader, follower, _] = cluster.roles().await;
+        cluster.world.isolate(leader);
+        assert_eq!(cluster.read(follower).await, Ok(Vec::new()), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_cut_off_does_not_wait_for_an_election() {
+    let cluster = Cluster::running(3).await;
+    let [_, follower, _] = cluster.roles().await;
+    cluster.read(follower).await.unwrap();
+    cluster.world.isolate(follower);
+    let began = Instant::now();
+    assert_eq!(cluster.read(follower).await, Err(Unavailable::NoLeader));
+    assert!(began.elapsed() < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cut_off_leader_answers_nothing_and_its_decisions_never_commit() {
     let cluster = Cluster::running(3).await;
     let [deposed, follower, _] = cluster.roles().await;

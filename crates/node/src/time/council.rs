@@ -9,7 +9,8 @@
 //! controller that is cut off would change its mind, and those of nodes that have had true time come first.
 //!
 //! A belief is late by its path's delay, and may be nothing but a wrong clock. So time that rests on beliefs is
-//! handed out as a guess, and so is time that rests on votes measured through congestion.
+//! handed out as a guess, and so is time that rests on votes measured through congestion. Only a majority, which
+//! has floods to block, guesses from mere clocks. A minority waits for a node that has had true time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use super::middles;
 const PATIENCE: Duration = Duration::from_millis(1000);
 /// A controller measured within this time is not silent, and two readings this close are equally old.
 const RECENT_US: i64 = 1_500_000;
-/// The nodes' belief is off by a path's delay. Controllers must agree, so less than this breaks no tie.
+/// The nodes' belief is off by a path's delay. Controllers must agree, so it chooses between no closer votes.
 const BELIEF_ERROR_US: u64 = 200_000;
 /// A missing vote can move the median between two others. Half a window's margin is allowed for that.
 const AGREEMENT_US: u64 = 25_000;
@@ -37,12 +38,21 @@ pub(crate) struct Council {
 }
 
 struct Belief {
-    /// `None` for a controller that had no true time yet.
-    offset: Option<i64>,
-    synced: bool,
+    offset: i64,
+    ground: Ground,
     heard_at: Instant,
     /// The node has not disconnected since.
     current: bool,
+}
+
+/// What a belief rests on, the best last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Ground {
+    /// A node's own clock, or a guess that it was given.
+    Clock,
+    /// Another controller's guess, which is followed so that both break a tie alike.
+    Guess,
+    TrueTime,
 }
 
 #[derive(Default)]
@@ -64,32 +74,36 @@ impl Council {
 
     /// Takes in a ping from a node that is not a controller.
     pub(crate) fn handle_ping(&mut self, from: &NodeName, ping: &Ping, now: Instant) {
-        self.note_belief(from, Some(ping.believed), ping.synced, now);
+        self.note_belief(
+            from,
+            ping.believed,
+            if ping.synced { Ground::TrueTime } else { Ground::Clock },
+            now,
+        );
     }
 
     pub(crate) fn handle_down(&mut self, node: &NodeName) {
         self.beliefs.get_mut(node).into_iter().for_each(|belief| belief.current = false);
     }
 
-    fn note_belief(&mut self, from: &NodeName, time: Option<i64>, synced: bool, now: Instant) {
-        if self.beliefs.get(from).is_none_or(|old| !old.current && synced >= old.synced) {
-            let offset = time.map(|time| time.saturating_sub(now.0));
-            self.beliefs.insert(from.clone(), Belief { offset, synced, heard_at: now, current: true });
+    fn note_belief(&mut self, from: &NodeName, time: i64, ground: Ground, now: Instant) {
+        if self.beliefs.get(from).is_none_or(|old| !old.current && ground >= old.ground) {
+            let offset = time.saturating_sub(now.0);
+            self.beliefs.insert(from.clone(), Belief { offset, ground, heard_at: now, current: true });
         }
     }
 
-    /// The median of what the other nodes believe.
-    fn belief(&self) -> Option<i64> {
-        let of = |synced: bool| {
-            let beliefs = self.beliefs.values().filter(|belief| belief.synced == synced);
-            middles(beliefs.filter_map(|belief| belief.offset).collect())
-        };
-        of(true).or_else(|| of(false)).map(|(low, _)| low)
+    /// The median of the beliefs that rest on this.
+    fn belief(&self, ground: Ground) -> Option<i64> {
+        let beliefs = self.beliefs.values().filter(|belief| belief.ground == ground);
+        middles(beliefs.map(|belief| belief.offset).collect()).map(|(low, _)| low)
     }
 
     /// Takes in another controller's pong, and says whether it should be pinged again soon.
     pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
-        self.note_belief(from, pong.true_time, pong.true_time.is_some(), now);
+        if let Some(time) = pong.true_time {
+            self.note_belief(from, time, if pong.is_guess { Ground::Guess } else { Ground::TrueTime }, now);
+        }
         let Some(teller) = self.others.get_mut(from) else { return false };
         let unsettled = teller.gauge.handle_pong(pong.ping_sent, pong.wall, now);
         let Some(reading) = teller.gauge.reading().filter(|_| !unsettled) else { return true };
@@ -136,16 +150,16 @@ impl Council {
             return None;
         }
         if votes.len() * 2 <= seats {
-            // The first node to connect may have only a wrong clock, and better word be a moment behind.
-            let will_do = |belief: &Belief| belief.synced || now - belief.heard_at >= PATIENCE;
-            return self.belief().filter(|_| self.beliefs.values().any(will_do));
+            return self.belief(Ground::TrueTime);
         }
         let (low, high) = middles(votes)?;
         if low.abs_diff(high) <= BELIEF_ERROR_US {
             return Some(low);
         }
-        let belief = self.belief()?;
-        let is_nearer_high = belief.abs_diff(high).saturating_add(BELIEF_ERROR_US) < belief.abs_diff(low);
-        Some(if is_nearer_high { high } else { low })
+        // The first node to connect may have only a wrong clock, and better word be a moment behind.
+        let has_waited = self.beliefs.values().any(|belief| now - belief.heard_at >= PATIENCE);
+        let best = self.beliefs.values().map(|belief| belief.ground).max();
+        let belief = self.belief(best.filter(|best| *best > Ground::Clock || has_waited)?)?;
+        Some(if belief.abs_diff(high) < belief.abs_diff(low) { high } else { low })
     }
 }

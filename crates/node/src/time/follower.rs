@@ -34,6 +34,11 @@ impl Follower {
         unsettled
     }
 
+    /// Whether the node's time goes back to more than a guess.
+    pub(crate) fn has_had_true_time(&self) -> bool {
+        self.has_had_true_time
+    }
+
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
         self.gauges.get_mut(controller).into_iter().for_each(Gauge::handle_down);
         self.guesses.remove(controller);

@@ -96,16 +96,57 @@ async fn a_broken_tie_stays_broken_when_the_other_nodes_are_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_controller_does_not_take_the_time_from_the_first_node_that_it_hears() {
-    let mut cluster = Cluster::with_clock_errors(1, &[("edge-1", HOUR_MS)]);
-    cluster.start(&["ctl-a"]);
+async fn a_lone_controller_takes_no_time_from_nodes_that_have_only_their_own_clocks() {
+    for wrong in [&["edge-1"][..], &["ctl-a"], &["ctl-a", "edge-1"]] {
+        let errors: Vec<_> = wrong.iter().map(|name| (*name, -2 * HOUR_MS)).collect();
+        let mut cluster = Cluster::with_clock_errors(1, &errors);
+        cluster.start(&["ctl-a", "edge-1"]);
+        wait_ms(10_000).await;
+        assert!(cluster.nodes.values().all(|node| !node.clock.is_synced()));
+        cluster.start(&["ctl-b", "ctl-c"]);
+        wait_ms(1000).await;
+        cluster.assert_time(0, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tie_is_not_broken_by_the_first_node_that_is_heard() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", HOUR_MS), ("edge-1", HOUR_MS)]);
+    cluster.start(&["ctl-a", "ctl-b"]);
     wait_ms(5000).await;
     cluster.start(&["edge-1"]);
     wait_ms(500).await;
-    assert!(!cluster.nodes["ctl-a"].clock.is_synced());
+    assert!(!cluster.nodes["ctl-b"].clock.is_synced());
     cluster.start(&["edge-2", "edge-3"]);
     wait_ms(2000).await;
     cluster.assert_time(0, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_nodes_with_true_time_outvote_a_controller_that_is_300_ms_slow() {
+    let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", -300)]);
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(80), ..Conditions::default() });
+    cluster.start_all();
+    wait_ms(3000).await;
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.start(&["ctl-a", "ctl-b"]);
+    wait_ms(3000).await;
+    cluster.start(&["edge-1"]);
+    wait_ms(3000).await;
+    cluster.assert_time(0, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_guess_does_not_come_back_from_the_nodes_as_true_time() {
+    let errors = ["ctl-a", "edge-1", "edge-2"].map(|name| (name, HOUR_MS));
+    let mut cluster = Cluster::with_clock_errors(1, &errors);
+    cluster.start(&[&["ctl-a", "ctl-b"], &EDGES[..]].concat());
+    wait_ms(3000).await;
+    cluster.assert_time(HOUR_MS, 2);
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.start(&["ctl-c"]);
+    wait_ms(5000).await;
+    assert!(!cluster.nodes["ctl-c"].clock.is_synced());
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,8 +180,8 @@ async fn a_controller_that_restarts_alone_far_away_does_not_set_the_nodes_back_b
 async fn time_is_in_doubt_after_a_cold_start_until_a_majority_of_controllers_agrees() {
     let errors = ["ctl-a", "edge-1", "edge-2"].map(|name| (name, -300));
     let mut cluster = Cluster::with_clock_errors(1, &errors);
-    cluster.start(&EDGES);
-    for (controller, in_doubt) in [("ctl-a", true), ("ctl-b", true), ("ctl-c", false)] {
+    cluster.start(&[&["ctl-a"], &EDGES[..]].concat());
+    for (controller, in_doubt) in [("ctl-b", true), ("ctl-c", false)] {
         cluster.start(&[controller]);
         wait_ms(5000).await;
         for name in EDGES {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{Role, RuleId, Time};
+use floodwall_model::{RuleId, Time};
 use floodwall_rules::Rule;
 use ipnet::IpNet;
 
@@ -15,7 +15,6 @@ const HOLD_MS: i64 = 60_000;
 const LAST_SECOND_MS: i64 = 1000;
 /// Sixty-five quiet seconds, after the last broken one and the routers' lag.
 const LONGEST_HOLD_MS: i64 = 67_000;
-const ELECTION_MS: i64 = 2000;
 const RECONCILE_MS: i64 = 10_000;
 
 /// An acknowledged rule.
@@ -59,14 +58,9 @@ fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
 
 fn listings_keep_rules(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
     for call in &record.listings {
-        // During an election the answer is a 503, and any controller that drops out may cause one.
-        let lately = call.span.widened(ELECTION_MS, 0);
-        let has_changed =
-            |name| record.is_reachable(name, Span::at(lately.from)) && !record.is_reachable(name, lately);
         if record.has_controllers(call.span)
             && record.is_reachable(&call.controller, call.span)
             && record.has_every_shard(call.span)
-            && !record.with_role(Role::Controller).any(|member| has_changed(&member.name))
         {
             outcome.require("P3: a majority of controllers lists the rules", call.answer.is_some(), || {
                 format!("{} failed at {}", call.controller, call.span)
