@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time, Volume};
 use floodwall_sketch::Summary;
-use floodwall_wire::minutes::Exchange;
+use floodwall_wire::minutes::{Ballot, Exchange, Step};
 use floodwall_wire::query::{Part, Peak, Status, Subject};
 
 use crate::keeper::{Input, Keeper};
@@ -34,8 +34,13 @@ fn minute(start: Epoch) -> Minute {
 }
 
 fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {
-    let mut keeper = Keeper::new(name.into(), 0, Instant(0));
+    let mut keeper = undated_keeper(folder, name);
     keeper.date_start(time);
+    keeper
+}
+
+fn undated_keeper(folder: &Path, name: &str) -> Keeper {
+    let mut keeper = Keeper::new(name.into(), 0, Instant(0));
     let (store, contents) =
         Store::open(Arc::new(redb::Database::create(folder.join(name)).unwrap())).unwrap();
     keeper.handle_opened(store, contents);
@@ -130,4 +135,23 @@ fn peaks_cover_exactly_the_minutes_asked_for_whether_or_not_they_fill_an_hour() 
     for (starts, most) in [(3600..7200, 5), (3600..5400, 2), (5460..7200, 3), (3600..7260, 7), (1..9000, 9)] {
         assert_eq!(store.peaks(starts).unwrap()[0].host.packets, most);
     }
+}
+
+#[test]
+fn a_replica_vouches_for_a_minute_only_once_it_knows_that_it_started_before_its_end() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut keeper = undated_keeper(folder.path(), "a");
+    let vouches = |keeper: &mut Keeper, round| {
+        let prepare = Exchange::Agree(600, Step::Prepare(Ballot { round, proposer: 1 }));
+        keeper.handle(Input::Sibling("b".into(), prepare), Instant(0));
+        match keeper.poll_send() {
+            Some((_, Exchange::Agree(_, Step::Promise(promise)))) => promise.remembers,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(!vouches(&mut keeper, 1));
+    keeper.date_start(Time::start_of(659));
+    assert!(vouches(&mut keeper, 2));
+    keeper.date_start(Time::start_of(7200));
+    assert!(!vouches(&mut keeper, 3));
 }
