@@ -42,6 +42,8 @@ pub(crate) enum Disk {
     Intact,
     Wiped,
     OldCopy,
+    /// The power went in the middle of a sync.
+    Torn,
 }
 
 /// What happens between routers and collectors.
@@ -58,6 +60,7 @@ impl Fault {
         match self {
             Self::Crash { first_disk: Disk::Wiped, .. } => "faults: wiped disks",
             Self::Crash { first_disk: Disk::OldCopy, .. } => "faults: disks from an old copy",
+            Self::Crash { first_disk: Disk::Torn, .. } => "faults: torn writes",
             Self::Crash { nodes, .. } if nodes.len() > 1 => "faults: crashes of several nodes",
             Self::Crash { .. } => "faults: crashes of one node",
             Self::Pause(_) => "faults: pauses",

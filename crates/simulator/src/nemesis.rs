@@ -5,7 +5,7 @@
 //! are kept within what the guarantees assume: one controller's clock is wrong at most, and a group of replicas
 //! loses a second disk only after it has been whole for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{Member, NodeName, Plan, Role, Row, Time};
@@ -22,12 +22,15 @@ use crate::script::{Script, pick, replicas};
 /// How long a group must have been whole since it lost a disk, before it may lose another.
 const REPAIR_MS: i64 = 8000;
 const BACKUP_EVERY_MS: i64 = 15_000;
+/// No fault begins later than this before the calm.
+const LAST_FAULT_MS: i64 = 100;
 const RELOAD_RETRY_MS: i64 = 3000;
 
 #[derive(Clone, Copy)]
 enum Kind {
     Crash,
     LostDisk,
+    TornWrite,
     Blackout,
     Pause,
     Isolation,
@@ -48,6 +51,8 @@ pub(crate) struct Nemesis {
     calm: Time,
     network: Conditions,
     active: Vec<(Span, Fault)>,
+    /// Nodes that will lose power during their next sync.
+    doomed: BTreeSet<NodeName>,
     bad_clock: NodeName,
     backups: BTreeMap<NodeName, Vec<DiskImage>>,
     next_backup: Time,
@@ -61,12 +66,14 @@ impl Nemesis {
     pub(crate) fn new(script: &Script, cluster: &mut Cluster, mut rng: StdRng) -> Self {
         use Kind::*;
         let mut kinds = vec![Crash, Crash, LostDisk, LostDisk, Blackout, Pause, Isolation, Partition, Cut];
-        kinds.extend([Weather, Datagrams, BadDisk, Clock, Reload]);
+        kinds.extend([Weather, Datagrams, BadDisk, Clock, Reload, TornWrite]);
         kinds.shuffle(&mut rng);
         kinds.truncate(rng.random_range(2..=kinds.len()));
         let bad_clock = pick(&mut rng, &cluster.names(|member| member.role == Role::Controller));
         for name in cluster.names(|member| member.role != Role::Controller || member.name == bad_clock) {
-            cluster.world.step_clock(&name, pick(&mut rng, &[0, 0, 300, -300, 7_200_000, -7_200_000]));
+            let error_ms = pick(&mut rng, &[0, 0, 300, -300, 7_200_000, -7_200_000]);
+            cluster.world.step_clock(&name, error_ms);
+            cluster.log.lock().a_controller_starts_wrong |= name == bad_clock && error_ms != 0;
         }
         let nemesis = Self {
             moments: moments(script, &mut rng),
@@ -75,6 +82,7 @@ impl Nemesis {
             calm: script.calm,
             network: script.network,
             active: Vec::new(),
+            doomed: BTreeSet::new(),
             bad_clock,
             backups: BTreeMap::new(),
             next_backup: script.routers_start,
@@ -105,21 +113,41 @@ impl Nemesis {
             }
             self.impose(cluster);
         }
+        let torn: Vec<_> = self.doomed.extract_if(.., |name| cluster.world.has_torn(name)).collect();
+        for name in torn {
+            self.inflict(
+                Fault::Crash { nodes: vec![name], power_cut: true, first_disk: Disk::Torn },
+                cluster,
+            );
+        }
+        if now.plus_ms(LAST_FAULT_MS) >= self.calm {
+            std::mem::take(&mut self.doomed).iter().for_each(|name| cluster.world.set_tearing(name, false));
+        }
         while self.moments.pop_if(|moment| *moment <= now).is_some() {
-            let fault = self.draw(cluster);
-            let longest = pick(&mut self.rng, &[300, 3000, 3000, 12_000, 12_000, 40_000, 90_000]);
-            let span = Span { from: now, to: now.plus_ms(self.rng.random_range(10..longest)).min(self.calm) };
-            tracing::info!("{span}: {fault:?}");
-            self.begin(&fault, cluster);
-            cluster.log.lock().faults.push((span, fault.clone()));
-            self.active.push((span, fault));
-            self.impose(cluster);
+            match self.draw(cluster) {
+                Fault::Crash { nodes, first_disk: Disk::Torn, .. } => {
+                    cluster.world.set_tearing(&nodes[0], true);
+                    self.doomed.extend(nodes);
+                }
+                fault => self.inflict(fault, cluster),
+            }
         }
         if self.next_reload.take_if(|at| *at <= now).is_some() {
             self.next_reload = Some(now.plus_ms(RELOAD_RETRY_MS));
             let (controller, plan) = (self.any(cluster, Role::Controller), self.plan.clone());
             cluster.request(&controller, |api| async move { drop(api.controller.reload(plan).await) });
         }
+    }
+
+    fn inflict(&mut self, fault: Fault, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        let longest = pick(&mut self.rng, &[300, 3000, 3000, 12_000, 12_000, 40_000, 90_000]);
+        let span = Span { from: now, to: now.plus_ms(self.rng.random_range(10..longest)).min(self.calm) };
+        tracing::info!("{span}: {fault:?}");
+        self.begin(&fault, cluster);
+        cluster.log.lock().faults.push((span, fault.clone()));
+        self.active.push((span, fault));
+        self.impose(cluster);
     }
 
     fn faults(&self) -> impl Iterator<Item = &Fault> {
@@ -148,6 +176,7 @@ impl Nemesis {
         match pick(rng, &self.kinds) {
             Kind::Crash => Fault::Crash { nodes: vec![node], power_cut, first_disk: Disk::Intact },
             Kind::LostDisk => Fault::Crash { nodes: vec![node], power_cut, first_disk: lost_disk },
+            Kind::TornWrite => Fault::Crash { nodes: vec![node], power_cut: true, first_disk: Disk::Torn },
             Kind::Blackout => {
                 let everywhere = rng.random_bool(0.3);
                 let others = others.into_iter().filter(|other| everywhere || group.contains(other));
@@ -267,7 +296,7 @@ impl Nemesis {
 
 /// When faults begin, the last one first.
 fn moments(script: &Script, rng: &mut StdRng) -> Vec<Time> {
-    let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-100).0;
+    let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-LAST_FAULT_MS).0;
     let count = pick(rng, &[0, 1, 3, 6, 12, 24]);
     let mut moments: Vec<_> = (0..count).map(|_| Time(rng.random_range(stormy.clone()))).collect();
     for (_, flood) in script.attacks() {

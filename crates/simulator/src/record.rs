@@ -83,6 +83,7 @@ pub(crate) struct Record {
     /// Every node, and when it joined.
     pub(crate) members: Vec<(Member, Time)>,
     pub(crate) faults: Vec<(Span, Fault)>,
+    pub(crate) a_controller_starts_wrong: bool,
     /// When each node's `/healthz` did not answer 200.
     pub(crate) unready: BTreeMap<NodeName, Vec<Span>>,
     /// Nodes that stopped by themselves, and why.
@@ -105,7 +106,7 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub(crate) fn faults_in(&self, span: Span) -> impl Iterator<Item = &Fault> {
+    pub(crate) fn faults_in(&self, span: Span) -> impl Iterator<Item = &Fault> + Clone {
         self.faults.iter().filter(move |(during, _)| during.overlaps(span)).map(|(_, fault)| fault)
     }
 
@@ -126,6 +127,43 @@ impl Record {
         let reachable =
             self.with_role(Role::Controller).filter(|member| self.is_reachable(&member.name, span));
         2 * reachable.count() > self.with_role(Role::Controller).count()
+    }
+
+    /// Whether the power has been cut everywhere, and the controllers have not all met since.
+    pub(crate) fn is_cold(&self, at: Time) -> bool {
+        let is_everywhere = |fault: &Fault| {
+            let mut roles = [Role::Controller, Role::Aggregator].into_iter();
+            matches!(fault, Fault::Crash { .. })
+                && roles.all(|role| self.with_role(role).any(|m| fault.disables(&m.name)))
+        };
+        let cut = self.faults.iter().rfind(|(span, fault)| span.from <= at && is_everywhere(fault));
+        cut.is_some_and(|(span, _)| self.last_meeting(at) < span.to)
+    }
+
+    /// When all the controllers were last in reach together.
+    fn last_meeting(&self, by: Time) -> Time {
+        let have_met = |time: &Time| {
+            self.with_role(Role::Controller).all(|m| self.is_reachable(&m.name, Span::at(*time)))
+        };
+        let times = (0..).map(|step| by.plus_ms(-100 * step));
+        times.take_while(|time| *time > self.members[0].1).find(have_met).unwrap_or(World::START)
+    }
+
+    /// Whether a collector may have had nobody to learn true time from: one controller's clock is wrong, and
+    /// since they all last met, the collector and most of them have restarted. The median needs the missing one.
+    pub(crate) fn may_lack_true_time(&self, at: Time) -> bool {
+        let since = Span { from: self.last_meeting(at), to: at };
+        let restarted = |role| {
+            let crashes = |member: &&Member| {
+                self.faults_in(since).any(|f| matches!(f, Fault::Crash { .. }) && f.disables(&member.name))
+            };
+            self.with_role(role).filter(crashes).count()
+        };
+        let jumps =
+            |fault: &Fault| matches!(fault, Fault::ClockJump(name, _) if name.starts_with("controller"));
+        (self.a_controller_starts_wrong || self.faults_in(since).any(jumps))
+            && restarted(Role::Collector) > 0
+            && 2 * restarted(Role::Controller) > self.with_role(Role::Controller).count()
     }
 
     /// The shards that had joined by then.

@@ -1,9 +1,11 @@
 //! What a seed decides before the run: the cluster's size, its network, the routers and the floods.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_model::routers::Router;
 use floodwall_model::{Class, Member, Plan, Policy, Role, ShardId, Time};
 use floodwall_node::memory::{self, Conditions, member};
 use floodwall_traffic::{
@@ -45,7 +47,7 @@ impl Script {
         let stormy_seconds = rng.random_range(45..100);
         let scenario = scenario(rng, collectors, f64::from(stormy_seconds));
         let traffic = Arc::new(World::new(scenario).expect("every drawn scenario is valid"));
-        let (customers, policy) = (traffic.customers().clone(), Policy::default());
+        let (customers, policy) = (traffic.customers().clone(), policy(&traffic));
         let (delay, jitter, loss) = pick(rng, &[(0, 0, 0.0), (1, 2, 0.0), (1, 2, 0.0), (40, 10, 0.001)]);
         let [delay, jitter] = [delay, jitter].map(Duration::from_millis);
         let boot = memory::World::START.plus_ms(rng.random_range(0..60_000));
@@ -71,6 +73,11 @@ impl Script {
         self.traffic.floods().iter().enumerate().filter(|(_, flood)| flood.times_limit > INNOCENT)
     }
 
+    /// How much longer than usual windows wait for their records.
+    pub(crate) fn longest_flow_ms(&self) -> i64 {
+        i64::from(self.traffic.scenario().longest_flow()) * 1000
+    }
+
     /// When some routers export nothing, or are catching up.
     pub(crate) fn stalls(&self) -> impl Iterator<Item = Span> {
         self.traffic.scenario().stalls.iter().map(|stall| {
@@ -85,8 +92,12 @@ impl fmt::Display for Script {
         let names: Vec<_> = self.plan.members.iter().map(|member| &*member.name).collect();
         writeln!(f, "{}\n{:?}\n{:?}", names.join(" "), self.network, self.traffic.scenario().routers)?;
         for flood in self.traffic.floods() {
-            let Flood { target, times_limit, limit_pps, vectors, .. } = flood;
-            writeln!(f, "{}: {target} at {times_limit} x {limit_pps}, {vectors:?}", self.span_of(flood))?;
+            let Flood { target, times_limit, limit_pps, vectors, flow_ms, .. } = flood;
+            let span = self.span_of(flood);
+            writeln!(
+                f,
+                "{span}: {target} at {times_limit} x {limit_pps}, {vectors:?}, flows of {flow_ms} ms"
+            )?;
         }
         self.stalls().try_for_each(|span| writeln!(f, "{span}: routers stall and catch up"))
     }
@@ -98,6 +109,18 @@ pub(crate) fn replicas(shard: ShardId) -> [Member; 3] {
 
 pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
     choices.choose(rng).expect("there is a choice").clone()
+}
+
+/// NetFlow v5 cannot announce its active timeout, so that is configured.
+fn policy(traffic: &World) -> Policy {
+    let (mut policy, scenario) = (Policy::default(), traffic.scenario());
+    let formats = (0..scenario.routers.count).zip(scenario.routers.formats.iter().cycle());
+    let v5 = formats.filter(|(_, format)| **format == Format::V5 && scenario.longest_flow() > 0);
+    policy.exporters.routers.extend(v5.map(|(router, _)| Router {
+        active_timeout_s: NonZeroU32::new(scenario.longest_flow()),
+        ..Router::new(traffic.router_address(router).into())
+    }));
+    policy
 }
 
 fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario {
@@ -119,13 +142,24 @@ fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario 
     };
     let start = rng.random_range(10.0..stormy_seconds - 5.0);
     let stall = Stall { start, seconds: 3.0, routers: rng.random_range(1..=count) };
+    let mut floods: Vec<_> = (0..rng.random_range(3..9)).map(|_| flood(rng, stormy_seconds)).collect();
+    if rng.random_bool(0.1) {
+        let flow_seconds = pick(rng, &[3, 10]);
+        floods.extend([INNOCENT, 2.0].map(|times_limit| FloodSpec {
+            times_limit,
+            start: rng.random_range(7.0..stormy_seconds - 30.0),
+            seconds: 30.0,
+            flow_seconds,
+            ..FloodSpec::default()
+        }));
+    }
     Scenario {
         seed: rng.random(),
         seconds: EXPORT_SECONDS,
         audit_every: pick(rng, &[1, 5]),
         network: NetworkSpec { customers: 12, addresses: 600, ..NetworkSpec::default() },
         routers,
-        floods: (0..rng.random_range(3..9)).map(|_| flood(rng, stormy_seconds)).collect(),
+        floods,
         stalls: rng.random_bool(0.2).then_some(stall).into_iter().collect(),
     }
 }

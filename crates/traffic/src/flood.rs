@@ -27,7 +27,7 @@ pub struct Flood {
     pub pacing: Pacing,
     pub vectors: Vec<Class>,
     /// The length of each flow record; zero for a record that is one sample.
-    pub(crate) flow_ms: i64,
+    pub flow_ms: i64,
     /// Sampled packets a millisecond, over all its routers.
     pub(crate) samples_per_ms: f64,
     pub(crate) routers: Arc<[u32]>,

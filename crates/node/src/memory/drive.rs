@@ -5,18 +5,41 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use rand::Rng;
+use rand::rngs::StdRng;
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 
 use super::Processor;
 use crate::disk::{Job, Storage};
 
 const PAGE: usize = 4096;
+/// What a disk writes whole or not at all.
+const SECTOR: usize = 512;
 
 /// A sparse file whose copies share their pages.
 #[derive(Clone, Debug, Default)]
 struct Content {
     length: u64,
     pages: BTreeMap<u64, Arc<[u8; PAGE]>>,
+}
+
+impl Content {
+    /// Takes over some of the sectors in which `written` differs, and perhaps its length.
+    fn tear(&mut self, written: &Self, rng: &mut StdRng) {
+        let share = rng.random();
+        if rng.random_bool(share) {
+            self.length = written.length;
+        }
+        for (number, new) in &written.pages {
+            let old = self.pages.entry(*number).or_insert_with(|| Arc::new([0; PAGE]));
+            for (old, new) in Arc::make_mut(old).chunks_mut(SECTOR).zip(new.chunks(SECTOR)) {
+                if old != new && rng.random_bool(share) {
+                    old.copy_from_slice(new);
+                }
+            }
+        }
+        self.pages.split_off(&self.length.div_ceil(PAGE as u64));
+    }
 }
 
 /// What a disk has synced, file by file. The default is an empty disk.
@@ -53,6 +76,17 @@ pub(super) struct Drive {
     pub(super) full: bool,
     /// How long each offloaded job takes.
     pub(super) latency: Duration,
+    pub(super) power: Power,
+}
+
+#[derive(Debug, Default)]
+pub(super) enum Power {
+    #[default]
+    On,
+    /// It goes in the middle of the next sync.
+    Failing(Box<StdRng>),
+    /// Every sync fails until the node has crashed.
+    Off,
 }
 
 /// A drive as one run of a node sees it.
@@ -143,11 +177,22 @@ impl StorageBackend for File {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let mut drive = self.mount.drive.lock().unwrap();
-        if drive.boot == self.mount.boot {
-            drive.synced.0.insert(self.name.clone(), self.content.lock().unwrap().clone());
+        let drive = &mut *self.mount.drive.lock().unwrap();
+        if drive.boot != self.mount.boot {
+            return Ok(());
         }
-        Ok(())
+        let written = self.content.lock().unwrap();
+        let synced = drive.synced.0.entry(self.name.clone()).or_default();
+        match &mut drive.power {
+            Power::On => {
+                *synced = written.clone();
+                return Ok(());
+            }
+            Power::Failing(rng) => synced.tear(&written, rng),
+            Power::Off => {}
+        }
+        drive.power = Power::Off;
+        Err(io::Error::other("the disk has lost power").into())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

@@ -22,7 +22,7 @@ pub use drive::DiskImage;
 pub use pipe::Conditions;
 pub use processor::Processor;
 
-use self::drive::{Drive, Mount};
+use self::drive::{Drive, Mount, Power};
 use self::pipe::{Medium, Pipe};
 use crate::clock::Oscillator;
 use crate::net::{Dial, Dialling, Mesh, Stream, Task};
@@ -118,7 +118,7 @@ impl World {
     /// Closes a node's connections and drops its unsynced writes. Its [`Env`] reaches nothing afterwards;
     /// ending the role's task is up to the caller. For a power cut that peers hear nothing of, isolate it first.
     pub fn crash(&self, name: &str) {
-        self.drive(name, |drive| drive.boot += 1);
+        self.drive(name, |drive| (drive.boot, drive.power) = (drive.boot + 1, Power::On));
         if let Some(mesh) = self.machine(name, |machine| machine.running.take()) {
             mesh.stop();
         }
@@ -175,6 +175,18 @@ impl World {
     /// While a disk is full, every write to it fails.
     pub fn set_disk_full(&self, name: &str, full: bool) {
         self.drive(name, |drive| drive.full = full);
+    }
+
+    /// Has a running node's disk lose power during its next sync, of which only some sectors are then written.
+    /// With `false`, calls that off.
+    pub fn set_tearing(&self, name: &str, tearing: bool) {
+        let rng = StdRng::from_rng(&mut self.0.medium.lock().unwrap().rng);
+        self.drive(name, |drive| drive.power = if tearing { Power::Failing(rng.into()) } else { Power::On });
+    }
+
+    /// Whether a sync has been torn, and the node has not crashed since.
+    pub fn has_torn(&self, name: &str) -> bool {
+        self.drive(name, |drive| matches!(drive.power, Power::Off))
     }
 
     /// Sets how long each offloaded job takes on a machine.

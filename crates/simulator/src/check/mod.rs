@@ -11,13 +11,12 @@ mod p4_minutes;
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
-use floodwall_model::{Role, Time};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::Outcome;
-use crate::fault::Fault;
+use crate::fault::{Disk, Fault};
 use crate::record::{Record, Span, seconds};
 use crate::script::Script;
+use crate::{Outcome, STEP_MS};
 
 /// Every node is ready this soon after the last fault is healed.
 const RECOVERY_MS: i64 = 10_000;
@@ -68,7 +67,9 @@ fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
     }
     for (at, name, why) in &record.exits {
         let is_full = |fault: &Fault| matches!(fault, Fault::FullDisk(full) if full == name);
-        let excused = record.faults_in(Span::at(*at).widened(2000, 0)).any(is_full);
+        let is_dying = |fault: &Fault| matches!(fault, Fault::Crash { nodes, first_disk: Disk::Torn, .. } if nodes[0] == *name);
+        let excused = record.faults_in(Span::at(*at).widened(2000, 0)).any(is_full)
+            || record.faults_in(Span::at(*at).widened(0, STEP_MS)).any(is_dying);
         outcome.require("only a full disk stops a node", excused, || {
             format!("{name} at {}: {why}", seconds(*at))
         });
@@ -78,18 +79,8 @@ fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
 /// Only one controller's clock is ever wrong, so it must not be followed. But after a power cut everywhere,
 /// nobody has true time until the controllers meet, and meanwhile the other nodes' wrong clocks have a say.
 fn time_is_true(record: &Record, outcome: &mut Outcome) {
-    let is_cold = |at: Time| {
-        let is_everywhere = |fault: &Fault| {
-            let mut roles = [Role::Controller, Role::Aggregator].into_iter();
-            matches!(fault, Fault::Crash { .. })
-                && roles.all(|role| record.with_role(role).any(|m| fault.disables(&m.name)))
-        };
-        let cut = record.faults.iter().rfind(|(span, fault)| span.from <= at && is_everywhere(fault));
-        let have_met =
-            |time| record.with_role(Role::Controller).all(|m| record.is_reachable(&m.name, Span::at(time)));
-        cut.is_some_and(|(span, _)| !(span.to.0..at.0).step_by(100).map(Time).any(have_met))
-    };
-    let wrong = record.clock_errors.iter().find(|(at, _, error_ms)| error_ms.abs() > 1000 && !is_cold(*at));
+    let wrong =
+        record.clock_errors.iter().find(|(at, _, error_ms)| error_ms.abs() > 1000 && !record.is_cold(*at));
     outcome.require("one wrong controller does not move true time", wrong.is_none(), || {
         format!("{:?}", wrong.map(|(at, name, error_ms)| (seconds(*at), name, error_ms)))
     });

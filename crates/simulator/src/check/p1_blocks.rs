@@ -71,6 +71,12 @@ fn can_be_seen(script: &Script, record: &Record, flood: &Flood, span: Span) -> b
     let losses = record
         .faults_in(span)
         .map(|fault| if let Fault::Datagrams(faults) = fault { faults.loss } else { 0.0 });
+    // One datagram carries all of a long flow.
+    let loses_datagrams =
+        losses.clone().any(|loss| loss > 0.0) || script.traffic.scenario().routers.loss_share > 0.0;
+    if flood.flow_ms > 0 && loses_datagrams {
+        return false;
+    }
     let seen = flood.times_limit * heard * (1.0 - losses.fold(0.0, f64::max));
 
     // While a shard is being added, the row may be on the old one or the new one.
@@ -86,6 +92,7 @@ fn can_be_seen(script: &Script, record: &Record, flood: &Flood, span: Span) -> b
 
 fn blocked_in_time(record: &Record, flood: &Flood, span: Span, outcome: &mut Outcome) {
     let check = match flood.target {
+        _ if flood.flow_ms > 0 => "P1: a flood in long records is blocked within 3 s of the first",
         _ if flood.times_limit < 2.0 => "P1: a burst of one second is blocked within 3 s",
         target if target.prefix_len() < target.max_prefix_len() => "P1: a wide flood is blocked within 3 s",
         _ if record.faults_in(span).count() > 0 => "P1: a host flood is blocked within 3 s during a fault",

@@ -29,7 +29,9 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
         let (epoch, answer) = &call.answer;
         let about = |what: String| format!("{}: {what}", describe("window", call));
         if is_undisturbed(script, record, call) {
-            let is_complete = answer.as_ref().is_ok_and(|shown| shown.status == Status::Complete);
+            let is_complete = answer
+                .as_ref()
+                .is_ok_and(|shown| shown.status == Status::Complete || lacks_only_true_time(record, shown));
             outcome.require("P2: an undisturbed window is complete within 4 s", is_complete, || {
                 about(state(answer))
             });
@@ -117,10 +119,17 @@ fn doubts_times(missing: &Missing) -> bool {
     missing.kind == MissingKind::Exporter || missing.reason.starts_with("true time")
 }
 
+/// Whether all that a window lacks is true time, when that was not to be had.
+fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
+    shown.status == Status::Partial
+        && shown.missing.iter().all(|missing| missing.reason.starts_with("true time is uncertain"))
+        && record.may_lack_true_time(Time::start_of(shown.epoch))
+}
+
 /// Whether every collector had had the time to learn its routers' clocks. Before that, a record may be put in
 /// the wrong window, which is then partial.
 fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
-    let span = Span::at(Time::start_of(epoch)).widened(LEARNING_MS, 2000);
+    let span = Span::at(Time::start_of(epoch)).widened(LEARNING_MS, 2000 + script.longest_flow_ms());
     let restarts = |fault: &Fault| {
         matches!(fault, Fault::Crash { .. })
             && record.with_role(Role::Collector).any(|m| fault.disables(&m.name))
@@ -131,7 +140,7 @@ fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
 /// Whether all of a window reached running collectors, and every shard has had a majority ever since.
 fn is_undisturbed(script: &Script, record: &Record, call: &Period) -> bool {
     let start = Time::start_of(call.answer.0);
-    let counting = Span::at(start).widened(LEARNING_MS, 1000 + SETTLE_MS);
+    let counting = Span::at(start).widened(LEARNING_MS, 1000 + SETTLE_MS + script.longest_flow_ms());
     let loses = |fault: &Fault| matches!(fault, Fault::Datagrams(faults) if faults.loss > 0.0);
     // A plan that is committed late takes effect in windows that were counted under the old one.
     let so_far = Span { from: script.boot, to: counting.to };

@@ -25,7 +25,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
         let (epoch, answer) = &call.answer;
         let about = || format!("{}: {}", describe("minute", call), state(answer));
         let shown = answer.as_ref().ok().filter(|shown| shown.saved);
-        if is_due(record, call) {
+        if is_due(script, record, call) {
             outcome.require("P4: a minute is saved within 15 s of settling", shown.is_some(), about);
         }
         match (saved.get(epoch), shown) {
@@ -43,9 +43,9 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
 }
 
 /// Whether every shard has had two replicas with working disks from within the minute until its time was up.
-fn is_due(record: &Record, call: &Period) -> bool {
+fn is_due(script: &Script, record: &Record, call: &Period) -> bool {
     let end = Time::start_of(call.answer.0 + 60);
-    let saving = Span::at(end).widened(2000, SAVE_MS);
+    let saving = Span::at(end).widened(2000, SAVE_MS + script.longest_flow_ms());
     let is_well = |name: &NodeName| {
         record.is_reachable(name, saving)
             && !record.faults_in(saving).any(|fault| fault.hinders_disk_of(name))
