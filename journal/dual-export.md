@@ -65,3 +65,25 @@ Now the fuller copy is preferred. In the scripted test it takes over within 1.2 
 
 A gap in the copy that is left out still makes a window partial. Gaps are reported by exporter and copies are
 matched by stream, so excusing one could hide loss in a stream that only that collector receives.
+
+## Rows that move while a node is cut off
+
+Each shard chooses between copies by itself. That is sound only while both collectors divide the addresses alike.
+Seed 100117 cut one off while a shard was added, and an open window held 1,436 records of at most 960.
+
+The first fix left out parcels made under another number of shards, and emptied windows if the replica knew of a
+shared source. Each condition was a hole. Prefixes move rows too. A source is forgotten as shared after six
+minutes. And a replica that is cut off with the collector knows nothing at all. It also hid that collector's parcels
+from detection, though detection never adds shards up and cannot double this way.
+
+| option | why not |
+| --- | --- |
+| Keep only the entries that the shard owns now | Light hosts are folded into their subnets, which a new row can split. Not built. |
+| Answer nothing without a recent word from the controllers | Minutes must be saved with every controller down. Not built. |
+| Leave out everything counted under any other plan | A changed limit would cost a cut-off collector's whole share. Not built. |
+| Never add up counts from both sides of a move (kept) | It also leaves out routers with one destination, in those partial windows. |
+
+The rule does not ask whether anything is shared, so it has no case to forget. A replica applies it to blocks, and
+keeps the strays for detection only. Every answer and saved minute says which plans its counts suit, second by second,
+and the controller applies the same rule to shards. That covers the replica that cannot know. One trap: such a replica
+has *more* packets than its siblings, so its version of a minute would have won the vote. Routing now comes first.

@@ -95,12 +95,21 @@ pub(crate) struct Circumstances<'a> {
     pub(crate) attentive: bool,
 }
 
+/// Where a window's counts are.
+pub(crate) enum Counts {
+    /// They are what detection sees.
+    Live,
+    /// Apart from that, since detection has seen more, or must see less.
+    Apart,
+    /// Apart, and begun from a sibling's, in which these deltas were already.
+    Copied(BTreeMap<StreamId, RangeSet<u64>>),
+}
+
 pub(crate) struct Window {
     /// On the monotonic clock, so that a step of true time neither ages a window nor holds it open.
     pub(crate) ends_at: Instant,
     pub(crate) contributions: BTreeMap<StreamId, Contribution>,
-    /// Set if the counts came from a sibling: the deltas that were already in them.
-    pub(crate) copied: Option<BTreeMap<StreamId, RangeSet<u64>>>,
+    pub(crate) counts: Counts,
     pub(crate) total: Count,
     /// The part of `total` that this replica's detection has seen.
     pub(crate) detected: Count,
@@ -124,7 +133,7 @@ impl Window {
         Self {
             ends_at,
             contributions: BTreeMap::new(),
-            copied: None,
+            counts: Counts::Live,
             total: Count::ZERO,
             detected: Count::ZERO,
             status: Status::Open,
@@ -144,9 +153,15 @@ impl Window {
         self.version += 1;
     }
 
-    /// Whether the counts copied from a sibling already hold this delta.
-    pub(crate) fn copy_includes(&self, stream: StreamId, sequence: u64) -> bool {
-        self.copied.as_ref().and_then(|copied| copied.get(&stream)).is_some_and(|set| set.contains(&sequence))
+    /// A stream's deltas that came with a sibling's counts.
+    pub(crate) fn copied(&self, stream: StreamId) -> Option<&RangeSet<u64>> {
+        if let Counts::Copied(included) = &self.counts { included.get(&stream) } else { None }
+    }
+
+    /// The lowest and the highest version of the plans under which its blocks were counted.
+    pub(crate) fn plans(&self) -> Option<(u64, u64)> {
+        let each = self.contributions.values().filter_map(|contribution| contribution.plans);
+        each.reduce(|(lowest, highest), (low, high)| (lowest.min(low), highest.max(high)))
     }
 
     pub(crate) fn add_block(&mut self, stream: StreamId, block: &Block, now: Instant) {
@@ -156,6 +171,14 @@ impl Window {
         contribution.merged += block.total;
         self.total += block.total;
         self.revised |= self.status == Status::Complete && block.total != Count::ZERO;
+        self.touch(now);
+    }
+
+    pub(crate) fn add_stray(&mut self, stream: StreamId, block: &Block, now: Instant) {
+        let contribution = self.contributions.entry(stream).or_default();
+        contribution.left_out += block.total;
+        contribution.strayed = true;
+        self.revised |= self.status == Status::Complete;
         self.touch(now);
     }
 
@@ -211,6 +234,10 @@ impl Window {
         self.accounted = 0;
         for collector in around.collectors {
             self.accounted += u32::from(self.account_for(*collector, epoch, around, &mut lacks));
+        }
+        // Even a retired collector's stray counts, since another's copy may have been left out in its favour.
+        for ((id, _), _) in self.contributions.iter().filter(|(_, contribution)| contribution.strayed) {
+            lacks.push(Lack::OtherPlan(*id));
         }
         if around.sibling_heard_at.is_none_or(|at| at < self.ends_at) {
             lacks.push(Lack::Alone);

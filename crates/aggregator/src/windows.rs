@@ -1,8 +1,8 @@
 //! The recent windows of one shard: their counts, their ledgers, and how long they stay.
 //!
 //! Counts live in two places. `live` has every delta that reached this replica, once, and detection runs on
-//! it. `copies` has the windows taken from a sibling, plus the later deltas that the copy did not include.
-//! Keeping them apart means that no copy can ever make detection see a record twice.
+//! it. `apart` has the windows whose counts are not that: those taken from a sibling, and those in which
+//! detection has seen a stray. So no copy can ever make detection see a record twice, nor a stray be added up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,9 +14,11 @@ use floodwall_sketch::{Block, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
+use floodwall_wire::routing::Routing;
 
+use crate::routes::Routes;
 use crate::streams::{CollectorId, StreamId, Streams};
-use crate::window::Window;
+use crate::window::{Counts, Window};
 use crate::{Now, minute_of};
 
 /// How long a window stays after its end.
@@ -40,9 +42,29 @@ pub(crate) enum Merged {
     Refused,
 }
 
+/// Where a block came from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub(crate) stream: StreamId,
+    /// Its delta's. `None` for a parcel's block, which a replica that has the delta need not have counted.
+    pub(crate) sequence: Option<u64>,
+    pub(crate) read_at: Time,
+}
+
+impl Origin {
+    pub(crate) fn of(collector: CollectorId, delta: &Delta) -> Self {
+        Self {
+            stream: (collector, delta.incarnation),
+            sequence: Some(delta.sequence),
+            read_at: delta.read_at,
+        }
+    }
+}
+
 pub(crate) struct Windows {
     pub(crate) live: Traffic,
-    copies: Traffic,
+    apart: Traffic,
+    routes: Routes,
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
     horizon: Epoch,
@@ -52,15 +74,41 @@ impl Windows {
     pub(crate) fn new(plans: &Plans, now: Now) -> Self {
         Self {
             live: Traffic::new(plans.clone()),
-            copies: Traffic::new(plans.clone()),
+            apart: Traffic::new(plans.clone()),
+            routes: Routes::new(plans),
             ledgers: BTreeMap::new(),
             horizon: minute_of(now.time.epoch() - KEEP.as_secs() as Epoch),
         }
     }
 
-    pub(crate) fn set_plans(&mut self, plans: &Plans) {
+    /// Empties the windows that turn out to hold strays. Counts are sums, so all must go. Such a window falls
+    /// short of its closes, and is partial.
+    pub(crate) fn set_plans(&mut self, plans: &Plans, now: Instant) {
         self.live.set_plans(plans.clone());
-        self.copies.set_plans(plans.clone());
+        self.apart.set_plans(plans.clone());
+        self.routes.learn(plans);
+        for (epoch, window) in self.ledgers.iter_mut().filter(|(_, window)| window.status != Status::Complete)
+        {
+            if !window.contributions.values().any(|held| has_strays(&self.routes, *epoch, held)) {
+                continue;
+            }
+            for held in window.contributions.values_mut() {
+                held.strayed |= has_strays(&self.routes, *epoch, held);
+                (held.merged, held.plans) = (Count::ZERO, None);
+            }
+            replace(&mut self.apart, *epoch, window, Summary::default().encode());
+            (window.counts, window.total) = (Counts::Apart, Count::ZERO);
+            window.touch(now);
+        }
+    }
+
+    pub(crate) fn is_stray(&self, epoch: Epoch, plan: u64) -> bool {
+        self.routes.is_stray(epoch, plan)
+    }
+
+    pub(crate) fn routing(&self, epoch: Epoch) -> Routing {
+        let plans = self.ledgers.get(&epoch).and_then(Window::plans);
+        plans.map(|plans| Routing::of_window(epoch, self.routes.versions(plans))).unwrap_or_default()
     }
 
     pub(crate) fn horizon(&self) -> Epoch {
@@ -89,26 +137,23 @@ impl Windows {
         room
     }
 
-    pub(crate) fn merge(&mut self, collector: CollectorId, delta: &Delta, block: &Block, now: Now) -> Merged {
-        self.merge_live(collector, delta.read_at, block, now, |window, copies| {
-            count(window, copies, collector, delta, block, now.instant)
-        })
-    }
-
-    /// Merges a block of a parcel. A window copied from a sibling does not take it, since the sibling may have
-    /// counted another collector's copy. That window falls short of its close, and is copied again.
-    pub(crate) fn merge_parcel(
-        &mut self,
-        stream: StreamId,
-        read_at: Time,
-        block: &Block,
-        now: Now,
-    ) -> Merged {
-        self.merge_live(stream.0, read_at, block, now, |window, _| {
-            if window.copied.is_none() {
-                window.add_block(stream, block, now.instant);
-            }
-        })
+    /// Merges a block into what detection sees and, unless it is a stray or there already, into the counts.
+    pub(crate) fn merge(&mut self, origin: Origin, block: &Block, now: Now) -> Merged {
+        if !self.open(block.epoch, now) {
+            return if block.epoch < now.time.epoch() { Merged::TooOld } else { Merged::Refused };
+        }
+        let window = self.ledgers.get_mut(&block.epoch).expect("opened above");
+        let stray = self.routes.is_stray(block.epoch, block.plan);
+        if stray {
+            set_apart(&mut self.live, &mut self.apart, block.epoch, window);
+        }
+        let Ok(entries) = self.live.merge(block, origin.stream.0, origin.read_at) else {
+            return Merged::Refused;
+        };
+        let revised_before = window.revised;
+        window.detected += block.total;
+        count(window, &mut self.apart, origin, block, stray, now.instant);
+        Merged::Counted { entries, revises: window.revised && !revised_before }
     }
 
     /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.
@@ -119,28 +164,10 @@ impl Windows {
         now: Now,
     ) -> Option<&mut Contribution> {
         self.open(epoch, now);
-        let window = self.ledgers.get_mut(&epoch).filter(|window| window.copied.is_none())?;
+        let window =
+            self.ledgers.get_mut(&epoch).filter(|window| !matches!(window.counts, Counts::Copied(_)))?;
         window.touch(now.instant);
         Some(window.contributions.entry(stream).or_default())
-    }
-
-    fn merge_live(
-        &mut self,
-        collector: CollectorId,
-        read_at: Time,
-        block: &Block,
-        now: Now,
-        enter: impl FnOnce(&mut Window, &mut Traffic),
-    ) -> Merged {
-        if !self.open(block.epoch, now) {
-            return if block.epoch < now.time.epoch() { Merged::TooOld } else { Merged::Refused };
-        }
-        let Ok(entries) = self.live.merge(block, collector, read_at) else { return Merged::Refused };
-        let window = self.ledgers.get_mut(&block.epoch).expect("opened above");
-        let revised_before = window.revised;
-        window.detected += block.total;
-        enter(window, &mut self.copies);
-        Merged::Counted { entries, revises: window.revised && !revised_before }
     }
 
     pub(crate) fn close(&mut self, stream: StreamId, sequence: u64, close: Close, now: Now) {
@@ -150,32 +177,27 @@ impl Windows {
         }
     }
 
+    fn is_apart(&self, epoch: Epoch) -> bool {
+        self.ledgers.get(&epoch).is_some_and(|window| !matches!(window.counts, Counts::Live))
+    }
+
     pub(crate) fn summary(&mut self, epoch: Epoch) -> Bytes {
-        match self.ledgers.get(&epoch) {
-            Some(window) if window.copied.is_some() => self.copies.summary(epoch),
-            _ => self.live.summary(epoch),
-        }
+        if self.is_apart(epoch) { &mut self.apart } else { &mut self.live }.summary(epoch)
     }
 
     /// Whether `summary` would cost nothing.
     pub(crate) fn has_summary(&self, epoch: Epoch) -> bool {
-        match self.ledgers.get(&epoch) {
-            Some(window) if window.copied.is_some() => self.copies.has_summary(epoch),
-            _ => self.live.has_summary(epoch),
-        }
+        if self.is_apart(epoch) { &self.apart } else { &self.live }.has_summary(epoch)
     }
 
     pub(crate) fn total(&self, epoch: Epoch) -> Count {
-        match self.ledgers.get(&epoch) {
-            Some(window) if window.copied.is_some() => self.copies.total(epoch),
-            _ => self.live.total(epoch),
-        }
+        if self.is_apart(epoch) { &self.apart } else { &self.live }.total(epoch)
     }
 
     /// Lets the counts of a window that has left `open` be compacted.
     pub(crate) fn settle(&mut self, epoch: Epoch) {
         self.live.settle(epoch);
-        self.copies.settle(epoch);
+        self.apart.settle(epoch);
     }
 
     /// The window with the identities of all the deltas that may be in it.
@@ -183,7 +205,7 @@ impl Windows {
         let window = self.ledgers.get(&epoch)?;
         let copy_stream = |(&stream, contribution): (&StreamId, &_)| {
             let mut included = streams.merged(stream).cloned().unwrap_or_default();
-            if let Some(copied) = window.copied.as_ref().and_then(|copied| copied.get(&stream)) {
+            if let Some(copied) = window.copied(stream) {
                 included.extend(copied.iter().cloned());
             }
             let collector = streams.name(stream.0).clone();
@@ -213,13 +235,14 @@ impl Windows {
         now: Now,
     ) -> bool {
         let total: Count = copy.streams.iter().map(|stream| stream.contribution.merged).sum();
-        if !self.open(epoch, now) {
+        let strayed = copy.streams.iter().any(|stream| has_strays(&self.routes, epoch, &stream.contribution));
+        if (strayed && !copy.complete) || !self.open(epoch, now) {
             return false;
         }
         let window = self.ledgers.get_mut(&epoch).expect("opened above");
         let was_complete = window.status == Status::Complete;
         let has_more = total != window.total && window.total.within(total);
-        if (was_complete && !(copy.complete && has_more)) || self.copies.restore(epoch, copy.summary).is_err()
+        if (was_complete && !(copy.complete && has_more)) || self.apart.restore(epoch, copy.summary).is_err()
         {
             return false;
         }
@@ -230,7 +253,7 @@ impl Windows {
             copied.insert(id, stream.included);
             window.contributions.insert(id, stream.contribution);
         }
-        window.copied = Some(copied);
+        window.counts = Counts::Copied(copied);
         window.total = total;
         window.revised = copy.revised || was_complete;
         if copy.complete {
@@ -238,14 +261,15 @@ impl Windows {
         }
         if window.status != Status::Open {
             self.live.settle(epoch);
-            self.copies.settle(epoch);
+            self.apart.settle(epoch);
         }
         for (stream, (sequence, close)) in own.into_iter().filter_map(|(id, own)| Some((id, own.close?))) {
             window.add_close(stream, sequence, close, now.instant);
         }
         for (collector, delta) in recent {
             for block in delta.blocks.iter().filter(|block| block.epoch == epoch) {
-                count(window, &mut self.copies, collector, delta, block, now.instant);
+                let stray = self.routes.is_stray(epoch, block.plan);
+                count(window, &mut self.apart, Origin::of(collector, delta), block, stray, now.instant);
             }
         }
         window.touch(now.instant);
@@ -255,51 +279,18 @@ impl Windows {
     /// Takes the windows that a step back to `time` makes collectors live through again out of detection's
     /// sight. Their counts go on, but two stretches of innocent traffic in one second would look like a flood.
     pub(crate) fn set_aside_from(&mut self, time: Time) {
-        let empty = Summary::default().encode();
         for (epoch, window) in &mut self.ledgers {
-            if window.detected == Count::ZERO || (*epoch < time.epoch() - 2 && !window.is_pending()) {
-                continue;
+            if window.detected != Count::ZERO && (*epoch >= time.epoch() - 2 || window.is_pending()) {
+                set_apart(&mut self.live, &mut self.apart, *epoch, window);
+                replace(&mut self.live, *epoch, window, Summary::default().encode());
+                window.detected = Count::ZERO;
             }
-            if window.copied.is_none() {
-                self.copies.restore(*epoch, self.live.summary(*epoch)).expect("its own summary is sound");
-                window.copied = Some(BTreeMap::new());
-            }
-            self.live.restore(*epoch, empty.clone()).expect("an empty summary is sound");
-            window.detected = Count::ZERO;
-            if window.status != Status::Open {
-                self.live.settle(*epoch);
-                self.copies.settle(*epoch);
-            }
-        }
-    }
-
-    /// Empties the windows that may hold what another shard has counted too. Counts are sums, so all must go.
-    /// Such a window falls short of its closes, and is partial.
-    pub(crate) fn empty_misrouted(&mut self, plans: &Plans, now: Instant) {
-        let empty = Summary::default().encode();
-        for (epoch, window) in &mut self.ledgers {
-            if window.status == Status::Complete
-                || !may_hold_misrouted(plans, *epoch, window.contributions.values())
-            {
-                continue;
-            }
-            for traffic in [&mut self.live, &mut self.copies] {
-                traffic.restore(*epoch, empty.clone()).expect("an empty summary is sound");
-                if window.status != Status::Open {
-                    traffic.settle(*epoch);
-                }
-            }
-            for contribution in window.contributions.values_mut() {
-                (contribution.merged, contribution.plans) = (Count::ZERO, None);
-            }
-            (window.total, window.detected) = (Count::ZERO, Count::ZERO);
-            window.touch(now);
         }
     }
 
     pub(crate) fn compact(&mut self, now: Time) {
         self.live.tidy(now);
-        self.copies.tidy(now);
+        self.apart.tidy(now);
     }
 
     /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself.
@@ -317,42 +308,47 @@ impl Windows {
             self.horizon = next_minute;
             self.ledgers = self.ledgers.split_off(&next_minute);
             self.live.forget_before(next_minute);
-            self.copies.forget_before(next_minute);
+            self.apart.forget_before(next_minute);
         }
     }
 }
 
-/// Whether `version` is older than a window's plan, and may have had other shards. Each shard chooses between
-/// two collectors' copies by itself, which is sound only if both divide the records alike.
-pub(crate) fn may_be_misrouted(plans: &Plans, epoch: Epoch, version: u64) -> bool {
-    let due = plans.at(epoch);
-    version < due.version && !plans.iter().any(|plan| plan.version == version && plan.shards == due.shards)
+fn has_strays(routes: &Routes, epoch: Epoch, contribution: &Contribution) -> bool {
+    contribution
+        .plans
+        .is_some_and(|(lowest, highest)| routes.is_stray(epoch, lowest) || routes.is_stray(epoch, highest))
 }
 
-pub(crate) fn may_hold_misrouted<'a>(
-    plans: &Plans,
-    epoch: Epoch,
-    contributions: impl Iterator<Item = &'a Contribution>,
-) -> bool {
-    contributions
-        .filter_map(|contribution| contribution.plans)
-        .any(|(lowest, _)| may_be_misrouted(plans, epoch, lowest))
+/// Puts a summary that this replica has made in a window's place.
+fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Bytes) {
+    traffic.restore(epoch, summary).expect("its own summary is sound");
+    if window.status != Status::Open {
+        traffic.settle(epoch);
+    }
 }
 
-/// Enters a block in a window's ledger and, if the window is a copy, in the copy, unless it is there already.
-fn count(
-    window: &mut Window,
-    copies: &mut Traffic,
-    collector: CollectorId,
-    delta: &Delta,
-    block: &Block,
-    now: Instant,
-) {
-    let stream = (collector, delta.incarnation);
-    if window.copied.is_none()
-        || (!window.copy_includes(stream, delta.sequence)
-            && copies.merge(block, collector, delta.read_at).is_ok())
-    {
+/// Lets a window's counts differ from what detection sees from now on.
+fn set_apart(live: &mut Traffic, apart: &mut Traffic, epoch: Epoch, window: &mut Window) {
+    if matches!(window.counts, Counts::Live) {
+        replace(apart, epoch, window, live.summary(epoch));
+        window.counts = Counts::Apart;
+    }
+}
+
+/// Enters a block in a window's ledger, and in its counts if those are apart.
+fn count(window: &mut Window, apart: &mut Traffic, origin: Origin, block: &Block, stray: bool, now: Instant) {
+    let Origin { stream, sequence, read_at } = origin;
+    let is_in_copy = match sequence {
+        Some(sequence) => window.copied(stream).is_some_and(|included| included.contains(&sequence)),
+        // The sibling may have counted another collector's copy. The window falls short, and is copied again.
+        None => matches!(window.counts, Counts::Copied(_)),
+    };
+    if is_in_copy {
+        return;
+    }
+    if stray {
+        window.add_stray(stream, block, now);
+    } else if matches!(window.counts, Counts::Live) || apart.merge(block, stream.0, read_at).is_ok() {
         window.add_block(stream, block, now);
     }
 }

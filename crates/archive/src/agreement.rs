@@ -101,7 +101,11 @@ impl Agreement {
     }
 
     pub(crate) fn offer(&mut self, candidate: Candidate) {
-        if self.candidate.as_ref().is_none_or(|held| held.merit <= candidate.merit) {
+        if self
+            .candidate
+            .as_ref()
+            .is_none_or(|held| held.merit <= candidate.merit || held.routing != candidate.routing)
+        {
             self.candidate = Some(candidate);
         }
     }
@@ -188,7 +192,10 @@ impl Agreement {
         let votes = promises.values().filter_map(|promise| promise.vote.as_ref());
         let candidates = promises.values().filter_map(|promise| promise.candidate.as_ref());
         let voted = votes.max_by_key(|vote| vote.ballot).map(|vote| &vote.value);
-        let best = candidates.max_by_key(|candidate| candidate.merit).map(|candidate| &candidate.value);
+        // A replica that has missed a plan may have more, but the controllers could not add it to other shards'.
+        let is_current =
+            |one: &Candidate| !one.routing.is_outdated_among(candidates.clone().map(|each| &each.routing));
+        let best = candidates.clone().max_by_key(|one| (is_current(one), one.merit)).map(|best| &best.value);
         let Some(value) = voted.or(best) else { return Vec::new() };
         let vote = Vote { ballot: *ballot, value: value.clone() };
         let accept = |(name, promise): (&NodeName, &Promise)| {

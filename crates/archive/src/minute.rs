@@ -8,11 +8,12 @@ use floodwall_model::{Epoch, Missing, ShardId};
 use floodwall_sketch::Summary;
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Part, Peak, Status};
+use floodwall_wire::routing::Routing;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal_extended, unseal_extended};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
@@ -40,6 +41,9 @@ pub(crate) struct Minute {
     pub(crate) peaks: Vec<Peak>,
     /// An encoded summary, compressed.
     summary: Bytes,
+    /// Stored as the record's addition.
+    #[serde(skip)]
+    pub(crate) routing: Routing,
 }
 
 /// The epochs of the minute that starts at `start`.
@@ -73,11 +77,12 @@ fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
 
 impl Minute {
     pub(crate) fn render(draft: &Draft) -> Result<Self, Error> {
-        let (mut sum, mut peaks) = (Summary::default(), BTreeMap::new());
+        let (mut sum, mut peaks, mut routing) = (Summary::default(), BTreeMap::new(), Routing::default());
         for part in &draft.seconds {
             let second = Summary::decode(&part.summary).map_err(|_| Error::Damaged)?;
             peaks_of(&second).for_each(|peak| raise_peak(&mut peaks, peak));
             sum.add(&second);
+            routing.extend(&part.routing);
         }
         let mut missing: Vec<_> =
             draft.seconds.iter().flat_map(|part| &part.missing).chain(&draft.absent).collect();
@@ -105,17 +110,18 @@ impl Minute {
             summary: zstd::encode_all(&*sum.for_archive().encode(), COMPRESSION)
                 .expect("writing to memory cannot fail")
                 .into(),
+            routing,
         })
     }
 
     pub(crate) fn into_candidate(self) -> Candidate {
-        Candidate { merit: self.merit, value: seal(&self) }
+        Candidate { merit: self.merit, value: seal_extended(&self, &self.routing), routing: self.routing }
     }
 
     /// Checks that `value` is whole, and is the minute that starts at `start`.
     pub(crate) fn decode(start: Epoch, value: &[u8]) -> Result<Self, Error> {
-        let minute: Self = unseal(value)?;
-        if minute.start == start { Ok(minute) } else { Err(Error::Damaged) }
+        let (minute, routing): (Self, _) = unseal_extended(value)?;
+        if minute.start == start { Ok(Self { routing, ..minute }) } else { Err(Error::Damaged) }
     }
 
     fn encoded_summary(&self) -> Result<Bytes, Error> {
@@ -128,7 +134,7 @@ impl Minute {
 
     pub(crate) fn into_part(self, saved: bool, superseded: bool) -> Result<Part, Error> {
         let summary = self.encoded_summary()?;
-        let Self { status, missing, revised, shards, .. } = self;
-        Ok(Part { status, missing, revised, saved, superseded, shards, summary })
+        let Self { status, missing, revised, shards, routing, .. } = self;
+        Ok(Part { status, missing, revised, saved, superseded, shards, routing, summary })
     }
 }

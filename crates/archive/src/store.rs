@@ -10,9 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch};
+use floodwall_model::{Count, Epoch, ShardId};
 use floodwall_wire::minutes::{Inventory, Merit, Vote};
-use floodwall_wire::query::{Peak, Point, Subject};
+use floodwall_wire::query::{Peak, Point, Status, Subject};
 use ipnet::IpNet;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::minute::{Minute, raise_peak, span};
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 
 pub(crate) const NAME: &str = "minutes";
 pub(crate) const FORMAT: u32 = 1;
@@ -36,9 +36,13 @@ const HOUR: Epoch = 3600;
 /// With 5,000 customers on one shard, a bucket is about a page.
 const BUCKETS: u64 = 64;
 
+/// Its record's addition is the minute's routing.
 #[derive(Serialize, Deserialize)]
 struct Head {
-    carrier: Point,
+    start: Epoch,
+    status: Status,
+    shards: ShardId,
+    by_protocol: [Count; 6],
     merit: Merit,
 }
 
@@ -112,21 +116,17 @@ impl Store {
     /// Stores the agreed bytes of a minute, and indexes them.
     pub(crate) fn save(&self, start: Epoch, value: &[u8]) -> Result<(), Error> {
         let minute = Minute::decode(start, value)?;
-        let mut carrier = Point {
-            epoch: start,
-            status: minute.status,
-            shards: minute.shards,
-            by_protocol: [Count::ZERO; 6],
-        };
+        let Minute { status, shards, merit, .. } = minute;
+        let mut head = Head { start, status, shards, by_protocol: [Count::ZERO; 6], merit };
         let mut buckets = vec![Bucket::new(); BUCKETS as usize];
         for (customer, prefix, counts) in minute.summary()?.rows() {
-            carrier.by_protocol = add(carrier.by_protocol, counts);
+            head.by_protocol = add(head.by_protocol, counts);
             buckets[usize::from(bucket_of(customer))].push((customer.to_owned(), prefix, counts));
         }
         self.write(|transaction| {
             transaction.open_table(MINUTES)?.insert(start, value)?;
             transaction.open_table(VOTES)?.remove(start)?;
-            transaction.open_table(HEADS)?.insert(start, &*seal(&Head { carrier, merit: minute.merit }))?;
+            transaction.open_table(HEADS)?.insert(start, &*seal_extended(&head, &minute.routing))?;
             raise_hour(transaction, hour_of(start), &minute.peaks)?;
             let mut rows = transaction.open_table(ROWS)?;
             for (number, bucket) in (0..).zip(&buckets).filter(|(_, bucket)| !bucket.is_empty()) {
@@ -193,7 +193,9 @@ impl Store {
         };
         let mut points = Vec::new();
         for entry in transaction.open_table(HEADS)?.range(starts)? {
-            let mut point = unseal::<Head>(entry?.1.value())?.carrier;
+            let (Head { start, status, shards, by_protocol, .. }, routing) =
+                unseal_extended(entry?.1.value())?;
+            let mut point = Point { epoch: start, status, shards, routing, by_protocol };
             if let Some((customer, prefix)) = wanted {
                 let bucket = rows.get((point.epoch, bucket_of(customer)))?;
                 let bucket: Bucket = bucket.map_or(Ok(Bucket::new()), |bytes| unseal(bytes.value()))?;

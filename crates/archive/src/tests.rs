@@ -8,6 +8,7 @@ use floodwall_model::{Epoch, Instant, NodeName, Time, Volume};
 use floodwall_sketch::Summary;
 use floodwall_wire::minutes::{Ballot, Exchange, Step};
 use floodwall_wire::query::{Part, Peak, Status, Subject};
+use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
@@ -27,6 +28,7 @@ fn minute(start: Epoch) -> Minute {
         saved: false,
         superseded: false,
         shards: 1,
+        routing: Routing::of_window(start, Versions { oldest: 1, newest: 2 }),
         summary: Summary::default().encode(),
     };
     let draft = Draft { start, open: false, seconds: vec![second], absent: None };
@@ -154,4 +156,15 @@ fn a_replica_vouches_for_a_minute_only_once_it_knows_that_it_started_before_its_
     assert!(vouches(&mut keeper, 2));
     keeper.date_start(Time::start_of(7200));
     assert!(!vouches(&mut keeper, 3));
+}
+
+#[test]
+fn a_saved_minute_and_its_point_say_how_it_was_routed() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
+    let mut keeper = keeper(folder.path(), "a", time);
+    give(&mut keeper, 60, value(60));
+    let store = keeper.view(time).store.unwrap();
+    assert_ne!(minute(60).routing, Routing::default());
+    assert_eq!(store.read(60).unwrap().1.routing, minute(60).routing);
+    assert_eq!(store.series(&Subject::Carrier, 0..120).unwrap()[0].routing, minute(60).routing);
 }

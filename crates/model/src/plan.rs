@@ -105,6 +105,20 @@ impl Plan {
             .unwrap_or(0)
     }
 
+    /// Whether every address that `earlier` counts stays on its shard under this plan.
+    pub fn keeps_routes_of(&self, earlier: &Self) -> bool {
+        let stays = |prefix| match (earlier.customers.covering(prefix), self.customers.covering(prefix)) {
+            (None, _) => true,
+            (Some(_), None) => false,
+            (Some(was), Some(is)) => {
+                let (was, is) = (earlier.customers.row(was), self.customers.row(is));
+                was.prefix == is.prefix || earlier.shard_of(was) == self.shard_of(is)
+            }
+        };
+        let mut rows = earlier.customers.rows().iter().chain(self.customers.rows());
+        self.shards == earlier.shards && rows.all(|row| stays(row.prefix))
+    }
+
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.role == role)
     }

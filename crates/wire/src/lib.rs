@@ -9,6 +9,7 @@ pub mod link;
 pub mod minutes;
 pub mod query;
 pub mod replica;
+pub mod routing;
 pub mod rules;
 
 use floodwall_model::Role;

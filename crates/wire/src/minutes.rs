@@ -5,6 +5,8 @@ use floodwall_model::Epoch;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::routing::Routing;
+
 /// Drawn at random each time a replica starts.
 pub type Life = u64;
 
@@ -37,6 +39,7 @@ pub struct Vote {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub merit: Merit,
+    pub routing: Routing,
     pub value: Bytes,
 }
 

@@ -5,6 +5,8 @@ use floodwall_model::{Count, Epoch, Missing, ShardId, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::routing::Routing;
+
 /// The most minutes that one `Series` or `Peaks` request may span.
 pub const MAX_MINUTES: i64 = 1440;
 
@@ -84,13 +86,14 @@ pub struct Standing {
     pub missing: Vec<Missing>,
     pub revised: bool,
     pub shards: ShardId,
+    pub routing: Routing,
     pub total: Count,
 }
 
 impl Standing {
     pub fn into_part(self, summary: Bytes) -> Part {
-        let Self { status, missing, revised, shards, .. } = self;
-        Part { status, missing, revised, saved: false, superseded: false, shards, summary }
+        let Self { status, missing, revised, shards, routing, .. } = self;
+        Part { status, missing, revised, saved: false, superseded: false, shards, routing, summary }
     }
 }
 
@@ -107,6 +110,7 @@ pub struct Part {
     pub superseded: bool,
     /// How many shards the cluster had then. Those added since have no part in it.
     pub shards: ShardId,
+    pub routing: Routing,
     /// An encoded `floodwall_sketch::Summary`.
     pub summary: Bytes,
 }
@@ -118,6 +122,7 @@ pub struct Point {
     pub status: Status,
     /// How many shards the cluster had then. The minute is whole only with a point from each.
     pub shards: ShardId,
+    pub routing: Routing,
     /// In the order of `Protocol::ALL`.
     pub by_protocol: [Count; 6],
 }

@@ -75,6 +75,8 @@ pub struct Contribution {
     pub doubted: BTreeSet<IpAddr>,
     /// The lowest and the highest version of the plans under which its blocks were counted.
     pub plans: Option<(u64, u64)>,
+    /// Some of its blocks are not counted, since their plan sent addresses to other shards than the window's does.
+    pub strayed: bool,
     /// The newest close, and the sequence number of the delta that carried it.
     pub close: Option<(u64, Close)>,
 }

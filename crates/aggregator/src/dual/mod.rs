@@ -83,6 +83,8 @@ fn widen(sent: Stretch, ms: i64) -> Range<i64> {
     sent.from.plus_ms(-ms).0.min(i64::MAX - 1)..sent.to.max(sent.from).plus_ms(ms + 1).0
 }
 
+type Strays = BTreeMap<CollectorId, (Epoch, bool)>;
+
 #[derive(Default)]
 struct Receivers(BTreeMap<CollectorId, Receiver>);
 
@@ -106,9 +108,11 @@ impl Receivers {
     }
 
     /// Whether `one`'s copy should count rather than `other`'s.
-    fn prefers(&self, one: CollectorId, other: CollectorId) -> bool {
+    fn prefers(&self, one: CollectorId, other: CollectorId, strays: &Strays) -> bool {
+        let strays = |id| strays.get(&id).is_some_and(|(_, strays)| *strays);
         let (ones, others) = (self.votes(one, other), self.votes(other, one));
-        ones.is_fuller(others) || (!others.is_fuller(ones) && self.0[&one].rank < self.0[&other].rank)
+        let demerit = |id, other_is_fuller| (strays(id), other_is_fuller, &self.0[&id].rank);
+        demerit(one, others.is_fuller(ones)) < demerit(other, ones.is_fuller(others))
     }
 
     /// The other receivers that may have the same records.
@@ -139,7 +143,14 @@ impl Receivers {
         }
     }
 
-    fn decide(&self, id: CollectorId, sent: Stretch, waited: Duration, now: Instant) -> Decision {
+    fn decide(
+        &self,
+        id: CollectorId,
+        sent: Stretch,
+        waited: Duration,
+        strays: &Strays,
+        now: Instant,
+    ) -> Decision {
         let mut decision = Decision::Count;
         for (other, rival, likeness) in self.rivals(id) {
             if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
@@ -151,7 +162,8 @@ impl Receivers {
                     _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
                     _ => decision = Decision::Wait,
                 }
-            } else if waited < DEFERENCE && self.prefers(other, id) && now - rival.heard_at < PRESENCE {
+            } else if waited < DEFERENCE && self.prefers(other, id, strays) && now - rival.heard_at < PRESENCE
+            {
                 decision = Decision::Wait;
             }
         }
@@ -173,6 +185,8 @@ enum Decision {
 pub(crate) struct Arbiter {
     sources: BTreeMap<Source, Receivers>,
     read_at: BTreeMap<CollectorId, Time>,
+    /// Each collector's newest window, and whether its blocks for that are strays.
+    strays: Strays,
     /// The exporters whose last parcel from a collector was left out, with its source.
     left_out: BTreeMap<(CollectorId, IpAddr), Source>,
     waiting: VecDeque<(Instant, Delivery)>,
@@ -185,6 +199,7 @@ impl Arbiter {
     pub(crate) fn handle_progress(&mut self, id: CollectorId, read_at: Time) {
         self.read_at.insert(id, read_at);
     }
+
     /// Whether a delta's own blocks may count. They are sums, so one source that may have been counted
     /// from another collector rules out them all. That takes a second destination being added while the
     /// first collector is cut off.
@@ -208,22 +223,19 @@ impl Arbiter {
         clear
     }
 
-    fn hear_parcel(&mut self, name: &NodeName, delivery: &Delivery, now: Instant) {
+    /// Says whether a collector's blocks for a window are strays. Any other copy is preferred to one of those.
+    pub(crate) fn handle_routing(&mut self, id: CollectorId, epoch: Epoch, strays: bool) {
+        let newest = self.strays.entry(id).or_insert((epoch, strays));
+        if epoch >= newest.0 {
+            *newest = (epoch, strays);
+        }
+    }
+
+    pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
         let parcel = &delivery.parcel;
         let receiver = self.sources.entry(parcel.source).or_default().hear(delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
-    }
-
-    /// Leaves out a parcel whose records another shard may count from another collector. Its fingerprints
-    /// are kept, or the two collectors would seem to have different records.
-    pub(crate) fn handle_misrouted(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
-        self.hear_parcel(name, &delivery, now);
-        self.rule(delivery, Decision::Doubtful);
-    }
-
-    pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
-        self.hear_parcel(name, &delivery, now);
         self.consider(now, delivery, now);
         if self.waiting.len() > MAX_WAITING
             && let Some((_, oldest)) = self.waiting.pop_front()
@@ -247,7 +259,7 @@ impl Arbiter {
 
     fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
         let receivers = &self.sources[&delivery.parcel.source];
-        match receivers.decide(delivery.stream.0, delivery.parcel.sent, now - arrived, now) {
+        match receivers.decide(delivery.stream.0, delivery.parcel.sent, now - arrived, &self.strays, now) {
             Decision::Wait => self.waiting.push_back((arrived, delivery)),
             decision => self.rule(delivery, decision),
         }

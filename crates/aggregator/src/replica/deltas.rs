@@ -1,6 +1,6 @@
 //! The path of a delta: through the backlog and the arbiter into the windows, and on to detection.
 
-use floodwall_model::{NodeName, Time};
+use floodwall_model::NodeName;
 use floodwall_sketch::Block;
 use floodwall_wire::delta::Delta;
 use floodwall_wire::dual::Exports;
@@ -9,8 +9,8 @@ use floodwall_wire::evidence::Evidence;
 use super::{Output, Replica};
 use crate::backlog::is_stale;
 use crate::dual::{Delivery, Ruling};
-use crate::streams::{CollectorId, SILENCE};
-use crate::windows::{Merged, may_be_misrouted};
+use crate::streams::SILENCE;
+use crate::windows::{Merged, Origin};
 use crate::{Now, minute_of};
 
 impl Replica {
@@ -54,22 +54,18 @@ impl Replica {
             delta.blocks.clear();
         }
         for block in &delta.blocks {
-            let merged = self.windows.merge(collector, &delta, block, now);
-            self.note_merged(merged, collector, delta.read_at, block, now);
+            self.merge_block(Origin::of(collector, &delta), block, now);
+        }
+        let blocks = parcels.iter().flat_map(|parcel| &parcel.blocks).map(|block| (block.epoch, block.plan));
+        if let Some((epoch, plan)) =
+            blocks.chain(delta.closes.iter().map(|close| (close.epoch, close.plan))).max()
+        {
+            self.arbiter.handle_routing(collector, epoch, self.windows.is_stray(epoch, plan));
         }
         for parcel in parcels {
             let delivery =
                 Delivery { stream: (collector, delta.incarnation), read_at: delta.read_at, parcel };
-            if delivery
-                .parcel
-                .blocks
-                .iter()
-                .any(|block| may_be_misrouted(&self.plans, block.epoch, block.plan))
-            {
-                self.arbiter.handle_misrouted(from, delivery, now.instant);
-            } else {
-                self.arbiter.handle_parcel(from, delivery, now.instant);
-            }
+            self.arbiter.handle_parcel(from, delivery, now.instant);
         }
         if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
             self.arbiter.handle_progress(collector, delta.read_at);
@@ -87,15 +83,8 @@ impl Replica {
         }
     }
 
-    fn note_merged(
-        &mut self,
-        merged: Merged,
-        collector: CollectorId,
-        read_at: Time,
-        block: &Block,
-        now: Now,
-    ) {
-        match merged {
+    fn merge_block(&mut self, origin: Origin, block: &Block, now: Now) {
+        match self.windows.merge(origin, block, now) {
             Merged::Counted { entries, revises } => {
                 self.metrics.entries.inc_by(entries as u64);
                 self.metrics.windows_revised.inc_by(revises.into());
@@ -104,8 +93,8 @@ impl Replica {
             }
             Merged::TooOld => {
                 self.metrics.blocks_too_old.inc();
-                let resent = now.instant - now.instant_of(read_at) > SILENCE;
-                self.late.insert((minute_of(block.epoch), collector, resent));
+                let resent = now.instant - now.instant_of(origin.read_at) > SILENCE;
+                self.late.insert((minute_of(block.epoch), origin.stream.0, resent));
             }
             Merged::Refused => {
                 self.metrics.blocks_refused.inc();
@@ -118,8 +107,7 @@ impl Replica {
             match ruling {
                 Ruling::Count(Delivery { stream, read_at, parcel }) => {
                     for block in &parcel.blocks {
-                        let merged = self.windows.merge_parcel(stream, read_at, block, now);
-                        self.note_merged(merged, stream.0, read_at, block, now);
+                        self.merge_block(Origin { stream, sequence: None, read_at }, block, now);
                     }
                 }
                 Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {

@@ -8,7 +8,6 @@ use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 
 use super::{Output, Replica};
 use crate::Now;
-use crate::windows::may_hold_misrouted;
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
@@ -50,10 +49,6 @@ impl Replica {
     }
 
     fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, now: Now) {
-        let contributions = copy.streams.iter().map(|stream| &stream.contribution);
-        if may_hold_misrouted(&self.plans, epoch, contributions) && !self.arbiter.shared().is_empty() {
-            return;
-        }
         let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
         if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
             self.metrics.windows_copied.inc();

@@ -121,11 +121,7 @@ impl Replica {
     }
 
     pub fn handle_plans(&mut self, plans: Plans) {
-        self.windows.set_plans(&plans);
-        // A replica that was cut off with a collector has counted its parcels under the same old plan.
-        if !self.arbiter.shared().is_empty() {
-            self.windows.empty_misrouted(&plans, self.ticked.instant);
-        }
+        self.windows.set_plans(&plans, self.ticked.instant);
         self.plans = plans;
         self.index_members();
     }

@@ -59,6 +59,7 @@ impl Replica {
             missing: missing.into_iter().collect(),
             revised: window.revised,
             shards: self.plans.at(epoch).shards,
+            routing: self.windows.routing(epoch),
             total: self.windows.total(epoch),
         }
     }

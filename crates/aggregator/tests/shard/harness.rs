@@ -71,8 +71,7 @@ pub(crate) struct Collector {
     /// How many seconds after its end a window is closed.
     pub(crate) wait: Epoch,
     pub(crate) gaps: Vec<Gap>,
-    /// The version of the plan that its closes name.
-    pub(crate) plan: u64,
+    plans: Plans,
     /// Whether its blocks go in parcels, as those of a router that exports to two collectors do.
     pub(crate) in_parcels: bool,
 }
@@ -92,7 +91,7 @@ impl Collector {
             flood: 0,
             wait: 1,
             gaps: Vec::new(),
-            plan: 1,
+            plans: plans.clone(),
             in_parcels: false,
         }
     }
@@ -140,7 +139,7 @@ impl Collector {
         self.closed_through = closing.iter().copied().fold(self.closed_through, Epoch::max);
         let close = |epoch: &Epoch| Close {
             epoch: *epoch,
-            plan: self.plan,
+            plan: self.plans.at(*epoch).version,
             total: self.totals.get(epoch).copied().unwrap_or_default(),
             gaps: self.gaps.clone(),
         };
@@ -278,6 +277,12 @@ impl Shard {
         self.plans.push(Arc::new(plan));
         self.controller.publish_plans(self.plans.clone());
         self.plans.newest().from
+    }
+
+    /// Gives a collector the plans that have been published.
+    pub(crate) fn tell_plans(&mut self, collector: usize) {
+        self.collectors[collector].sketcher.set_plans(self.plans.clone());
+        self.collectors[collector].plans = self.plans.clone();
     }
 
     pub(crate) fn block_victim(&mut self) {

@@ -4,4 +4,5 @@ mod evidence;
 mod harness;
 mod minutes;
 mod overload;
+mod routing;
 mod windows;

@@ -219,7 +219,6 @@ async fn a_retired_collector_is_missed_only_in_the_windows_before_its_retirement
     let from = shard.change_plan(|plan| plan.members.retain(|member| &*member.name != "y"));
     shard.run(4.0).await;
     shard.restart_collector(0);
-    shard.collectors[0].plan = 2;
     shard.run(7.0).await;
     assert!(missing(&shard.part("a", Window(from - 1)).await).contains(&(MissingKind::Collector, "y")));
     let after = shard.part("a", Window(from + 3)).await;
@@ -261,33 +260,6 @@ async fn the_spool_of_a_restarted_collector_does_not_hold_a_window_open_past_fou
         assert!(shard.clock.now() <= Time::start_of(epoch + 5));
         assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn parcels_on_an_old_plan_are_left_out_only_if_it_had_other_shards() {
-    for (shards, counted) in [(1, BACKGROUND), (2, BACKGROUND / 2)] {
-        let mut shard = Shard::start().await;
-        shard.collectors[1].in_parcels = true;
-        let from = shard.change_plan(|plan| plan.shards = shards);
-        shard.run(9.0).await;
-        assert_complete(&mut shard, "a", from - 2..from).await;
-        let part = shard.part("a", Window(from)).await;
-        assert_eq!((part.status, packets(&part)), (Status::Partial, counted), "{shards} shards");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn shared_parcels_counted_before_hearing_of_a_new_shard_are_taken_back() {
-    let mut shard = Shard::start().await;
-    shard.collectors.iter_mut().for_each(|collector| collector.in_parcels = true);
-    shard.run(5.0).await;
-    let from = shard.epoch() - 2;
-    assert_ne!(packets(&shard.part("a", Window(from)).await), 0);
-    shard.collectors.iter_mut().for_each(|collector| collector.running = false);
-    shard.change_plan(|plan| (plan.shards, plan.from) = (2, from));
-    shard.run(6.0).await;
-    let part = shard.part("a", Window(from)).await;
-    assert_eq!((part.status, packets(&part)), (Status::Partial, 0));
 }
 
 /// Pauses every replica for seven seconds, and returns what `a` says of the pause's second window once it can.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Protocol, ShardId};
 pub use floodwall_wire::query::Peak;
-use floodwall_wire::query::{self, Reply, Request, Subject};
+use floodwall_wire::query::{self, Reply, Request, Status, Subject};
 use futures_util::future::try_join_all;
 
 use super::view::{as_json, combined};
@@ -68,13 +68,17 @@ impl<A: Aggregators> Traffic<A> {
 }
 
 fn sum(epoch: Epoch, parts: &[query::Point], only: Option<Protocol>) -> Point {
+    let is_current =
+        |part: &&query::Point| !part.routing.is_outdated_among(parts.iter().map(|part| &part.routing));
+    let counted: Vec<_> = parts.iter().filter(is_current).collect();
+    let left_out = (counted.len() < parts.len()).then_some(Status::Partial);
     let count =
-        |protocol: Protocol| parts.iter().map(|part| part.by_protocol[protocol as usize]).sum::<Count>();
+        |protocol: Protocol| counted.iter().map(|part| part.by_protocol[protocol as usize]).sum::<Count>();
     let wanted = Protocol::ALL.into_iter().filter(|protocol| only.is_none_or(|only| only == *protocol));
     let rows = wanted.clone().map(|protocol| (protocol.to_string(), count(protocol)));
     Point {
         epoch,
-        status: Some(combined(parts.iter().map(|part| part.status))),
+        status: Some(combined(counted.iter().map(|part| part.status).chain(left_out))),
         missing: Vec::new(),
         count: Some(wanted.map(count).sum()),
         rows: Some(as_json(rows.filter(|(_, count)| *count != Count::ZERO))),

@@ -8,6 +8,7 @@ use floodwall_config::{LimitTable, Source, parse_customers};
 use floodwall_model::{Class, Count, Member, Missing, MissingKind, Plan, Plans, Policy, Role};
 use floodwall_sketch::{By, Cell, Kind, Line, Scope, Summary, Tally};
 use floodwall_wire::query::{self, Part, Reply, Request, Standing, Status, Subject};
+use floodwall_wire::routing::{Routing, Versions};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -75,13 +76,16 @@ impl Aggregators for Script {
             }
             (
                 Request::Standing(_),
-                Some(Reply::Part(Part { status, missing, revised, shards, summary, .. })),
+                Some(Reply::Part(Part { status, missing, revised, shards, routing, summary, .. })),
             ) => {
                 let total = Summary::decode(&summary).unwrap().total();
-                Reply::Standing(Standing { status, missing, revised, shards, total })
+                Reply::Standing(Standing { status, missing, revised, shards, routing, total })
             }
-            (Request::Series { from: epoch, .. }, Some(Reply::Part(Part { saved, status, shards, .. }))) => {
-                let point = query::Point { epoch, status, shards, by_protocol: Default::default() };
+            (
+                Request::Series { from: epoch, .. },
+                Some(Reply::Part(Part { saved, status, shards, routing, .. })),
+            ) => {
+                let point = query::Point { epoch, status, shards, routing, by_protocol: Default::default() };
                 Reply::Series(saved.then_some(point).into_iter().collect())
             }
             (_, Some(reply)) => reply,
@@ -107,6 +111,7 @@ fn part(shard: u8, status: Status, packets: u64) -> Part {
         saved: false,
         superseded: false,
         shards: 2,
+        routing: Routing::default(),
         summary: Summary::new(1, Count::ZERO, vec![cell]).encode(),
     }
 }
@@ -270,7 +275,13 @@ async fn latest_is_that_of_the_shard_furthest_behind() {
 async fn a_series_has_a_gap_for_a_minute_that_a_shard_lacks() {
     let (script, traffic) = healthy();
     let by_protocol = [Count { records: 1, packets: 1, bytes: 1 }; 6];
-    let point = |epoch| query::Point { epoch, status: Status::Complete, shards: 2, by_protocol };
+    let point = |epoch| query::Point {
+        epoch,
+        status: Status::Complete,
+        shards: 2,
+        routing: Routing::default(),
+        by_protocol,
+    };
     script.set("0a 0b 0c", Reply::Series(vec![point(60), point(120)]));
     script.set("1a 1b 1c", Reply::Series(vec![point(120)]));
     let series = traffic.minutes(Subject::Carrier, None, 1..181).await.unwrap();
@@ -358,4 +369,38 @@ async fn polling_an_unsaved_minute_has_one_replica_add_it_up_once() {
         assert!(!traffic.view(MINUTE).await.unwrap().cannot_be_outdone(traffic.now()));
     }
     assert_eq!(*script.summarised.lock().unwrap(), ["0a", "1a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_missed_a_plan_is_left_out_of_the_sum_only_if_that_plan_moved_rows() {
+    let routed = |oldest, newest| Routing::of_window(6000, Versions { oldest, newest });
+    for (oldest, packets, missing) in [(1, 30, "collector-0"), (2, 20, "0")] {
+        let (script, traffic) = healthy();
+        script.set("0a 0b 0c", Reply::Part(Part { routing: routed(1, 1), ..part(0, Status::Partial, 10) }));
+        script.set(
+            "1a 1b 1c",
+            Reply::Part(Part { routing: routed(oldest, 2), ..part(1, Status::Complete, 20) }),
+        );
+        for period in [WINDOW, MINUTE] {
+            let report = report(&traffic, period).await.unwrap();
+            assert_eq!(
+                (&report["total"]["packets"], &report["missing"][0]["name"]),
+                (&json!(packets), &json!(missing))
+            );
+        }
+        let point = |routing, packets| {
+            let by_protocol = [Count { packets, ..Count::ZERO }; 6];
+            Reply::Series(vec![query::Point {
+                epoch: 6000,
+                status: Status::Partial,
+                shards: 2,
+                routing,
+                by_protocol,
+            }])
+        };
+        script.set("0a 0b 0c", point(routed(1, 1), 10));
+        script.set("1a 1b 1c", point(routed(oldest, 2), 20));
+        let series = traffic.minutes(Subject::Carrier, None, 6000..6060).await.unwrap();
+        assert_eq!(series.points[0].count.unwrap().packets, 6 * packets);
+    }
 }

@@ -162,8 +162,7 @@ impl View {
         parts: Vec<Option<Part>>,
         previous: Option<&Self>,
     ) -> Result<Self, Error> {
-        let encoded =
-            |parts: &[Option<Part>]| parts.iter().map(|part| Some(part.as_ref()?.summary.clone())).collect();
+        let encoded = |parts| counted(parts).map(|part| Some(part?.summary.clone())).collect();
         let (summaries, now): (Vec<_>, _) = (encoded(&parts), Instant::now());
         let counts = match previous.filter(|previous| encoded(&previous.parts) == summaries) {
             Some(previous) => previous.counts.clone(),
@@ -189,9 +188,7 @@ impl View {
     }
 
     pub fn status(&self, now: Time) -> Status {
-        match combined(
-            self.parts.iter().map(|part| part.as_ref().map_or(Status::Partial, |part| part.status)),
-        ) {
+        match combined(counted(&self.parts).map(|part| part.map_or(Status::Partial, |part| part.status))) {
             Status::Complete if self.period.is_younger_than(COMPLETE_FROM_MS, now) => Status::Open,
             status => status,
         }
@@ -207,12 +204,13 @@ impl View {
     }
 
     pub fn missing(&self) -> Vec<Missing> {
-        let of_shard = |(shard, part): (usize, &Option<Part>)| match part {
-            Some(part) => part.missing.clone(),
-            None => {
-                let reason = "none of its replicas has any of it".into();
-                vec![Missing { kind: MissingKind::Shard, name: shard.to_string(), reason }]
-            }
+        let of_shard = |(shard, part): (usize, &Option<Part>)| {
+            let reason = match part {
+                Some(part) if is_outdated(part, &self.parts) => "counted under another configuration",
+                Some(part) => return part.missing.clone(),
+                None => "none of its replicas has any of it",
+            };
+            vec![Missing { kind: MissingKind::Shard, name: shard.to_string(), reason: reason.into() }]
         };
         self.parts.iter().enumerate().flat_map(of_shard).collect::<BTreeSet<_>>().into_iter().collect()
     }
@@ -290,6 +288,16 @@ impl View {
         })
         .await
     }
+}
+
+/// Whether a shard had missed a plan that moved rows, so that another may have counted the same records.
+fn is_outdated(part: &Part, all: &[Option<Part>]) -> bool {
+    part.routing.is_outdated_among(all.iter().flatten().map(|part| &part.routing))
+}
+
+/// By shard, the parts that can be added up.
+fn counted(parts: &[Option<Part>]) -> impl Iterator<Item = Option<&Part>> {
+    parts.iter().map(|part| part.as_ref().filter(|part| !is_outdated(part, parts)))
 }
 
 /// The status of a whole whose parts have these.

@@ -1,6 +1,7 @@
 //! Three replicas on a network that loses, repeats and reorders, with restarts and one unreliable disk.
 
 use floodwall_wire::minutes::Merit;
+use floodwall_wire::routing::{Routing, Versions};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +25,11 @@ struct Shard {
 }
 
 fn candidate(packets: u64) -> Candidate {
-    Candidate { merit: Merit { packets, ..Merit::default() }, value: packets.to_string().into() }
+    Candidate {
+        merit: Merit { packets, ..Merit::default() },
+        routing: Routing::default(),
+        value: packets.to_string().into(),
+    }
 }
 
 impl Shard {
@@ -110,6 +115,17 @@ fn the_most_complete_candidate_wins_whoever_proposes() {
     let mut shard = Shard::new([5, 7, 9]);
     shard.run(&[0, 1, 2], 5);
     assert_eq!(shard.chosen(), [b"9"]);
+}
+
+#[test]
+fn a_candidate_from_before_rows_moved_loses_however_much_it_has() {
+    let mut shard = Shard::new([0, 0, 0]);
+    for (node, (packets, version)) in shard.nodes.iter_mut().zip([(5, 2), (7, 2), (9, 1)]) {
+        let routing = Routing::of_window(0, Versions { oldest: version, newest: version });
+        node.agreement.offer(Candidate { routing, ..candidate(packets) });
+    }
+    shard.run(&[0, 1, 2], 5);
+    assert_eq!(shard.chosen(), [b"7"]);
 }
 
 #[test]

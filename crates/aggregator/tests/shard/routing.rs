@@ -1,0 +1,102 @@
+//! Rows move between shards while a collector, or the replicas, still have the old plan.
+
+use floodwall_model::{Plan, Row};
+use floodwall_wire::query::Request::Window;
+use floodwall_wire::query::Status;
+
+use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, victim};
+
+fn add_shard(plan: &mut Plan) {
+    plan.shards += 1;
+}
+
+fn add_row(plan: &mut Plan, prefix: &str) {
+    let mut rows = plan.customers.rows().to_vec();
+    rows.push(Row { prefix: prefix.parse().unwrap(), ..rows[0].clone() });
+    plan.customers = rows.into();
+}
+
+/// Gives the bystander's subnet a row of its own, on the other shard.
+fn move_bystander(plan: &mut Plan) {
+    let shard_of_bystander = |plan: &Plan| {
+        plan.shard_of(plan.customers.row(plan.customers.owner([198, 18, 9, 9].into()).unwrap()))
+    };
+    let before = shard_of_bystander(plan);
+    let edits = (17..=32).map(|length| {
+        let mut edited = plan.clone();
+        add_row(
+            &mut edited,
+            &format!("{}", ipnet::IpNet::new([198, 18, 9, 9].into(), length).unwrap().trunc()),
+        );
+        edited
+    });
+    *plan = edits.into_iter().find(|edited| shard_of_bystander(edited) != before).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_if_rows_have_moved_since() {
+    let add_customer: fn(&mut Plan) = |plan| add_row(plan, "203.0.113.0/24");
+    for in_parcels in [false, true] {
+        for (change, counted) in [(add_customer, BACKGROUND), (add_shard, BACKGROUND / 2)] {
+            let mut shard = Shard::start().await;
+            shard.collectors[1].in_parcels = in_parcels;
+            let from = shard.change_plan(change);
+            shard.tell_plans(0);
+            shard.run(9.0).await;
+            assert_eq!(shard.part("a", Window(from - 1)).await.status, Status::Complete);
+            let part = shard.part("a", Window(from)).await;
+            assert_eq!((part.status, packets(&part)), (Status::Partial, counted));
+            assert!(part.missing.iter().all(|missing| missing.name == "y"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_of_prefixes_that_moves_an_address_leaves_out_what_was_counted_under_the_old_ones() {
+    let mut shard = Shard::start().await;
+    shard.change_plan(add_shard);
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(5.0).await;
+    shard.collectors[1].in_parcels = true;
+    shard.collectors[0].running = false;
+    let from = shard.change_plan(move_bystander);
+    shard.run(9.0).await;
+    assert_eq!(packets(&shard.part("a", Window(from - 1)).await), BACKGROUND / 2);
+    assert_eq!(packets(&shard.part("a", Window(from)).await), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_made_before_the_replica_heard_of_a_new_shard_are_taken_back_though_it_knew_of_no_copy() {
+    let mut shard = Shard::start().await;
+    shard.collectors[1].running = false;
+    shard.run(5.0).await;
+    let from = shard.epoch() - 2;
+    assert_ne!(packets(&shard.part("a", Window(from)).await), 0);
+    shard.change_plan(|plan| (plan.shards, plan.from) = (2, from));
+    shard.run(6.0).await;
+    let part = shard.part("a", Window(from)).await;
+    assert_eq!((part.status, packets(&part)), (Status::Partial, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_through_a_collector_on_an_old_plan_is_still_detected() {
+    for in_parcels in [false, true] {
+        let mut shard = Shard::start().await;
+        shard.collectors[1].in_parcels = in_parcels;
+        shard.change_plan(add_shard);
+        shard.run(5.0).await;
+        shard.collectors[1].flood = 2 * HOST_PPS / 20;
+        shard.run(1.0).await;
+        assert!(shard.crossings.iter().any(|(_, crossing)| crossing.target == victim()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_copies_the_one_under_the_new_plan_counts() {
+    let mut shard = Shard::start().await;
+    shard.collectors.iter_mut().for_each(|collector| collector.in_parcels = true);
+    let from = shard.change_plan(add_shard);
+    shard.tell_plans(1);
+    shard.run(12.0).await;
+    assert_eq!(packets(&shard.part("a", Window(from + 2)).await), BACKGROUND / 2);
+}
