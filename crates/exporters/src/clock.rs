@@ -10,8 +10,8 @@
 //! - A *fall* is believed at once, since nothing arrives before it is sent.
 //! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
 //!   Delay cannot do that.
-//!   Whole seconds hide a step back of under a second, but flow times do not. If those have always run
-//!   forwards and now run back, or their [`Front`] stands still, the next tick decides.
+//!   Whole seconds hide a step back of under a second, but then the flows' [`Front`] falls behind
+//!   while they keep coming.
 //! - Any other rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the
 //!   doubt. A step shows as a rise that holds level, with no pause in arrivals to explain it.
 //!
@@ -20,9 +20,10 @@
 
 use std::collections::VecDeque;
 
-use crate::front::Front;
+use crate::front::{Front, Stamps};
 use crate::sequence::Order;
 use crate::span::{Ms, SECOND, Span};
+use crate::step::Lags;
 
 /// A smaller change of offset is drift or jitter.
 const STEP: Ms = 80;
@@ -30,8 +31,6 @@ const STEP: Ms = 80;
 pub(crate) const EXACT: Ms = 50;
 /// On coarse evidence the offset rises by a millisecond in this many, which is five times a poor crystal's drift.
 const DRIFT_RATIO: Ms = 1_000;
-/// A step of this much or more shows in a whole-second header at once, or soon enough.
-pub(crate) const NEARLY_A_SECOND: Ms = SECOND - STEP * 3 / 2;
 /// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
 const CREEP: Ms = 30;
 const CALM: Ms = 200;
@@ -45,8 +44,6 @@ const LONGEST_ROUND: Ms = 15_000;
 const LONGEST_DOUBT: Ms = 20_000;
 /// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5_000;
-/// An exporter is orderly once its flow times have run forwards for this long.
-const ORDERLY: Ms = 4_000;
 /// Records stamped before a step can be exported this long after it.
 const STEP_MEMORY: Ms = 180_000;
 /// Time already given to records is taken back at a twelfth of real time, so traffic at 0.9 times a limit
@@ -56,8 +53,8 @@ const SLEW_RATIO: Ms = 12;
 /// What one datagram says of a clock.
 pub(crate) struct Reading {
     pub(crate) header: i64,
-    /// The latest flow end in the datagram. It shows how far into a whole second the header was written.
-    pub(crate) latest_flow_end: Option<i64>,
+    /// Only for a whole-second header. Its latest flow end shows how far into the second it was written.
+    pub(crate) stamps: Option<Stamps>,
     pub(crate) arrived: Ms,
     pub(crate) order: Order,
 }
@@ -85,14 +82,21 @@ struct Settling {
     fell_to: Ms,
     ticked: bool,
     last_tick: Option<Ms>,
-    /// Flow times ran backwards, and the next tick will show whether the clock did.
-    suspect: bool,
 }
 
 impl Settling {
     fn new(now: Ms, offset: Ms) -> Self {
-        Self { since: now, fell_at: now, fell_to: offset, ticked: false, last_tick: None, suspect: false }
+        Self { since: now, fell_at: now, fell_to: offset, ticked: false, last_tick: None }
     }
+}
+
+/// A tick that came while the front was behind. A prompt datagram can still show that the clock is right.
+#[derive(Clone, Copy)]
+struct Trial {
+    at: Ms,
+    /// The least residual since, with its slack.
+    low: Ms,
+    slack: Ms,
 }
 
 struct Doubt {
@@ -105,7 +109,12 @@ struct Doubt {
 #[derive(Clone, Copy)]
 pub(crate) struct Era {
     pub(crate) offset: Ms,
-    pub(crate) ended: Ms,
+    /// It ended at some moment in here.
+    pub(crate) ended: Span,
+    /// How old its flows were when they left, if that was measured.
+    pub(crate) lags: Option<Lags>,
+    /// It ended in a restart, which no flow outlives.
+    pub(crate) restarted: bool,
 }
 
 pub(crate) struct Clock {
@@ -127,12 +136,11 @@ pub(crate) struct Clock {
     previous: Option<Era>,
     /// While it lasts, the offset in use is above the estimate: see [`SLEW_RATIO`].
     slewing: Span,
-    /// The latest flow end so far, and when flow ends last ran backwards.
-    latest_flow_end: i64,
-    disordered_at: Ms,
-    /// They have done so twice in short order, which no step explains.
-    is_disorderly: bool,
+    has_seen_flows: bool,
     front: Front,
+    /// Since when records have waited for the front to return, or for a tick.
+    unsure_since: Option<Ms>,
+    trial: Option<Trial>,
 }
 
 impl Clock {
@@ -154,10 +162,10 @@ impl Clock {
             doubt: None,
             previous: None,
             slewing: Span::at(arrived),
-            latest_flow_end: i64::MIN,
-            disordered_at: arrived,
-            is_disorderly: false,
-            front: Front::new(arrived),
+            has_seen_flows: false,
+            front: Front::new(),
+            unsure_since: None,
+            trial: None,
         }
     }
 
@@ -190,8 +198,9 @@ impl Clock {
         if self.runs { self.slack } else { 0 }
     }
 
+    /// Whether records placed now could land on others.
     pub(crate) fn is_settling(&self) -> bool {
-        self.settling.is_some()
+        self.settling.is_some() || self.unsure_since.is_some() || self.trial.is_some()
     }
 
     /// Since when its datagrams have been late for a reason not yet known.
@@ -200,7 +209,7 @@ impl Clock {
     }
 
     pub(crate) fn previous_era(&self, now: Ms) -> Option<Era> {
-        self.previous.filter(|era| now - era.ended < STEP_MEMORY)
+        self.previous.filter(|era| !era.restarted && now - era.ended.to < STEP_MEMORY)
     }
 
     /// Whether this in-order reading shows that the clock was set back.
@@ -223,7 +232,7 @@ impl Clock {
         match self.previous {
             // Sent before a step, and overtaken.
             Some(era)
-                if arrived - era.ended < LONGEST_REORDERING
+                if arrived - era.ended.to < LONGEST_REORDERING
                     && (-STEP..=self.grain() + LONGEST_REORDERING).contains(&(residual - era.offset))
                     && !(-STEP..=self.grain() + STEP).contains(&(residual - self.offset))
                     && (residual - era.offset).abs() < (residual - self.offset).abs() =>
@@ -244,20 +253,22 @@ impl Clock {
         }
         let (last_arrived, ticks) = (self.newest_arrived, header > self.newest);
         self.advance(header, arrived);
+        let stamps =
+            reading.stamps.filter(|stamps| !stepped_back && !self.may_be_old(stamps.latest_end, arrived));
+        let reading = &Reading { stamps, ..*reading };
         let (residual, slack) = self.residual(reading);
 
-        let mut step = None;
-        if stepped_back {
-            step = Some(Span::between(last_arrived - self.grain(), arrived));
-            self.begin_era(residual, slack, arrived);
+        let step = if stepped_back {
+            let when = Span::between(last_arrived - self.grain(), arrived);
+            self.begin_era(residual, slack, when, order == Order::Restart);
             self.settle_again(arrived);
+            Some(when)
         } else if residual < self.offset {
-            step = self.fall(residual, slack, reading, last_arrived);
-        } else if ticks && self.settling.as_ref().is_some_and(|settling| settling.suspect) {
-            step = self.try_suspect(residual, slack, arrived);
-        }
-        step = self.watch_flow_ends(reading, stepped_back).or(step);
-        self.watch_front(reading);
+            self.fall(residual, slack, arrived, last_arrived)
+        } else {
+            None
+        };
+        self.watch_front(reading, ticks, residual, slack);
         if residual - slack - self.offset <= STEP {
             self.doubt = None;
         }
@@ -266,16 +277,24 @@ impl Clock {
         if residual < self.round.low {
             (self.round.low, self.round.slack) = (residual, slack);
         }
-        self.handle_time(arrived);
-        step.or_else(|| self.end_round(arrived)).or_else(|| self.misplaced(arrived))
+        step.or(self.handle_time(arrived))
+            .or_else(|| self.end_round(arrived))
+            .or_else(|| self.misplaced(arrived))
     }
 
-    /// Ends the settling if its time has come.
-    pub(crate) fn handle_time(&mut self, now: Ms) {
+    /// Ends any wait whose time has come. Returns the same as [`Self::observe`].
+    pub(crate) fn handle_time(&mut self, now: Ms) -> Option<Span> {
+        let is_silent = now - self.newest_arrived >= LONGEST_TICK;
+        self.unsure_since.take_if(|since| is_silent || now - *since >= LONGEST_SETTLING);
+        self.end_settling(now);
+        self.end_trial(now)
+    }
+
+    fn end_settling(&mut self, now: Ms) {
         let Some(settling) = &self.settling else { return };
         let waited = now - settling.since;
         let pinned = self.runs && (settling.ticked || !self.whole_seconds);
-        let calm = now - settling.fell_at >= CALM && !settling.suspect;
+        let calm = now - settling.fell_at >= CALM;
         if waited >= LONGEST_SETTLING || (calm && (pinned || (!self.runs && waited >= LONGEST_TICK))) {
             self.settling = None;
         }
@@ -298,7 +317,7 @@ impl Clock {
                 // A tick in a backlog, which comes at once or too soon after the last, pins nothing.
                 let too_soon = settling.last_tick.is_some_and(|last| arrived - last < SECOND - CALM);
                 // Nor does one that fell somewhere in the silence before a lagging router's first records.
-                let unseen = arrived - self.newest_arrived > STEP && self.latest_flow_end == i64::MIN;
+                let unseen = arrived - self.newest_arrived > STEP && !self.has_seen_flows;
                 settling.ticked = arrived - settling.since >= CALM && !too_soon && !unseen;
                 settling.last_tick = Some(arrived);
             }
@@ -306,6 +325,14 @@ impl Clock {
         (self.newest, self.newest_arrived) = (header, arrived);
         let advanced = header - self.first.0;
         self.runs |= advanced >= CALM / 2 && 2 * advanced >= arrived - self.first.1;
+    }
+
+    /// Whether a flow may have been stamped before the last step, and so says nothing of the clock now.
+    fn may_be_old(&self, end: i64, arrived: Ms) -> bool {
+        self.previous_era(arrived).is_some_and(|era| {
+            let longest_lag = era.lags.map_or(SECOND, |lags| lags.end.to);
+            (arrived - longest_lag - STEP..=era.ended.to + STEP).contains(&(end + era.offset))
+        })
     }
 
     /// The residual, and by how much whole seconds may have raised it.
@@ -317,104 +344,95 @@ impl Clock {
         // The header was written after its flows ended. Some flows end in the future, though, so believe
         // no more than arrivals allow.
         let most = (reading.arrived - self.ticked_after).clamp(0, SECOND - 1);
-        let into_second = reading.latest_flow_end.map_or(0, |end| end.saturating_sub(reading.header));
-        let into_second = if into_second < SECOND { into_second.clamp(0, most) } else { 0 };
+        let into_second =
+            reading.stamps.map_or(0, |stamps| stamps.latest_end - reading.header).clamp(0, most);
         (residual - into_second, most - into_second)
     }
 
-    fn fall(&mut self, residual: Ms, slack: Ms, reading: &Reading, last_arrived: Ms) -> Option<Span> {
-        let arrived = reading.arrived;
+    fn fall(&mut self, residual: Ms, slack: Ms, arrived: Ms, last_arrived: Ms) -> Option<Span> {
         let fall = self.offset - residual;
-        let lag = |end| arrived.saturating_sub(end).saturating_sub(residual);
-        let lag = if self.is_disorderly { fall } else { reading.latest_flow_end.map_or(0, lag) };
         if let Some(settling) = &mut self.settling {
             if settling.fell_to - residual > CREEP {
                 (settling.fell_at, settling.fell_to) = (arrived, residual);
             }
-            // The tick shows the whole step, of which the first datagram showed only a part.
-            if let Some(era) =
-                self.previous.filter(|era| self.slewing.from == era.ended && self.slewing.to > era.ended)
-            {
-                let whole_seconds = era.offset - residual >= NEARLY_A_SECOND;
-                self.slewing.to =
-                    if whole_seconds { era.ended } else { self.slewing.to + lag.clamp(0, fall) * SLEW_RATIO };
-            }
         } else if fall > STEP && self.runs {
-            // A whole-second clock shows a step of under a second only at its next tick. Until then,
-            // records were placed too late, though never after their arrival.
-            if self.whole_seconds && fall < NEARLY_A_SECOND {
-                let owed = (self.slewing.to - arrived).max(0) + lag.clamp(0, fall) * SLEW_RATIO;
+            let is_step = fall > CREEP + self.slack;
+            // A coarse estimate has been placing records too late.
+            if self.whole_seconds && (!is_step || self.slack > STEP) {
+                let owed = (self.slewing.to - arrived).max(0) + fall.min(self.slack + STEP) * SLEW_RATIO;
                 self.slewing = Span { from: arrived, to: arrived + owed.min(SECOND * SLEW_RATIO) };
             }
-            if fall > STEP + self.slack {
-                self.begin_era(residual, slack, arrived);
+            if is_step {
+                let when = Span::between(last_arrived - self.grain(), arrived);
+                self.begin_era(residual, slack, when, false);
                 self.settle_again(arrived);
-                return Some(Span::between(last_arrived - self.grain(), arrived));
+                return Some(when);
             }
         }
         (self.offset, self.slack) = (residual, slack);
         None
     }
 
-    /// Looks for the moment at which an orderly exporter's flow times show a small step back.
-    fn watch_flow_ends(&mut self, reading: &Reading, stepped_back: bool) -> Option<Span> {
-        let (end, arrived) = (reading.latest_flow_end?, reading.arrived);
-        let back = self.latest_flow_end.saturating_sub(end);
-        self.latest_flow_end = if back > STEP { end } else { self.latest_flow_end.max(end) };
-        if back <= STEP {
-            self.is_disorderly &= arrived - self.disordered_at <= ORDERLY;
+    /// Holds records while the front is out of place, and lets the next tick say whether the clock stepped.
+    fn watch_front(&mut self, reading: &Reading, ticks: bool, residual: Ms, slack: Ms) {
+        let arrived = reading.arrived;
+        if let Some(stamps) = reading.stamps {
+            self.has_seen_flows = true;
+            self.front.observe(stamps, arrived);
+        }
+        self.unsure_since = self.front.is_out_of_place().then(|| self.unsure_since.unwrap_or(arrived));
+        // A step ahead just before a tick hardly moves that tick. The next one shows it.
+        let too_soon = self.front.is_in_the_future(self.offset)
+            && self.unsure_since.is_some_and(|since| arrived - since < SECOND);
+        if ticks && !too_soon && self.trial.is_none() {
+            self.trial = Some(Trial { at: arrived, low: residual, slack });
+        }
+        let Some(trial) = &mut self.trial else { return };
+        if residual < trial.low {
+            (trial.low, trial.slack) = (residual, slack);
+        }
+        if !self.front.is_behind() || trial.low - self.offset <= EXACT {
+            self.acquit();
+        }
+    }
+
+    fn acquit(&mut self) {
+        self.front.vouch();
+        (self.trial, self.unsure_since) = (None, None);
+    }
+
+    /// Decides whether the clock was set back, once the datagrams after a tick have had time to come.
+    fn end_trial(&mut self, now: Ms) -> Option<Span> {
+        let trial = self.trial.take_if(|trial| now - trial.at >= CALM)?;
+        let step = trial.low - self.offset;
+        let is_late = step - trial.slack > CREEP;
+        if !self.front.shows_step_back(step, is_late) {
+            self.acquit();
             return None;
         }
-        let was_orderly = arrived - std::mem::replace(&mut self.disordered_at, arrived) > ORDERLY;
-        self.is_disorderly = !was_orderly;
-        if !was_orderly || stepped_back || back > SECOND {
-            return None;
-        }
-        if self.previous.is_some_and(|era| era.offset < self.offset && arrived - era.ended < ORDERLY) {
-            // The header showed it first. Flows stamped before it have been placed too late since, unless that
-            // would have put them in the future.
-            let lag = arrived.saturating_sub(end).saturating_sub(self.offset);
-            self.slewing =
-                Span { from: arrived, to: arrived + if back <= lag { back * SLEW_RATIO } else { 0 } };
-            return Some(Span::at(arrived));
-        }
-        self.settling.get_or_insert(Settling { suspect: true, ..Settling::new(arrived, self.offset) });
-        None
+        let when =
+            self.front.stopped(self.offset, if trial.slack <= STEP { trial.at - step } else { trial.at });
+        self.begin_era(trial.low, trial.slack, when, false);
+        Some(Span { to: now, ..when })
     }
 
-    /// Does the same for an exporter whose flows come in no order.
-    fn watch_front(&mut self, reading: &Reading) {
-        let end = reading.latest_flow_end.filter(|end| end.saturating_sub(reading.header) < SECOND);
-        if end.is_some_and(|end| self.front.observe(end, reading.arrived)) && self.is_disorderly {
-            self.settling
-                .get_or_insert(Settling { suspect: true, ..Settling::new(reading.arrived, self.offset) });
-        }
-    }
-
-    /// The tick after flow times ran backwards: if it is late, the clock was set back.
-    fn try_suspect(&mut self, residual: Ms, slack: Ms, arrived: Ms) -> Option<Span> {
-        let since = self.settling.take()?.since;
-        (residual - slack - self.offset > STEP).then(|| {
-            self.begin_era(residual, slack, arrived);
-            Span::between(since - SECOND, arrived)
-        })
-    }
-
-    /// Since when records have been placed away from their true times, if a step is still being slewed.
+    /// Since when records have been placed away from their true times, now that a coarse estimate has become
+    /// a fine one and fine windows are expected.
     fn misplaced(&self, now: Ms) -> Option<Span> {
-        let step = self.previous.map(|era| era.ended).filter(|ended| self.slewing.from - ended <= ORDERLY);
-        // Without a step, a coarse estimate has become a fine one, and fine windows are now expected.
-        let since = step.or((self.slack <= STEP).then_some(self.slewing.from))?;
-        (!self.is_settling() && self.slewing.to - now > CREEP * SLEW_RATIO).then(|| Span::between(since, now))
+        (self.slack <= STEP && self.slewing.to - now > CREEP * SLEW_RATIO)
+            .then(|| Span::between(self.slewing.from, now))
     }
 
-    fn begin_era(&mut self, offset: Ms, slack: Ms, now: Ms) {
-        self.previous = Some(Era { offset: self.offset, ended: now });
+    fn begin_era(&mut self, offset: Ms, slack: Ms, when: Span, restarted: bool) {
+        let from =
+            self.front.sure_until(self.offset).map_or(when.from, |sure| sure.clamp(when.from, when.to));
+        let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
+        self.previous = Some(Era { offset: self.offset, ended: Span { from, ..when }, lags, restarted });
         (self.offset, self.slack) = (offset, slack);
-        self.round = Round::new(now);
-        self.front = Front::new(now);
+        self.round = Round::new(when.to);
+        self.front = Front::new();
         self.rounds.clear();
-        self.doubt = None;
+        (self.doubt, self.unsure_since, self.trial) = (None, None, None);
     }
 
     fn settle_again(&mut self, now: Ms) {
@@ -455,9 +473,9 @@ impl Clock {
             && self.rounds.iter().all(|round| round.low - round.slack - best.low <= STEP * 3 / 4);
         let draining = self.rounds[0].low - round.low > STEP / 2;
         if (level && !doubt.after_pause) || (now - doubt.since > LONGEST_DOUBT && !draining) {
-            let since = doubt.since - (best.low - self.offset).min(SECOND);
-            self.begin_era(best.low, best.slack, now);
-            return Some(Span::between(since, now));
+            let when = Span::between(doubt.since - (best.low - self.offset).min(SECOND), now);
+            self.begin_era(best.low, best.slack, when, false);
+            return Some(when);
         }
         None
     }

@@ -1,43 +1,171 @@
-//! Notices a clock that was set back by too little for a whole-second header to show it yet.
+//! Notices that a whole-second clock has stepped, before its header can show it.
+//!
+//! A step of under a second shows in the header only at the next tick, and flows placed until then would
+//! overlap others. Waiting for every tick would add up to a second to every block.
 //!
 //! Flow caches export in no order, so one flow that ended earlier than the last means nothing. But the latest
-//! end so far, the *front*, keeps moving as long as the clock does. After a step back it stands still.
+//! end so far, the *front*, keeps its distance from the time of arrival as long as the clock runs evenly. So
+//! records pass at once while the front is within [`LEEWAY`] of its usual distance, which bounds what any
+//! step can misplace. Otherwise they wait until it is back, or for the tick.
+//!
+//! Delay and growing export lag also leave the front behind, but records then come fewer by as much. After a
+//! step back they keep coming, and that *surplus* is what would pile up.
 
-use crate::pace::RecentMax;
-use crate::span::{Ms, SECOND};
+use std::collections::VecDeque;
 
-const MEMORY: Ms = 20 * SECOND;
-/// How long it takes to learn what standstills are usual.
-const LEARNING: Ms = 3 * SECOND;
-/// No shorter standstill is remarkable.
-const SHORTEST: Ms = 60;
-/// The most that one datagram adds to a standstill, so that a pause in arrivals is not taken for one.
-const LONGEST_PAUSE: Ms = 25;
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::step::Lags;
+
+const LEEWAY: Ms = 80;
+/// The usual distance and rate are those of this many seconds.
+const RECENT: usize = 3;
+/// The range of lags is that of this many.
+const REMEMBERED: usize = 8;
+/// A surplus is beyond chance at this many standard deviations.
+const SIGNIFICANT: f32 = 2.0;
+
+/// The flow times of one datagram, by the router's clock.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamps {
+    pub(crate) latest_end: i64,
+    /// Its first flow, which stands for the others.
+    pub(crate) first: Span,
+    pub(crate) records: usize,
+}
+
+/// What came between two ticks. Its lags are arrivals less flow times, so they include the clock's offset.
+#[derive(Clone, Copy)]
+struct Second {
+    lags: Lags,
+    records: usize,
+    /// Where the front stood before it.
+    from: i64,
+}
+
+/// The front when it was last in its usual place.
+#[derive(Clone, Copy)]
+struct Sure {
+    end: i64,
+    arrived: Ms,
+    behind: Ms,
+    records_since: usize,
+}
 
 pub(crate) struct Front {
     end: i64,
-    since: Ms,
+    moved_at: Ms,
     arrived: Ms,
-    standstill: Ms,
-    usual: RecentMax,
+    /// Some flow end was not a whole second. Otherwise the front moves a second at a time.
+    is_fine: bool,
+    /// By how much it is further from the time of arrival than usual.
+    behind: Ms,
+    /// Only a tick can tell a clock that is ahead from flows that have become prompter.
+    was_ahead: bool,
+    sure: Option<Sure>,
+    second: Option<Second>,
+    /// Those that a tick has vouched for.
+    seconds: VecDeque<Second>,
+    usual_distance: Option<Ms>,
+    records_per_ms: f32,
 }
 
 impl Front {
-    pub(crate) fn new(now: Ms) -> Self {
-        Self { end: i64::MIN, since: now, arrived: now, standstill: 0, usual: RecentMax::new(MEMORY, now) }
+    pub(crate) fn new() -> Self {
+        Self {
+            end: LONG_AGO,
+            moved_at: LONG_AGO,
+            arrived: LONG_AGO,
+            is_fine: false,
+            behind: 0,
+            was_ahead: false,
+            sure: None,
+            second: None,
+            seconds: VecDeque::new(),
+            usual_distance: None,
+            records_per_ms: 0.0,
+        }
     }
 
-    /// Takes a datagram's latest flow end. Returns whether the standstill has just become remarkable.
-    pub(crate) fn observe(&mut self, end: i64, arrived: Ms) -> bool {
-        let pause = (arrived - std::mem::replace(&mut self.arrived, arrived)).clamp(0, LONGEST_PAUSE);
-        if end > self.end {
-            self.end = end;
-            self.usual.observe(std::mem::take(&mut self.standstill), arrived);
-            return false;
+    pub(crate) fn observe(&mut self, stamps: Stamps, arrived: Ms) {
+        let lags = Lags {
+            end: Span::between(arrived - stamps.latest_end, arrived - stamps.first.to),
+            longest_start: arrived - stamps.first.from,
+        };
+        let from = if self.end == LONG_AGO { stamps.first.to } else { self.end };
+        let second = self.second.get_or_insert(Second { lags, records: 0, from });
+        (second.lags, second.records) = (second.lags.cover(lags), second.records + stamps.records);
+        if stamps.latest_end > self.end {
+            (self.end, self.moved_at) = (stamps.latest_end, arrived);
         }
-        let remarkable = SHORTEST.max(self.usual.get() * 3 / 2);
-        let before = self.standstill;
-        self.standstill += pause;
-        before <= remarkable && self.standstill > remarkable && arrived - self.since >= LEARNING
+        self.is_fine |= stamps.latest_end % SECOND != 0;
+
+        let Some(usual) = self.usual_distance else { return };
+        let grain = if self.is_fine { 0 } else { SECOND };
+        self.behind = self.moved_at.max(arrived - grain) - self.end - usual;
+        self.arrived = arrived;
+        self.was_ahead |= self.behind < -LEEWAY;
+        if !self.is_out_of_place() {
+            self.sure = Some(Sure { end: self.end, arrived, behind: self.behind, records_since: 0 });
+        } else if let Some(sure) = &mut self.sure {
+            sure.records_since += stamps.records;
+        }
+    }
+
+    pub(crate) fn is_out_of_place(&self) -> bool {
+        self.was_ahead || self.is_behind()
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        self.behind > LEEWAY
+    }
+
+    /// Whether it has leapt past the time of arrival, as it does just after a step ahead.
+    pub(crate) fn is_in_the_future(&self, offset: Ms) -> bool {
+        self.behind < -LEEWAY && self.end + offset > self.arrived + LEEWAY / 2
+    }
+
+    /// A tick has shown no step.
+    pub(crate) fn vouch(&mut self) {
+        self.was_ahead = false;
+        self.seconds.extend(self.second.take());
+        if self.seconds.len() > REMEMBERED {
+            self.seconds.pop_front();
+        }
+        let recent = || self.seconds.iter().rev().take(RECENT);
+        self.usual_distance = recent().map(|second| second.lags.end.from).min();
+        let length = recent().map(|second| self.end - second.from).max().unwrap_or(0);
+        self.records_per_ms =
+            recent().map(|second| second.records as f32).sum::<f32>() / length.max(1) as f32;
+    }
+
+    /// Whether a step back of at most `step` explains it better than delay or lag. Unless a late tick bears
+    /// that out, traffic must have been steady and the surplus plain.
+    pub(crate) fn shows_step_back(&self, step: Ms, tick_is_late: bool) -> bool {
+        let Some(sure) = self.sure.filter(|_| self.records_per_ms > 0.0) else { return false };
+        let records = sure.records_since as f32;
+        let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
+        let surplus = records / self.records_per_ms - moved as f32;
+        if tick_is_late {
+            return surplus >= step.min(self.behind) as f32 / 3.0;
+        }
+        let chance = SIGNIFICANT * records.sqrt() / self.records_per_ms;
+        (0.5..=1.5).contains(&(surplus / self.behind as f32))
+            && surplus > chance
+            && self.behind <= step + LEEWAY
+    }
+
+    /// Up to when the clock is known to have run with this offset.
+    pub(crate) fn sure_until(&self, offset: Ms) -> Option<Ms> {
+        self.sure.map(|sure| (sure.end + offset).min(sure.arrived) - LEEWAY)
+    }
+
+    /// When a step back stopped it, given the latest that this can have been.
+    pub(crate) fn stopped(&self, offset: Ms, latest: Ms) -> Span {
+        let from = self.sure_until(offset).unwrap_or(latest - SECOND);
+        Span::between(from, if self.is_fine { latest.min(self.end + offset + 2 * LEEWAY) } else { latest })
+    }
+
+    pub(crate) fn lags(&self, offset: Ms) -> Option<Lags> {
+        self.seconds.iter().map(|second| second.lags).reduce(Lags::cover).map(|lags| lags.less(offset))
     }
 }

@@ -16,6 +16,7 @@ mod pace;
 mod sequence;
 mod sift;
 mod span;
+mod step;
 mod stream;
 mod timeline;
 mod windows;

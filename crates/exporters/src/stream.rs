@@ -117,10 +117,7 @@ impl Stream {
         if let Some(affected) = self.timeline.observe(datagram, arrived, order)
             && order != Order::Restart
         {
-            self.marks.add(Reason::ClockStep, affected, 1.0);
-            // One step can show in several datagrams.
-            cx.counters.clock_steps += u64::from(arrived - self.stepped_at > WARM_UP);
-            self.stepped_at = arrived;
+            self.note_step(affected, arrived, cx.counters);
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
@@ -140,6 +137,13 @@ impl Stream {
             self.watch_agent_drops(&datagram.sample_sources, sent, cx.counters);
         }
         sent
+    }
+
+    fn note_step(&mut self, affected: Span, now: Ms, counters: &mut ExporterCounters) {
+        self.marks.add(Reason::ClockStep, affected, 1.0);
+        // One step can show in several datagrams.
+        counters.clock_steps += u64::from(now - self.stepped_at > WARM_UP);
+        self.stepped_at = now;
     }
 
     fn watch_agent_drops(&mut self, sources: &[SampleSource], sent: Span, counters: &mut ExporterCounters) {
@@ -178,7 +182,9 @@ impl Stream {
     }
 
     pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
-        self.timeline.handle_time(now);
+        if let Some(affected) = self.timeline.handle_time(now) {
+            self.note_step(affected, now, cx.counters);
+        }
         if !self.timeline.is_settling() {
             self.release(cx);
         }
@@ -207,7 +213,11 @@ impl Stream {
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
         for record in &datagram.records {
             let Some(rate) = record.sampling_rate else { continue };
-            let (span, timed) = placer.place(record.times);
+            let Some((span, timed)) = placer.place(record.times) else {
+                self.marks.add(Reason::ClockStep, placer.sent, 1.0);
+                cx.counters.unusable += 1;
+                continue;
+            };
             earliest = earliest.min(span.from);
             untimed += u64::from(!timed);
             let (stream, first) = (&datagram.header.stream, placed == 0);

@@ -5,13 +5,12 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
-use crate::clock::{Clock, Era, NEARLY_A_SECOND, Reading};
+use crate::clock::{Clock, Reading};
+use crate::front::Stamps;
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::step::{BELIEVABLE, Lags, Step};
 
-/// A flow that ends further than this from its header has no believable time.
-const FURTHEST_AHEAD: Ms = SECOND;
-const FURTHEST_BEHIND: Ms = 600 * SECOND;
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
 /// What the error of an offset may amount to.
@@ -98,8 +97,14 @@ impl Timeline {
         self.wall.as_ref().map(Clock::offset)
     }
 
-    pub(crate) fn handle_time(&mut self, now: Ms) {
-        self.uptime.iter_mut().chain(&mut self.wall).for_each(|clock| clock.handle_time(now));
+    /// Returns the same as [`Self::observe`].
+    pub(crate) fn handle_time(&mut self, now: Ms) -> Option<Span> {
+        let (uses_uptime, uses_wall) = self.in_use();
+        let step = |clock: &mut Option<Clock>, used| clock.as_mut()?.handle_time(now).filter(|_| used);
+        [step(&mut self.uptime, uses_uptime), step(&mut self.wall, uses_wall)]
+            .into_iter()
+            .flatten()
+            .reduce(Span::cover)
     }
 
     /// Learns how the records of a datagram are stamped.
@@ -130,22 +135,24 @@ impl Timeline {
         let mut steps = [None, None];
         if let (Some(clock), Some(uptime)) = (&mut self.uptime, header.uptime_ms) {
             let header = clock.unwrap(uptime);
-            let latest_flow_end = latest_end(clock, datagram, |record| match record.times {
-                FlowTimes::Uptime { end_ms, .. } => Some(header + since(end_ms, uptime)),
+            let stamps = stamps(clock, header, datagram, |record| match record.times {
+                FlowTimes::Uptime { start_ms, end_ms } => Some(uptimes(start_ms, end_ms, uptime)),
                 _ => None,
             });
-            let step = clock.observe(&Reading { header, latest_flow_end, arrived, order });
+            let step = clock.observe(&Reading { header, stamps, arrived, order });
             steps[0] = step.filter(|_| uses_uptime);
         }
         if let (Some(clock), Some(header)) = (&mut self.wall, header.unix_ms) {
             let boot = datagram.boot_unix_ms;
-            let end = |record: &Record| match record.times {
-                FlowTimes::Unix { end_ms, .. } => Some(end_ms),
-                FlowTimes::Uptime { end_ms, .. } => Some(header + since(end_ms, uptime_at(header, boot?))),
+            let times = |record: &Record| match record.times {
+                FlowTimes::Unix { start_ms, end_ms } => Some(unix_times(start_ms, end_ms, header)),
+                FlowTimes::Uptime { start_ms, end_ms } => {
+                    Some(uptimes(start_ms, end_ms, uptime_at(header, boot?)))
+                }
                 _ => None,
             };
-            let latest_flow_end = if uses_wall { latest_end(clock, datagram, end) } else { None };
-            let step = clock.observe(&Reading { header, latest_flow_end, arrived, order });
+            let stamps = if uses_wall { stamps(clock, header, datagram, times) } else { None };
+            let step = clock.observe(&Reading { header, stamps, arrived, order });
             steps[1] = step.filter(|_| uses_wall);
         }
         steps.into_iter().flatten().reduce(Span::cover)
@@ -178,26 +185,54 @@ impl Timeline {
         }
         let scale = |(clock, reading): (&Clock, i64)| {
             let offset = clock.offset_for(reading, arrived);
-            let previous = clock.previous_era(arrived).map(|era| Era { offset: era.offset - offset, ..era });
-            Scale { header: reading + offset, grain: clock.grain(), previous }
+            let step = clock.previous_era(arrived).map(|era| Step {
+                size: era.offset - offset,
+                when: era.ended,
+                whole_seconds: !self.fine_stamps,
+                lags: era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag }),
+            });
+            // A datagram that was sent before the step and overtaken has only old stamps.
+            Scale { header: reading + offset, grain: clock.grain(), step: step.filter(|step| step.size != 0) }
         };
         let wall = self.wall_reading(header).map(|reading| (scale(reading), reading.1));
         let uptime = match header.uptime_ms {
             Some(uptime) => self.uptime_reading(header).map(|reading| (scale(reading), uptime)),
             None => wall.zip(datagram.boot_unix_ms).map(|((wall, unix), boot)| (wall, uptime_at(unix, boot))),
         };
-        Placer { uptime, wall, sent, longest_span, lag, fine_stamps: self.fine_stamps }
+        Placer { uptime, wall, sent, longest_span, fine_stamps: self.fine_stamps }
     }
 }
 
-/// The latest flow end in a datagram, if its clock needs one.
-fn latest_end(clock: &Clock, datagram: &Datagram, end: impl Fn(&Record) -> Option<i64>) -> Option<i64> {
-    clock.has_whole_seconds().then(|| datagram.records.iter().filter_map(end).max()).flatten()
+/// The flow times of a datagram, if its clock needs them. `times` gives a record's, relative to the header.
+fn stamps(
+    clock: &Clock,
+    header: i64,
+    datagram: &Datagram,
+    times: impl Fn(&Record) -> Option<Span>,
+) -> Option<Stamps> {
+    if !clock.has_whole_seconds() {
+        return None;
+    }
+    let sane = BELIEVABLE.from..SECOND;
+    let mut flows = datagram.records.iter().filter_map(times).filter(|flow| sane.contains(&flow.to));
+    let first = flows.next()?;
+    let latest_end = flows.fold(first.to, |latest, flow| latest.max(flow.to));
+    let first = Span { from: header + first.from, to: header + first.to };
+    Some(Stamps { latest_end: header + latest_end, first, records: datagram.records.len() })
 }
 
-/// Signed milliseconds from one uptime to another, across a wrap.
-fn since(uptime: u32, earlier: u32) -> Ms {
-    Ms::from(uptime.wrapping_sub(earlier) as i32)
+/// A flow's start and end relative to a header's uptime, across a wrap.
+#[inline(always)]
+fn uptimes(start: u32, end: u32, header: u32) -> Span {
+    let since = |uptime: u32| Ms::from(uptime.wrapping_sub(header) as i32);
+    Span { from: since(start), to: since(end) }
+}
+
+/// The same for times of day. They are cut where they are long past belief, so that no sum overflows.
+#[inline(always)]
+fn unix_times(start: i64, end: i64, header: i64) -> Span {
+    let since = |stamp: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
+    Span { from: since(start), to: since(end) }
 }
 
 fn uptime_at(unix_ms: i64, boot_unix_ms: i64) -> u32 {
@@ -210,8 +245,7 @@ struct Scale {
     /// The header's reading in monotonic time.
     header: Ms,
     grain: Ms,
-    /// Its offset is relative to the current one.
-    previous: Option<Era>,
+    step: Option<Step>,
 }
 
 /// Places the records of one datagram.
@@ -220,42 +254,43 @@ pub(crate) struct Placer {
     wall: Option<(Scale, i64)>,
     pub(crate) sent: Span,
     longest_span: Ms,
-    lag: Ms,
     fine_stamps: bool,
 }
 
 impl Placer {
-    /// When a record's traffic passed, and whether the record said so believably.
+    /// When a record's traffic passed, and whether the record said so believably. `None` if a step of its
+    /// clock leaves that in doubt.
     #[inline(always)]
-    pub(crate) fn place(&self, times: FlowTimes) -> (Span, bool) {
-        // Far enough to be unbelievable, and near enough that no sum overflows.
-        let near = |stamp: i64, header: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
-        let (scale, start, end) = match (times, &self.uptime, &self.wall) {
-            (FlowTimes::AtExport, ..) => return (self.sent, true),
+    pub(crate) fn place(&self, times: FlowTimes) -> Option<(Span, bool)> {
+        let (scale, stamped) = match (times, &self.uptime, &self.wall) {
+            (FlowTimes::AtExport, ..) => return Some((self.sent, true)),
             (FlowTimes::Uptime { start_ms, end_ms }, Some((scale, header)), _) => {
-                (scale, since(start_ms, *header), since(end_ms, *header))
+                (scale, uptimes(start_ms, end_ms, *header))
             }
             (FlowTimes::Unix { start_ms, end_ms }, _, Some((scale, header))) => {
-                (scale, near(start_ms, *header), near(end_ms, *header))
+                (scale, unix_times(start_ms, end_ms, *header))
             }
-            _ => return (self.sent, false),
+            _ => return Some((self.sent, false)),
         };
-        let (mut from, mut to) = (scale.header + start, scale.header + end);
-        if let Some(era) = scale.previous {
-            (from, to) = (self.across_step(from, era), self.across_step(to, era));
+        let mut flow = Span { from: scale.header + stamped.from, to: scale.header + stamped.to };
+        if let Some(step) = &scale.step {
+            flow = step.read(flow, self.sent)?;
         }
-        let length = (to - from).clamp(0, self.longest_span);
-        let believable = (-FURTHEST_BEHIND..=FURTHEST_AHEAD).contains(&(to - self.sent.to));
-        if !believable {
-            return (Span { from: self.sent.from - length, to: self.sent.to }, false);
+        let length = (flow.to - flow.from).clamp(0, self.longest_span);
+        if !BELIEVABLE.contains(flow.to - self.sent.to) {
+            return Some((
+                Span {
+                    from: (self.sent.from - length).max(self.sent.to - self.longest_span),
+                    to: self.sent.to,
+                },
+                false,
+            ));
         }
-        if end <= scale.grain {
-            to = to.min(self.sent.to);
-        }
+        let to = if stamped.to <= scale.grain { flow.to.min(self.sent.to) } else { flow.to };
         if length == 0 && !self.fine_stamps {
-            return (self.within_second(to), true);
+            return Some((self.within_second(to), true));
         }
-        (Span { from: to - length, to }, true)
+        Some((Span { from: to - length, to }, true))
     }
 
     /// A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds'
@@ -263,17 +298,5 @@ impl Placer {
     fn within_second(&self, start: Ms) -> Span {
         let to = (start + SECOND - 1 - TOLERANCE).min(self.sent.to).max(start);
         Span { from: (start + TOLERANCE).min(to), to }
-    }
-
-    /// A stamp that makes sense only by the clock as it was before a step was made before that step.
-    #[cold]
-    fn across_step(&self, moment: Ms, era: Era) -> Ms {
-        let usual = Span { from: self.sent.from - self.lag - 300, to: self.sent.to + 2 * TOLERANCE };
-        let earlier = moment + era.offset;
-        let fits = earlier <= era.ended + 2 * TOLERANCE
-            && earlier >= usual.from.min(self.sent.from - (era.offset.abs() / 2).min(FURTHEST_BEHIND));
-        // A step ahead of a second or more shows at once, so what seems to lie before it is old.
-        let skipped = era.offset >= NEARLY_A_SECOND && moment < era.ended - 4 * TOLERANCE;
-        if fits && (skipped || !usual.contains(moment)) { earlier } else { moment }
     }
 }

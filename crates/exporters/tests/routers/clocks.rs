@@ -243,34 +243,6 @@ fn no_new_stream_is_held_so_long_that_its_first_flood_misses_three_seconds() {
 }
 
 #[test]
-fn a_step_among_flows_that_leave_out_of_order_is_no_burst_where_their_times_show_it() {
-    let ahead = [150, 300, 500, 800, 1_000, 3_000];
-    for (disorder, back) in [(100, &[-3_000, -1_000, -800][..]), (300, &[-3_000, -1_500])] {
-        for step in back.iter().chain(&ahead) {
-            for at in (10_000..11_000).step_by(100) {
-                println!("step {step} at {at}, disorder {disorder}");
-                let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = disorder);
-                rig.run_to(at).router().wall += step;
-                rig.run_to(25_000).assert_no_burst();
-            }
-        }
-    }
-}
-
-#[test]
-fn flows_that_leave_out_of_order_are_not_taken_for_a_step() {
-    for disorder in [100, 300, 1_000] {
-        let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = disorder);
-        rig.run_to(120_000).assert_sound();
-        rig.assert_undisturbed(6..116);
-        let held =
-            rig.counted.iter().filter(|counted| counted.at - rig.truth[counted.number] > disorder + 50);
-        let held = held.filter(|counted| counted.at > 5_000).count();
-        assert!(held * 50 < rig.counted.len(), "{held} records were held, with disorder {disorder}");
-    }
-}
-
-#[test]
 fn a_router_that_sends_in_rare_bursts_is_placed_within_the_precision_that_its_health_states() {
     for (period, lag) in [(500, 0), (500, 300), (1000, 300), (1000, 700), (730, 300), (2000, 300)] {
         for phase in (0..1000).step_by(190) {

@@ -5,4 +5,5 @@ mod lag;
 mod loss;
 mod records;
 mod rig;
+mod steps;
 mod wire;

@@ -42,6 +42,7 @@ pub(crate) struct Router {
     /// Gives the sequence number to send, from the right one and the number of records.
     pub(crate) renumber: Box<dyn FnMut(u32, u32) -> u32>,
     cache: Vec<(i64, Item)>,
+    stamps: BTreeMap<i64, i64>,
 }
 
 impl Router {
@@ -65,6 +66,7 @@ impl Router {
             egress: false,
             renumber: Box::new(|sequence, _| sequence),
             cache: Vec::new(),
+            stamps: BTreeMap::new(),
         }
     }
 
@@ -80,7 +82,10 @@ impl Router {
     fn sample(&mut self, now: i64, number: u32) {
         let (wall, uptime) = self.clocks(now);
         let end = if self.format == Format::Ipfix { wall } else { uptime };
-        let [start, end] = [end - self.flow_ms, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
+        self.stamps.insert(now, end);
+        // A flow's start was stamped by the clock as it stood then.
+        let start = self.stamps.get(&(now - self.flow_ms)).copied().unwrap_or(end - self.flow_ms);
+        let [start, end] = [start, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
         let ready = now + noise(now, self.disorder + 1);
         self.cache.push((ready, Item { number, start, end, input: self.input, egress: self.egress }));
     }
@@ -306,7 +311,7 @@ impl Rig {
     }
 
     /// The most that a one-second span holds, as a multiple of the steady rate, and when it starts.
-    fn fullest_span(&self) -> (f64, i64) {
+    pub(crate) fn fullest_span(&self) -> (f64, i64) {
         let mut slices: BTreeMap<i64, f64> = BTreeMap::new();
         for counted in &self.counted {
             let length = (counted.end - counted.start + 1) as f64;

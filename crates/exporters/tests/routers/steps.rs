@@ -1,0 +1,107 @@
+//! Steps of a whole-second clock among flows that leave in no order.
+
+use std::collections::BTreeSet;
+
+use floodwall_flow::Format;
+
+use crate::rig::{Rig, Router};
+
+const STEPS: [i64; 14] =
+    [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 800, 1_000, 3_000];
+
+/// Steps the clock at ten phases of its second, and checks each run.
+fn stepped(step: i64, change: impl Fn(&mut Router), check: impl Fn(&Rig)) {
+    for at in (10_000..11_000).step_by(100) {
+        println!("step {step} at {at}");
+        let mut rig = Rig::with(Format::Ipfix, &change);
+        rig.run_to(at).router().wall += step;
+        check(rig.run_to(26_000));
+    }
+}
+
+fn assert_four_fifths_stay_under(rig: &Rig) {
+    let (fullest, at) = rig.fullest_span();
+    assert!(fullest * 0.8 < 1.0, "{fullest:.2} times at {at}");
+}
+
+#[test]
+fn a_step_among_flows_that_leave_out_of_order_is_no_burst_and_no_complete_window_is_wrong() {
+    for (lag, disorder) in [(0, 100), (0, 300), (0, 1_000), (700, 300), (300, 3_000)] {
+        println!("lag {lag}, disorder {disorder}");
+        for step in STEPS {
+            stepped(
+                step,
+                |router| (router.lag, router.disorder) = (lag, disorder),
+                |rig| {
+                    rig.assert_no_burst();
+                    rig.assert_never_silently_wrong(if step.abs() < 100 { 100 } else { 50 });
+                    rig.assert_complete(18..20);
+                },
+            );
+        }
+    }
+}
+
+#[test]
+fn a_step_in_the_middle_of_one_second_flows_is_no_burst() {
+    for disorder in [0, 300] {
+        for step in STEPS {
+            stepped(
+                step,
+                |router| (router.flow_ms, router.disorder) = (1_000, disorder),
+                Rig::assert_no_burst,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_step_among_flows_stamped_in_whole_seconds_never_lifts_traffic_at_four_fifths_of_a_limit_over_it() {
+    for step in STEPS {
+        stepped(step, |router| router.stamp_grain = 1_000, assert_four_fifths_stay_under);
+    }
+}
+
+#[test]
+fn a_step_leaves_out_only_flows_whose_stamps_it_used_twice_or_may_have() {
+    for step in STEPS {
+        for at in (10_000..11_000).step_by(100) {
+            let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = 1_000);
+            rig.run_to(at).router().wall += step;
+            let counted: BTreeSet<_> = rig.run_to(26_000).counted.iter().map(|flow| flow.number).collect();
+            // The step's moment is known to within the second between two ticks.
+            let reach = step.abs().min(1_000) + 1_000;
+            for (number, time) in rig.truth.iter().enumerate().filter(|(_, time)| **time < 24_000) {
+                assert!(counted.contains(&number) || (time - at).abs() <= reach, "{step} at {at}: {time}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_step_between_a_routers_bursts_never_lifts_traffic_at_four_fifths_of_a_limit_over_it() {
+    for (period, disorder, flow_ms) in
+        [(100, 300, 0), (250, 0, 0), (250, 300, 0), (1_000, 0, 0), (1_000, 0, 1_000)]
+    {
+        for step in STEPS {
+            stepped(
+                step,
+                |router| (router.period, router.disorder, router.flow_ms) = (period, disorder, flow_ms),
+                assert_four_fifths_stay_under,
+            );
+        }
+    }
+}
+
+#[test]
+fn flows_that_leave_out_of_order_are_not_taken_for_a_step_and_are_hardly_delayed() {
+    for disorder in [100, 300, 1_000] {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = disorder);
+        rig.run_to(120_000).assert_sound();
+        rig.assert_undisturbed(6..116);
+        let held =
+            rig.counted.iter().filter(|counted| counted.at - rig.truth[counted.number] > disorder + 50);
+        let held = held.filter(|counted| counted.at > 5_000).count();
+        assert!(held * 50 < rig.counted.len(), "{held} records were held, with disorder {disorder}");
+    }
+}
