@@ -86,11 +86,59 @@ Back: the latest flow end so far stands still after a step, whatever the order. 
 as any recent one now holds records until the next tick decides. Ahead: the whole step is slewed, and stamps
 that fall in the skipped time are read by the old clock. Steps of 1.5 s and more were at most 1.01 throughout.
 
-What remains is a step no larger than the usual standstill. Holding every IPFIX record until the next tick
-would catch it, at up to a second on every time to block. That was not built.
+That left any step no larger than the usual standstill, and was not the worst of it. A wider table found 1.82 with
+3 s of disorder, 1.50 for flows that were under way at the step, and 2.00 for a router that exports once a second.
 
-An sFlow agent that restamps a backlog was left as it is. Spreading a burst over the pause before it would also
-hide a real burst after a real pause, and the datagrams are the same.
+### Passing records only while the flows vouch for the clock
+
+Learning what is remarkable had been the mistake, since whatever is usual goes unseen. Holding every record until
+the next tick is safe, but adds up to a second to every block, and was not built. The rule now is a fixed bound: a
+record passes at once only while the latest flow end is within 80 ms of its usual distance from arrival. A leeway
+of 70 ms held 2.3% of a router's records with 1 s of disorder for over 50 ms, and 80 ms holds under 2%.
+
+The fullest span over ten phases and fourteen steps from -3 s to +3 s, at 200 records a second:
+
+| datagrams every | lag | disorder | flow length | before | after | most records left out |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 ms | 0 | 300 ms | 0 | 1.30 | 1.08 | 150 |
+| 20 ms | 0 | 1 s | 0 | 1.50 | 1.09 | 256 |
+| 20 ms | 700 ms | 300 ms | 0 | 1.72 | 1.09 | 208 |
+| 20 ms | 300 ms | 3 s | 0 | 1.82 | 1.10 | 411 |
+| 20 ms | 0 | 0 | 1 s | 1.50 | 1.07 | 200 |
+| 250 ms | 0 | 0 | 0 | 1.31 | 1.15 | 150 |
+| 1 s | 0 | 0 | 0 | 2.00 | 1.15 | 348 |
+| 1 s | 0 | 0 | 1 s | 2.00 | 1.17 | 548 |
+
+- **A standstill does not tell a step from a delay.** Old flows that straggle out keep moving the front, and a step
+  of 500 ms still gave 1.50. The number of records does tell them apart: a delay brings fewer, and a step does not.
+- **The step's moment cannot be read from where the front first fell behind.** It falls behind by chance too, and
+  a burst hides it. Taking that moment gave 1.59. The looser bound leaves more out: a first aim of under one
+  second's records was given up for it.
+- **Guessing the side of a doubtful stamp was rejected on paper.** Splitting such flows evenly is right only if lags
+  are evenly spread. If most are prompt, the old side gets 1.5 times its traffic. They are left out.
+- **Old stamps corrupt the new offset.** They look like flows that ended late in the header's second, and left one
+  router 210 ms off for good. Flows that may be old now say nothing about the clock.
+- Flow times in whole seconds still reach 1.19 after a step of 90 ms, which is within the leeway.
+
+## An sFlow backlog that is stamped afresh
+
+A stall of 300 ms gave a span of 1.30. The hope was that the datagrams would prove the stall, and they do not.
+`sample_pool` counts packets, and the sequence numbers count samples, so both rise alike for a backlog and for a
+real burst after a real pause. The only evidence is the silence: a busy router's traffic does not stop dead.
+
+| option, on paper | why not |
+| --- | --- |
+| spread each sample from the stall's start to its sending | A backlog that drains at twice the usual rate gives 1.39. |
+| replay the queue at the usual rate | A rate estimated 10% low leaves 0.8 s of an 8 s stall as a burst, and a real pause shifts all later traffic. |
+| hold samples until the burst ends | It delays a real flood for as long as it lasts. |
+| **leave what fits the usual pace, and spread the excess over the silence** | Kept. The density in the silence is right whatever the estimate. |
+
+Stalls of 0.3 to 30 s, drained at 2 to 1,000 times the usual rate, now stay within 1.11. An agent that stalled for
+400 ms of every 500 gave 1.40, because its stalls became its usual pause. That pause is now frozen during a run of
+stalls, for up to a minute.
+
+One case cannot be decided: a single busy destination, a total silence, and then several times the rate. The
+promise to block two seconds at twice the limit wins there, after 1.4 s.
 
 ## Late bursts moved a clock that was already known
 
@@ -104,5 +152,16 @@ and then given bursts every 500 ms with lags of 70 and 140 ms, ended 114 ms off.
 offset only as far as it proves, or by 1 ms a second for drift, and that case stays within 50 ms. The starved
 generator could not be replayed, so it is not shown that this was the whole cause.
 
-Marking every window of a coarse router partial was rejected. Routers that export on a timer are common, their
-windows would never complete, and a missing exporter's allowance would hold their rules.
+## Bursts from the start
+
+A router that came in bursts 100 to 340 ms apart from its first datagram still had `complete` windows 0.25% low.
+In simulation, with 100 ms of lag, a record of window 5 was 83 ms off. The estimate was only ever an upper bound,
+and nothing asked how far below it the truth could be.
+
+The last datagram before each tick gives a lower bound. The best of each kind may come from different ticks, so
+uneven bursts bring the two within 50 ms, and until then a busy router's windows are partial. At least 80% of
+windows 20 to 34 are then complete, and every complete one is within 50 ms.
+
+Bursts on a timer never converge. Calling all their windows partial would have hit every router that exports once a
+second. So their estimate is believed if it is also true time, which takes a clock error equal to the lag to fool.
+The gap weighs nothing in a rule's allowance, since no traffic is missing.

@@ -20,6 +20,7 @@
 
 use std::collections::VecDeque;
 
+use crate::floor::Floor;
 use crate::front::{Front, Stamps};
 use crate::sequence::Order;
 use crate::span::{Ms, SECOND, Span};
@@ -138,6 +139,7 @@ pub(crate) struct Clock {
     slewing: Span,
     has_seen_flows: bool,
     front: Front,
+    floor: Floor,
     /// Since when records have waited for the front to return, or for a tick.
     unsure_since: Option<Ms>,
     trial: Option<Trial>,
@@ -164,6 +166,7 @@ impl Clock {
             slewing: Span::at(arrived),
             has_seen_flows: false,
             front: Front::new(),
+            floor: Floor::new(),
             unsure_since: None,
             trial: None,
         }
@@ -195,7 +198,16 @@ impl Clock {
 
     /// By how much the offset may be wrong, the path's own delay aside.
     pub(crate) fn precision(&self) -> Ms {
-        if self.runs { self.slack } else { 0 }
+        if self.runs && self.whole_seconds { self.floor.depth(self.offset) } else { 0 }
+    }
+
+    pub(crate) fn is_on_a_timer(&self) -> bool {
+        self.floor.is_on_a_timer()
+    }
+
+    /// Whether records are being placed well after where the estimate says.
+    pub(crate) fn is_slewing(&self) -> bool {
+        self.slewing.to - self.newest_arrived > (EXACT - self.precision()).max(CREEP / 3) * SLEW_RATIO
     }
 
     /// Whether records placed now could land on others.
@@ -274,12 +286,17 @@ impl Clock {
         }
         self.round.datagrams += 1;
         self.round.longest_pause = self.round.longest_pause.max(arrived - last_arrived);
+        if self.whole_seconds {
+            // Flows in no order leave the front behind too, but a delay needs a pause before it.
+            let pause =
+                self.round.longest_pause.max(self.rounds.back().map_or(0, |round| round.longest_pause));
+            let delay = stamps.map_or(0, |_| self.front.delay().min((pause - CREEP).max(0)));
+            self.floor.observe(header, arrived, ticks, delay, self.offset);
+        }
         if residual < self.round.low {
             (self.round.low, self.round.slack) = (residual, slack);
         }
-        step.or(self.handle_time(arrived))
-            .or_else(|| self.end_round(arrived))
-            .or_else(|| self.misplaced(arrived))
+        step.or(self.handle_time(arrived)).or_else(|| self.end_round(arrived))
     }
 
     /// Ends any wait whose time has come. Returns the same as [`Self::observe`].
@@ -416,13 +433,6 @@ impl Clock {
         Some(Span { to: now, ..when })
     }
 
-    /// Since when records have been placed away from their true times, now that a coarse estimate has become
-    /// a fine one and fine windows are expected.
-    fn misplaced(&self, now: Ms) -> Option<Span> {
-        (self.slack <= STEP && self.slewing.to - now > CREEP * SLEW_RATIO)
-            .then(|| Span::between(self.slewing.from, now))
-    }
-
     fn begin_era(&mut self, offset: Ms, slack: Ms, when: Span, restarted: bool) {
         let from =
             self.front.sure_until(self.offset).map_or(when.from, |sure| sure.clamp(when.from, when.to));
@@ -430,7 +440,7 @@ impl Clock {
         self.previous = Some(Era { offset: self.offset, ended: Span { from, ..when }, lags, restarted });
         (self.offset, self.slack) = (offset, slack);
         self.round = Round::new(when.to);
-        self.front = Front::new();
+        (self.front, self.floor) = (Front::new(), Floor::new());
         self.rounds.clear();
         (self.doubt, self.unsure_since, self.trial) = (None, None, None);
     }

@@ -119,6 +119,11 @@ impl Front {
         self.behind > LEEWAY
     }
 
+    /// How much later than usual the last datagram with flows may have come.
+    pub(crate) fn delay(&self) -> Ms {
+        self.behind.max(0)
+    }
+
     /// Whether it has leapt past the time of arrival, as it does just after a step ahead.
     pub(crate) fn is_in_the_future(&self, offset: Ms) -> bool {
         self.behind < -LEEWAY && self.end + offset > self.arrived + LEEWAY / 2

@@ -17,6 +17,8 @@ pub(crate) enum Reason {
     SequenceGap,
     Restart,
     ClockStep,
+    LooseClock,
+    Stall,
     UnknownTemplate,
     UnknownRate,
     Unusable,
@@ -36,6 +38,8 @@ impl Reason {
             Self::SequenceGap => "sequence gap",
             Self::Restart => "restarted",
             Self::ClockStep => "its clock stepped",
+            Self::LooseClock => "its clock is not known closely enough: its datagrams come in bursts",
+            Self::Stall => "stalled: the samples that it sent afterwards are spread over the stall",
             Self::UnknownTemplate => "unknown template",
             Self::UnknownRate => "unknown sampling rate",
             Self::Unusable => "records that are malformed or carry only running totals",
@@ -98,6 +102,7 @@ impl Marks {
             let both = mark.sent.cover(sent);
             full || both.to - both.from < SECOND / 2
                 || (mark.part >= 1.0 && part >= 1.0 && mark.sent.overlaps(sent))
+                || (mark.part + part == 0.0 && sent.from - mark.sent.to <= SECOND)
         };
         match self.0.iter_mut().rfind(|mark| mark.reason == reason) {
             Some(mark) if joins(mark) => (mark.sent, mark.part) = (mark.sent.cover(sent), mark.part + part),

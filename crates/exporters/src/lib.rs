@@ -4,10 +4,12 @@
 //! true time and with its sampling rate; a verdict on each window once it has had its time; and each
 //! exporter's health. [`Exporters`] is the way in.
 
+mod backlog;
 mod clock;
 mod duplicates;
 mod exporter;
 mod exporters;
+mod floor;
 mod front;
 mod gaps;
 mod health;

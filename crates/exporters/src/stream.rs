@@ -6,6 +6,7 @@ use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
 use floodwall_model::{ExporterCounters, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::backlog::Backlog;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::sequence::{Numbers, Order, Sequence};
@@ -26,6 +27,8 @@ const SLACK: Ms = SECOND;
 const PATIENCE: Ms = 3_500;
 /// How far a record may be placed from its true time.
 const MARGIN: Ms = 50;
+/// From this many datagrams a second, a complete window is exact even if headers have whole seconds.
+const BUSY: f32 = 45.0;
 /// Records that a collector holds while clocks settle, about 10 MiB. Beyond that they are placed as they come.
 const MAX_HELD_RECORDS: usize = 100_000;
 /// sFlow data sources whose drop counters are watched, in one stream.
@@ -55,6 +58,7 @@ pub(crate) struct Stream {
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
     stepped_at: Ms,
+    backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
 }
@@ -80,6 +84,7 @@ impl Stream {
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
+            backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
             agent_drops: BTreeMap::new(),
         }
@@ -170,9 +175,11 @@ impl Stream {
         F: FnMut(&Flow<'_>),
     {
         if datagram.records.is_empty() {
-            return;
-        }
-        if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
+            // Interface counters show that an agent with no samples has not stalled.
+            if !self.timeline.is_settling() {
+                self.stall_of(datagram, self.timeline.sent(&datagram.header, arrived));
+            }
+        } else if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
             *cx.outlet.held_records += datagram.records.len();
             self.awaiting_clock.push_back((datagram.clone(), arrived));
         } else {
@@ -200,9 +207,19 @@ impl Stream {
         }
     }
 
+    /// The stall in which a datagram's samples were taken, if they are a backlog with no times of its own.
+    fn stall_of(&mut self, datagram: &Datagram, sent: Span) -> Option<Span> {
+        if self.timeline.has_stamps() {
+            return None;
+        }
+        let stall = self.backlog.observe(&datagram.records, sent, self.pace.usual_pause())?;
+        self.marks.add(Reason::Stall, stall.cover(sent), 0.0);
+        Some(stall)
+    }
+
     fn place<F: FnMut(&Flow<'_>)>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) {
         let longest_span = self.active_timeout(cx.router).unwrap_or(DEFAULT_SPAN);
-        let placer = self.timeline.placer(datagram, arrived, longest_span, self.lag(cx.router));
+        let mut placer = self.timeline.placer(datagram, arrived, longest_span, self.lag(cx.router));
         let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
         let sending = Sending {
             source: self.source,
@@ -210,6 +227,10 @@ impl Stream {
             earliest: Time(placer.sent.from + shift - precision),
             latest: Time(placer.sent.to + shift),
         };
+        placer.untimed = self.stall_of(datagram, placer.sent).unwrap_or(placer.sent);
+        if self.timeline.is_loose(self.pace.per_second().datagrams >= BUSY, shift) {
+            self.marks.add(Reason::LooseClock, placer.sent, 0.0);
+        }
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
         for record in &datagram.records {
             let Some(rate) = record.sampling_rate else { continue };
@@ -230,7 +251,10 @@ impl Stream {
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
         let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
         let lag = if unforeseen { arrived - earliest } else { placer.sent.to - earliest };
-        self.pace.observe_lag(lag, arrived);
+        // Windows wait for a backlog while it lasts, and need not wait longer ever after.
+        if placer.untimed == placer.sent {
+            self.pace.observe_lag(lag, arrived);
+        }
     }
 
     /// Counts losses and forgets what no window can ask about any more.
@@ -267,7 +291,8 @@ impl Stream {
 
     /// Whether it has shown that nothing more of a window is to come.
     fn has_passed(&self, window: Span, router: &Router) -> bool {
-        let through = self.timeline.doubted_since().map_or(self.sent_through, |at| at.min(self.sent_through));
+        let doubts = self.timeline.doubted_since().into_iter().chain(self.backlog.open_since());
+        let through = doubts.fold(self.sent_through, Ms::min);
         let carrying = self.carrying(window, router);
         through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
     }

@@ -5,7 +5,7 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
-use crate::clock::{Clock, Reading};
+use crate::clock::{Clock, EXACT, Reading};
 use crate::front::Stamps;
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -83,8 +83,28 @@ impl Timeline {
         self.clocks().filter_map(Clock::doubted_since).min()
     }
 
+    /// Whether its records have times of their own.
+    pub(crate) fn has_stamps(&self) -> bool {
+        self.stamps_uptime || self.stamps_wall
+    }
+
+    /// Whether records may land further from their true times than its windows promise. `shift` is true time
+    /// less monotonic time.
+    ///
+    /// Bursts on the router's own timer never pin its clock. But if the estimate, which takes its latest flows
+    /// to have only just ended, is also true time, then each bears out the other.
+    pub(crate) fn is_loose(&self, is_busy: bool, shift: Ms) -> bool {
+        let is_borne_out =
+            |clock: &Clock| clock.is_on_a_timer() && (clock.offset() + shift).abs() <= TOLERANCE;
+        let is_loose = |clock: &Clock| match clock.precision() {
+            ..=EXACT => clock.is_slewing(),
+            _ => is_busy && (clock.is_slewing() || !is_borne_out(clock)),
+        };
+        self.fine_stamps && self.clocks().any(is_loose)
+    }
+
     pub(crate) fn precision(&self) -> Ms {
-        let stamps = if (self.stamps_uptime || self.stamps_wall) && !self.fine_stamps { SECOND } else { 0 };
+        let stamps = if self.has_stamps() && !self.fine_stamps { SECOND } else { 0 };
         stamps.max(self.clock_precision())
     }
 
@@ -199,7 +219,7 @@ impl Timeline {
             Some(uptime) => self.uptime_reading(header).map(|reading| (scale(reading), uptime)),
             None => wall.zip(datagram.boot_unix_ms).map(|((wall, unix), boot)| (wall, uptime_at(unix, boot))),
         };
-        Placer { uptime, wall, sent, longest_span, fine_stamps: self.fine_stamps }
+        Placer { uptime, wall, sent, untimed: sent, longest_span, fine_stamps: self.fine_stamps }
     }
 }
 
@@ -253,6 +273,8 @@ pub(crate) struct Placer {
     uptime: Option<(Scale, u32)>,
     wall: Option<(Scale, i64)>,
     pub(crate) sent: Span,
+    /// Where a record with no time of its own goes.
+    pub(crate) untimed: Span,
     longest_span: Ms,
     fine_stamps: bool,
 }
@@ -263,14 +285,14 @@ impl Placer {
     #[inline(always)]
     pub(crate) fn place(&self, times: FlowTimes) -> Option<(Span, bool)> {
         let (scale, stamped) = match (times, &self.uptime, &self.wall) {
-            (FlowTimes::AtExport, ..) => return Some((self.sent, true)),
+            (FlowTimes::AtExport, ..) => return Some((self.untimed, true)),
             (FlowTimes::Uptime { start_ms, end_ms }, Some((scale, header)), _) => {
                 (scale, uptimes(start_ms, end_ms, *header))
             }
             (FlowTimes::Unix { start_ms, end_ms }, _, Some((scale, header))) => {
                 (scale, unix_times(start_ms, end_ms, *header))
             }
-            _ => return Some((self.sent, false)),
+            _ => return Some((self.untimed, false)),
         };
         let mut flow = Span { from: scale.header + stamped.from, to: scale.header + stamped.to };
         if let Some(step) = &scale.step {

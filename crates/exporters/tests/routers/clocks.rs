@@ -293,3 +293,45 @@ fn drift_is_followed_in_a_router_that_sends_in_bursts() {
         rig.run_to(600_000).assert_sound();
     }
 }
+
+/// About 250 datagrams a second, in bursts that `pause` spaces out.
+fn in_bursts(phase: i64, lag: i64, pause: impl Fn(i64) -> i64) -> Rig {
+    let mut rig = Rig::with(Format::Ipfix, |router| {
+        (router.period, router.packets, router.lag, router.wall) = (1, 30, lag, router.wall + phase);
+    });
+    while rig.now < 40_000 {
+        let now = rig.now;
+        rig.router().sending = true;
+        rig.run_to(now + 1).router().sending = false;
+        rig.run_to(now + pause(now + phase));
+    }
+    rig
+}
+
+#[test]
+fn a_busy_router_that_sends_in_bursts_from_its_start_has_no_complete_window_until_its_clock_is_pinned() {
+    for lag in [0, 100, 300] {
+        let mut complete = 0;
+        for phase in (0..1000).step_by(100) {
+            println!("lag {lag}, phase {phase}");
+            let rig = in_bursts(phase, lag, |seed| 100 + noise(seed, 240));
+            rig.assert_never_silently_wrong(50);
+            complete += (20..35).filter(|window| rig.reasons(*window).is_empty()).count();
+        }
+        assert!(complete >= 120, "{complete} of 150 later windows are complete");
+    }
+}
+
+#[test]
+fn bursts_on_a_timer_never_pin_a_clock_so_their_windows_are_complete_only_if_it_agrees_with_true_time() {
+    for pause in [200, 1_000] {
+        in_bursts(0, 0, |_| pause).assert_undisturbed(7..36);
+        for phase in (50..1000).step_by(200) {
+            println!("pause {pause}, phase {phase}");
+            let rig = in_bursts(phase, 300, |_| pause);
+            rig.assert_never_silently_wrong(50);
+            // Nothing is missing, so no rule is held for it.
+            assert!(rig.verdicts[&30].last().unwrap().1.iter().all(|gap| gap.part == 0.0));
+        }
+    }
+}

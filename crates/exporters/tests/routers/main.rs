@@ -5,5 +5,6 @@ mod lag;
 mod loss;
 mod records;
 mod rig;
+mod stalls;
 mod steps;
 mod wire;

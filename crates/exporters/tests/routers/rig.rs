@@ -35,6 +35,9 @@ pub(crate) struct Router {
     /// Each record waits up to this much longer, so that they leave out of order.
     pub(crate) disorder: i64,
     pub(crate) flow_ms: i64,
+    /// How many packets it samples at a time, and the most records that it sends at a time.
+    pub(crate) packets: usize,
+    pub(crate) most_at_once: usize,
     pub(crate) sampling: bool,
     pub(crate) sending: bool,
     pub(crate) input: u16,
@@ -60,6 +63,8 @@ impl Router {
             lag: 0,
             disorder: 0,
             flow_ms: 0,
+            packets: 1,
+            most_at_once: usize::MAX,
             sampling: true,
             sending: true,
             input: 1,
@@ -92,7 +97,7 @@ impl Router {
 
     fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
         let due = self.cache.extract_if(.., |(ready, _)| *ready + self.lag <= now);
-        let items: Vec<_> = due.map(|(_, item)| item).collect();
+        let items: Vec<_> = due.take(self.most_at_once).map(|(_, item)| item).collect();
         let (wall, uptime) = self.clocks(now);
         self.head.unix_ms = wall - wall.rem_euclid(self.grain);
         self.head.uptime_ms = (uptime - uptime.rem_euclid(self.grain)) as u32;
@@ -195,8 +200,10 @@ impl Rig {
         let now = self.now;
         for router in &mut self.routers {
             if router.sampling && now % SAMPLE_MS == 2 {
-                router.sample(now, self.truth.len() as u32);
-                self.truth.push(now + self.time_step);
+                for _ in 0..router.packets {
+                    router.sample(now, self.truth.len() as u32);
+                    self.truth.push(now + self.time_step);
+                }
             }
             if router.sending && now % router.period == 13 % router.period {
                 for payload in router.export(now) {

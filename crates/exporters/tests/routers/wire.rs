@@ -14,6 +14,8 @@ pub(crate) struct Head {
     pub(crate) template: bool,
     pub(crate) options: Option<(u32, u16)>,
     pub(crate) agent_drops: u32,
+    /// sFlow: added to the usual destination.
+    pub(crate) victim: u64,
 }
 
 /// One packet of 100 bytes. Its number is carried as its source address.
@@ -116,7 +118,7 @@ fn sflow(head: &Head, items: &[Item]) -> Bytes {
         let (number, input) = (item.number.into(), item.input.into());
         let source = if item.egress { 2 } else { input };
         out.each(4, &[1, 72, number, source, head.rate.into(), 0, head.agent_drops.into(), input, 2, 1]);
-        out.each(4, &[3, 32, 100, 17, number, VICTIM, 4000, 80, 0, 0]);
+        out.each(4, &[3, 32, 100, 17, number, VICTIM + head.victim, 4000, 80, 0, 0]);
     }
     out
 }

@@ -1,0 +1,98 @@
+//! An sFlow agent that stalls, and stamps its backlog with the time of catching up.
+
+use floodwall_flow::Format;
+
+use crate::rig::Rig;
+
+/// Silent from 10.3 s for `stall` ms, and then sending at most `speed` times as much as usual.
+fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
+    let mut rig = Rig::with(Format::Sflow, |router| router.grain = grain);
+    rig.run_to(10_300).router().sending = false;
+    let router = rig.run_to(10_300 + stall).router();
+    (router.sending, router.most_at_once) = (true, 4 * speed);
+    rig
+}
+
+/// The most samples that one second holds, of those placed at a single moment from `from` on.
+fn most_in_a_second(rig: &Rig, from: i64) -> usize {
+    let moments: Vec<_> =
+        rig.counted.iter().filter(|flow| flow.start == flow.end).map(|flow| flow.end).collect();
+    let within = |start: &i64| moments.iter().filter(|end| (*start..start + 1_000).contains(end)).count();
+    moments.iter().filter(|start| **start >= from).map(within).max().unwrap()
+}
+
+#[test]
+fn a_restamped_backlog_is_spread_over_its_stall_and_those_windows_are_partial() {
+    let drains = [(300, 1_000), (500, 2), (500, 1_000), (1_000, 4), (3_000, 2), (3_000, 4), (3_000, 1_000)];
+    for grain in [1, 1_000] {
+        for (stall, speed) in drains.into_iter().chain([(8_000, 2), (8_000, 10), (30_000, 1_000)]) {
+            println!("{stall} ms at {speed} times, grain {grain}");
+            let mut rig = stalled(grain, stall, speed);
+            rig.run_to(60_000).assert_sound();
+            assert!(rig.counted.len() >= rig.truth.len() - 4);
+            rig.assert_partial(10..11 + (300 + stall) / 1_000, "stalled");
+            rig.assert_undisturbed(5..9);
+            rig.assert_undisturbed(45..56);
+        }
+    }
+}
+
+#[test]
+fn an_agent_that_stalls_again_and_again_never_looks_like_a_burst() {
+    for (stall, between) in [(400, 100), (400, 700), (1_000, 300), (2_000, 1_000), (250, 2_000)] {
+        println!("{stall} ms, then {between}");
+        let mut rig = Rig::with(Format::Sflow, |_| ());
+        for from in (8_000..30_000).step_by(stall + between) {
+            rig.run_to(from).router().sending = false;
+            rig.run_to(from + stall as i64).router().sending = true;
+        }
+        let (fullest, at) = rig.run_to(40_000).fullest_span();
+        assert!(fullest * 0.8 < 1.0, "{fullest} at {at}");
+    }
+}
+
+#[test]
+fn traffic_that_pauses_and_resumes_at_its_usual_rate_stays_where_it_is_stamped() {
+    for pause in [300, 1_000, 3_000] {
+        let mut rig = Rig::with(Format::Sflow, |_| ());
+        let router = rig.run_to(10_300).router();
+        (router.sending, router.sampling) = (false, false);
+        router.forget_cache();
+        rig.truth.truncate(rig.counted.len());
+        let router = rig.run_to(10_300 + pause).router();
+        (router.sending, router.sampling) = (true, true);
+        rig.run_to(25_000).assert_sound();
+        rig.assert_complete(5..21);
+    }
+}
+
+#[test]
+fn a_flood_from_an_agent_that_has_not_been_silent_is_neither_moved_nor_delayed() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    rig.run_to(10_300).router().packets = 20;
+    rig.run_to(16_000).assert_undisturbed(5..13);
+    let flood = rig.counted.iter().filter(|flow| flow.at > 10_000);
+    assert!(flood.into_iter().all(|flow| flow.start == flow.end && flow.at - rig.truth[flow.number] <= 25));
+}
+
+#[test]
+fn a_flood_at_a_new_destination_that_ends_a_real_silence_is_not_taken_for_a_backlog() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    let router = rig.run_to(10_300).router();
+    (router.sending, router.sampling) = (false, false);
+    let router = rig.run_to(15_000).router();
+    (router.sending, router.sampling, router.packets) = (true, true, 2);
+    router.head.victim += 1;
+    assert!(most_in_a_second(rig.run_to(16_050), 15_000) >= 400);
+}
+
+#[test]
+fn a_flood_at_the_usual_destination_that_ends_a_real_silence_shows_within_two_seconds() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    let router = rig.run_to(10_300).router();
+    (router.sending, router.sampling) = (false, false);
+    let router = rig.run_to(30_000).router();
+    (router.sending, router.sampling, router.packets) = (true, true, 3);
+    // Steady traffic of 200 was under 0.9 times the limit, and this is twice the limit, which is 300.
+    assert!(most_in_a_second(rig.run_to(32_000), 30_000) > 300);
+}
