@@ -79,3 +79,19 @@ those it last started with fails both ways: it misses a reload that is undone by
 stopped, and it takes a replacement machine's old bundle for an edit. Files now count if they changed after the
 present plan was given and *every* controller has started with them. A stopped cluster needs every controller
 to start again anyway.
+
+## Read against openraft's contracts
+
+The store, the state machine, the network and each option were compared with the documentation and source of 0.10.2.
+
+| contract | found |
+| --- | --- |
+| `backoff` | **A mismatch.** `"50ms"` is not a constant: it doubles up to a second. A member that had been away for 10 s waited 870 ms for its first entries, and so would every commit that needed it. The cap is now 200 ms. |
+| A purge must not outrun the snapshot that covers it | Held. The library waits for `install_snapshot`, which waits for the sync, and all writes share one queue. |
+| Without `save_committed`, a restarted state machine may be older than what was read before | Held. Nothing is read or handed out before a barrier. |
+| A heartbeat that never returns stops all heartbeats to its target | Held. Every call has a timeout, and ends with its connection. |
+| A pre-vote that cannot be delivered must be an error, not a grant | Held. |
+| `enable_leader_restore` campaigns even with elections off | Held. It is off. |
+
+No random run had ever reached the 500 entries that bring on a snapshot, so crashes had never met a purge or an
+installation. Every fourth run of `random_faults.rs` now writes in bursts.

@@ -78,6 +78,27 @@ A change of timing can redraw a seed's later faults, and did for 154. The firmer
 The price: after a cold start with one controller missing and the other two more than 25 ms apart, windows are
 partial until that changes. A controller's own time is still its guess, up to 185 ms off in seed 154.
 
+## A minority does not guess
+
+Seeds 101884, 101842 and 200341 had true time two hours off. Each time one controller had restarted while cut off,
+and the only nodes in its reach had restarted too. It took the median of their clocks. They took that back from it,
+and from then on called it true time, so in 101842 it outranked a second controller's right clock.
+
+| option | why not, or what it costs |
+| --- | --- |
+| count the controller's own clock too | Two clocks that differ still have no majority, and two in the wrong time zone agree. |
+| store each clock's last known error | A wiped disk or a clock that jumps meanwhile defeats it. In 101884 the aggregator was wiped. |
+| guess, and mark what follows as partial | That was the state. A minute saved under a future name would never change when that time came. |
+| **no time without a majority, or a node that has had true time** | A minority blocks nothing and shows no window anyway. Collectors count nothing until a second controller is back. |
+
+One thing did rest on that guess: a lone controller must serve saved minutes, and a replica would not start without
+the time. Now it serves them while it waits. Reading the archive for this showed a worse use of a guess. A replica
+vouches that it has forgotten no vote on a minute if it started before the minute ended, and a slow guess made a
+wiped replica vouch for the last two hours. Its start is now dated again when true time arrives.
+
+Seed 102000 was a tie broken the wrong way. The higher of two votes had to be nearer to the nodes' belief by 200 ms,
+but a belief is always late, so from 50 ms away a clock that was 300 ms slow won. The nearer vote wins now.
+
 ## Kernel timestamps
 
 The kernel stamps datagrams with the wall clock, which can step while they wait in the socket. Reading the gap

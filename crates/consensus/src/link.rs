@@ -81,6 +81,10 @@ impl Link {
     }
 
     pub(crate) fn send(&self, to: &str, packet: &Packet) -> bool {
+        // Raft offers a dead member the same entries or snapshot five times a second.
+        if self.net.backlog(to).is_none() {
+            return false;
+        }
         let frame = Frame::new(&Message::Consensus(encode(packet)));
         if frame.0.len() > BULK_BYTES {
             self.net.send_bulk(to, &frame)

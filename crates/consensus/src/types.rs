@@ -66,7 +66,8 @@ pub(crate) fn config() -> Config {
         allow_log_reversion: Some(true),
         // A leader that is heard but cannot hear falls silent, so that the others elect another.
         quorum_loss_probe_interval: Some(2 * ELECTION_MAX_MS),
-        backoff: Some("50ms".into()),
+        // A single delay would double up to a second.
+        backoff: Some("50ms ...200ms".into()),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
         max_in_snapshot_log_to_keep: 100,
         install_snapshot_timeout: 60_000,

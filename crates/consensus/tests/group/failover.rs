@@ -127,3 +127,18 @@ async fn member_with_a_full_disk_acknowledges_nothing_until_there_is_room() {
     cluster.push(full, 2).await.unwrap();
     assert_eq!(cluster.read(full).await.unwrap(), [1, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_was_long_away_is_sent_what_it_missed_at_once() {
+    for away_ms in (10_000..11_000).step_by(170) {
+        let mut cluster = Cluster::running(3).await;
+        let [leader, follower, _] = cluster.roles().await;
+        cluster.kill(follower);
+        cluster.push(leader, 1).await.unwrap();
+        sleep(Duration::from_millis(away_ms)).await;
+        cluster.start(follower).await;
+        let began = Instant::now();
+        assert_eq!(cluster.read(follower).await.unwrap(), [1]);
+        assert!(began.elapsed() < Duration::from_millis(600), "{:?}", began.elapsed());
+    }
+}

@@ -17,6 +17,8 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, List, WITNESSES, read};
 
 const STEPS: u64 = 300;
+/// Writes at once, in every fourth run. Two such bursts bring on a snapshot and a purge of the log.
+const BURST: u64 = 300;
 
 /// What clients have been told.
 #[derive(Default)]
@@ -42,6 +44,12 @@ async fn check_read(member: &Consensus<List>, record: &Mutex<Record>) -> bool {
         *longest = list;
     }
     true
+}
+
+async fn write(member: Consensus<List>, number: u64, record: Arc<Mutex<Record>>) {
+    if member.propose(|| number).await.is_ok() {
+        record.lock().unwrap().acknowledged.insert(number);
+    }
 }
 
 struct Run {
@@ -97,12 +105,17 @@ async fn run(seed: u64) -> Vec<u64> {
         run.inject_fault().await;
         let through = run.cluster.controllers.choose(&mut run.rng).unwrap();
         if let Some(member) = run.cluster.members.get(through).cloned() {
+            if seed % 4 == 1 && number % 20 == 0 {
+                for number in (0..BURST).map(|extra| STEPS + number * BURST + extra) {
+                    clients.spawn(write(member.clone(), number, record.clone()));
+                }
+            }
             let record = record.clone();
             clients.spawn(async move {
                 if number % 3 == 0 {
                     check_read(&member, &record).await;
-                } else if member.propose(|| number).await.is_ok() {
-                    record.lock().unwrap().acknowledged.insert(number);
+                } else {
+                    write(member, number, record).await;
                 }
             });
         }
