@@ -19,6 +19,7 @@ the sketch. The files follow the data's path.
 - [Serving windows without slowing detection](serving-windows.md)
 - [Taking the leader out of the time to block](failover.md)
 - [A controller that comes back](rejoining.md)
+- [Revoking a machine's keys](revocation.md)
 - [Counting quiet seconds](quiet-counting.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)

@@ -40,6 +40,7 @@ pub fn plans() -> Plans {
         peer: String::new(),
         http: String::new(),
         shard,
+        key_generation: 0,
     };
     let members = vec![
         member("x", Role::Collector, None),

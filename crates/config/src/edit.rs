@@ -67,14 +67,18 @@ impl Config {
             .save()
     }
 
-    /// Moves every node of one machine to another. They keep their names and get new keys.
+    /// Moves every node of one machine to another. They keep their names and get new keys, which revoke the old.
     pub fn replace_host(&self, old: &str, new: &Machine) -> Result<Self, Error> {
         if self.nodes().all(|node| node.host != old) {
             return Err(Error::in_file(&self.source.path, format!("no node is on {old}")));
         }
         let config = self.edit_nodes(|tables| {
             for table in tables.iter_mut().filter(|table| has(table, "host", old)) {
-                table.remove("listen");
+                if new.host != old {
+                    table.remove("listen");
+                }
+                let generation = table.get("key_generation").and_then(Item::as_integer).unwrap_or(0);
+                table["key_generation"] = value(generation + 1);
                 set_machine(table, new);
             }
         })?;

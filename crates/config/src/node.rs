@@ -26,6 +26,9 @@ pub struct Node {
     /// A group of machines that can fail together.
     pub site: Option<String>,
     listen: Option<IpAddr>,
+    /// `floodwall replace` raises it, which revokes the node's earlier keys.
+    #[serde(default)]
+    key_generation: u32,
     http_port: NonZeroU16,
     /// Aggregators and controllers only. The others dial them.
     peer_port: Option<NonZeroU16>,
@@ -44,6 +47,7 @@ impl Node {
             peer: self.peer_port.map(|port| self.authority(port)).unwrap_or_default(),
             http: format!("{scheme}://{}", self.authority(self.http_port)),
             shard: self.shard,
+            key_generation: self.key_generation,
         }
     }
 

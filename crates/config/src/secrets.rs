@@ -73,8 +73,7 @@ impl Secrets {
         let authority =
             Authority::from_pem(&self.authority_pem()?, &self.read(AUTHORITY_KEY)?).map_err(refuse)?;
         for node in nodes {
-            let issued =
-                authority.issue(&node.name, node.role, std::slice::from_ref(&node.host)).map_err(refuse)?;
+            let issued = authority.issue(&node.member(), std::slice::from_ref(&node.host)).map_err(refuse)?;
             let [cert, key] = files_of(&node.name);
             self.write(&cert, &issued.cert_pem)?;
             self.write(&key, &issued.key_pem)?;
@@ -99,7 +98,7 @@ impl Secrets {
         names.into_iter().try_for_each(|name| to.write(name, &self.read(name)?))
     }
 
-    /// The nodes that were ever given a key. A retired node's name is not reused, as its key still works.
+    /// The nodes that were ever given a key. A retired node's name is not reused, or its key would work again.
     pub(crate) fn holders(&self) -> impl Iterator<Item = String> {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
         files.filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".key")?.into()))

@@ -140,10 +140,18 @@ impl State {
         }
     }
 
-    fn adopt(&mut self, Draft { plan, source }: Draft, at: Time) -> Outcome {
+    fn adopt(&mut self, Draft { mut plan, source }: Draft, at: Time) -> Outcome {
         // Checked as the log is applied, since a reload that a paused controller held can follow a newer one.
         if let Some(plans) = self.plans.as_ref().filter(|plans| plan.shards < plans.newest().shards) {
             return Outcome::ShardsMustStay(plans.newest().shards);
+        }
+        // Old files do not bring a revoked key back.
+        let members = self.plans.iter().flat_map(|plans| &plans.newest().members);
+        let generations: BTreeMap<_, _> =
+            members.map(|member| (&member.name, member.key_generation)).collect();
+        for member in &mut plan.members {
+            member.key_generation =
+                member.key_generation.max(generations.get(&member.name).copied().unwrap_or(0));
         }
         let changed = self.differs_from(source);
         self.source = source;

@@ -34,6 +34,7 @@ impl fmt::Display for Role {
 
 /// A node of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub name: NodeName,
     pub role: Role,
@@ -43,6 +44,42 @@ pub struct Member {
     pub http: String,
     /// Set for aggregators.
     pub shard: Option<ShardId>,
+    /// How often its key has been replaced. A certificate of an earlier generation is refused.
+    pub key_generation: u32,
+}
+
+/// A member as logs, snapshots and caches hold it.
+#[derive(Serialize, Deserialize)]
+struct StoredMember(NodeName, Role, String, String, Tail);
+
+/// Version 0.1.0 ended a member with `Option<ShardId>`, and the first two variants have the same bytes. So its
+/// plans are read as they are, and keep their digests.
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    Plain,
+    Replica(ShardId),
+    Rekeyed(Option<ShardId>, u32),
+}
+
+impl From<StoredMember> for Member {
+    fn from(StoredMember(name, role, peer, http, tail): StoredMember) -> Self {
+        let (shard, key_generation) = match tail {
+            Tail::Plain => (None, 0),
+            Tail::Replica(shard) => (Some(shard), 0),
+            Tail::Rekeyed(shard, generation) => (shard, generation),
+        };
+        Self { name, role, peer, http, shard, key_generation }
+    }
+}
+
+impl From<Member> for StoredMember {
+    fn from(Member { name, role, peer, http, shard, key_generation }: Member) -> Self {
+        let tail = match key_generation {
+            0 => shard.map_or(Tail::Plain, Tail::Replica),
+            generation => Tail::Rekeyed(shard, generation),
+        };
+        Self(name, role, peer, http, tail)
+    }
 }
 
 /// What is counted, and what may be blocked.

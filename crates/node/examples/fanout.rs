@@ -45,7 +45,7 @@ fn main() {
         process::start(Settings {
             me: me.clone(),
             members: members.to_vec(),
-            credentials: authority.issue(&me.name, me.role, &[]).unwrap(),
+            credentials: authority.issue(me, &[]).unwrap(),
             data_dir: folder.path().join(&*me.name),
             peer_listen: (me.role != Role::Collector).then(|| me.peer.parse().unwrap()),
         })

@@ -1,12 +1,12 @@
 //! A cluster's secrets: its certificate authority, a certificate for each node, and API tokens.
 //!
-//! A node's certificate carries `floodwall://ROLE/NAME` as an alternative name. Certificates do not expire,
-//! because a node must be able to connect with a clock that is wrong by any amount; a node is shut out by
-//! retiring it.
+//! A node's certificate carries `floodwall://ROLE/NAME` and `floodwall-key:GENERATION` as alternative names.
+//! Certificates do not expire, because a node must be able to connect with a clock that is wrong by any amount.
+//! One is revoked by retiring its node, or by giving that a key of a later generation.
 
 use std::sync::Arc;
 
-use floodwall_model::Role;
+use floodwall_model::Member;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, SanType,
@@ -61,10 +61,12 @@ impl Authority {
     }
 
     /// Makes a node's key and certificate. `hosts` are the names and addresses of its HTTPS server.
-    pub fn issue(&self, name: &str, role: Role, hosts: &[String]) -> Result<Credentials, CertError> {
+    pub fn issue(&self, member: &Member, hosts: &[String]) -> Result<Credentials, CertError> {
+        let Member { name, role, key_generation, .. } = member;
         let mut params = CertificateParams::new([&[SERVER_NAME.to_owned()], hosts].concat())?;
         params.subject_alt_names.push(SanType::URI(format!("floodwall://{role}/{name}").try_into()?));
-        params.distinguished_name.push(DnType::CommonName, name);
+        params.subject_alt_names.push(SanType::URI(format!("floodwall-key:{key_generation}").try_into()?));
+        params.distinguished_name.push(DnType::CommonName, &**name);
         params.not_before = rcgen::date_time_ymd(1970, 1, 1);
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -94,8 +96,8 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// The node that the certificate names.
-    pub(crate) fn holder(&self) -> Result<Option<Peer>, CertError> {
+    /// The node that the certificate names, and the generation of its key.
+    pub(crate) fn holder(&self) -> Result<Option<(Peer, u32)>, CertError> {
         Ok(holder(&self.certificate()?))
     }
 
@@ -154,12 +156,18 @@ pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-/// The node that a certificate names. It does not check the signature.
-pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Option<Peer> {
+/// The node that a certificate names, and the generation of its key. It does not check the signature.
+pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Option<(Peer, u32)> {
     let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
     let identity = parsed.valid_uri_names().find_map(|uri| uri.strip_prefix("floodwall://"))?;
     let (role, name) = identity.split_once('/')?;
-    Some(Peer { name: name.into(), role: serde_json::from_value(role.into()).ok()? })
+    // Version 0.1.0 stated none.
+    let generation =
+        parsed.valid_uri_names().find_map(|uri| uri.strip_prefix("floodwall-key:")).unwrap_or("0");
+    Some((
+        Peer { name: name.into(), role: serde_json::from_value(role.into()).ok()? },
+        generation.parse().ok()?,
+    ))
 }
 
 /// A new API token: 256 random bits in hexadecimal.

@@ -47,7 +47,7 @@ impl Site {
         Settings {
             me: member((name, role)),
             members: vec![member((name, role)), member(other)],
-            credentials: self.authority.issue(name, role, &[]).unwrap(),
+            credentials: self.authority.issue(&member((name, role)), &[]).unwrap(),
             data_dir: self.folder.path().join("data").join(name),
             peer_listen: (role == Role::Controller).then(|| self.address()),
         }
@@ -94,7 +94,10 @@ async fn a_certificate_from_another_authority_is_refused_in_either_direction() {
         let site = Site::new();
         let [mut controller, mut edge] = [site.settings(CONTROLLER, EDGE), site.settings(EDGE, CONTROLLER)];
         let credentials = &mut if foreign == EDGE { &mut edge } else { &mut controller }.credentials;
-        let forged = Authority::generate().unwrap().issue(foreign.0, foreign.1, &[]).unwrap();
+        let forged = Authority::generate()
+            .unwrap()
+            .issue(&floodwall_node::memory::member(foreign.0, foreign.1, None), &[])
+            .unwrap();
         (credentials.cert_pem, credentials.key_pem) = (forged.cert_pem, forged.key_pem);
         let mut controller = process::start(controller).await.unwrap();
         assert_never_connected(&mut controller, &mut process::start(edge).await.unwrap()).await;
@@ -122,11 +125,15 @@ async fn a_node_hangs_up_when_another_than_the_one_it_dialled_answers() {
 }
 
 #[tokio::test]
-async fn a_node_will_not_start_on_another_s_certificate_or_on_a_folder_in_use() {
+async fn a_node_will_not_start_on_another_s_or_a_revoked_certificate_or_on_a_folder_in_use() {
     let site = Site::new();
     let credentials = site.settings(CONTROLLER, EDGE).credentials;
     let borrowed = process::start(Settings { credentials, ..site.settings(EDGE, CONTROLLER) }).await;
     assert!(matches!(borrowed, Err(StartError::WrongCertificate { .. })));
+
+    let mut replaced = site.settings(EDGE, CONTROLLER);
+    replaced.me.key_generation = 1;
+    assert!(matches!(process::start(replaced).await, Err(StartError::Revoked(_))));
 
     let first = site.start(EDGE, CONTROLLER).await;
     first.disk.open("test", 1).await.unwrap();

@@ -43,6 +43,7 @@ fn plan() -> Plan {
         peer: String::new(),
         http: String::new(),
         shard: None,
+        key_generation: 0,
     };
     let members = (0..400).map(edge).collect();
     Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members, policy: Policy::default() }

@@ -92,6 +92,7 @@ impl Load {
             peer: String::new(),
             http: String::new(),
             shard: None,
+            key_generation: 0,
         };
         let members = (0..COLLECTORS).map(member).collect();
         Plans::new(Arc::new(Plan {

@@ -51,6 +51,7 @@ impl Aggregators for Script {
             peer: String::new(),
             http: String::new(),
             shard: name[..1].parse().ok(),
+            key_generation: 0,
         };
         let customers = Source { path: "customers.csv".into(), text: "customer,prefix\na,10.0.0.0/8".into() };
         Some(Plans::new(Arc::new(Plan {

@@ -121,3 +121,14 @@ async fn large_reloads_do_not_pile_up_in_the_log() {
     sleep(Duration::from_secs(5)).await;
     assert_plan(&cluster, 21, &name('t'));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reloading_older_files_does_not_bring_a_revoked_key_back() {
+    let (cluster, mut replaced) = (Cluster::running(1).await, plan("acme"));
+    let controller = &cluster.controllers["c0"];
+    replaced.members[4].key_generation = 2;
+    controller.reload(replaced.clone()).await.unwrap();
+    controller.reload(plan("acme")).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(controller.plans().unwrap().newest().members, replaced.members);
+}

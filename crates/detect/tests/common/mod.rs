@@ -27,6 +27,7 @@ pub fn plans(rows: Vec<Row>, collectors: usize, shards: ShardId) -> Plans {
         peer: "".into(),
         http: "".into(),
         shard: None,
+        key_generation: 0,
     };
     let members = (0..collectors).map(member).collect();
     Plans::new(Arc::new(Plan {

@@ -25,7 +25,7 @@ pub use processor::Processor;
 use self::drive::{Drive, Mount, Power};
 use self::pipe::{Medium, Pipe};
 use crate::clock::Oscillator;
-use crate::net::{Dial, Dialling, Mesh, Stream, Task};
+use crate::net::{Dial, Dialling, Mesh, Task, Verified};
 use crate::{Clock, Disk, Env, Monitor, Peer};
 
 /// How long a dial into a cut takes to fail.
@@ -44,7 +44,14 @@ pub fn seeded_runtime(seed: u64) -> tokio::runtime::Builder {
 
 /// A member for a [`World`], where addresses mean nothing.
 pub fn member(name: &str, role: Role, shard: Option<ShardId>) -> Member {
-    Member { name: name.into(), role, peer: format!("{name}:1"), http: format!("http://{name}:2"), shard }
+    Member {
+        name: name.into(),
+        role,
+        peer: format!("{name}:1"),
+        http: format!("http://{name}:2"),
+        shard,
+        key_generation: 0,
+    }
 }
 
 /// The machines of a cluster, and the network between them. Methods panic on a name that is not a member's.
@@ -232,8 +239,11 @@ impl Dial for Dialler {
             let running = world.machines.lock().unwrap().get(to).and_then(|machine| machine.running.clone());
             let mesh = running.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (here, there) = Pipe::pair(&world.medium, from, to);
-            mesh.accept(&self.me, Box::new(BufReader::new(there)));
-            Ok(Box::new(BufReader::new(here)) as Box<dyn Stream>)
+            // Machines here have no keys, so none is out of date.
+            let verified =
+                |pipe| Verified { stream: Box::new(BufReader::new(pipe)), key_generation: u32::MAX };
+            mesh.accept(&self.me, verified(there));
+            Ok(verified(here))
         })
     }
 }

@@ -49,7 +49,7 @@ pub(super) enum End {
     Forbidden(Role),
     #[error("it connected again")]
     Replaced,
-    #[error("it is no longer a member")]
+    #[error("it is no longer a member, or its key has been replaced")]
     Retired,
 }
 

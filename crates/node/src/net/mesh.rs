@@ -33,7 +33,13 @@ pub(crate) trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-pub(crate) type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
+/// A stream, and the generation of the key with which its other end proved who it is.
+pub(crate) struct Verified {
+    pub(crate) stream: Box<dyn Stream>,
+    pub(crate) key_generation: u32,
+}
+
+pub(crate) type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Verified>> + Send + 'a>>;
 
 pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -66,6 +72,14 @@ fn dials(from: &Member, to: &Member) -> bool {
     }
 }
 
+/// Whether a certificate with a member's name, and this role and generation, is still that member's.
+fn is_holder(member: &Member, role: Role, key_generation: u32) -> bool {
+    member.role == role && member.key_generation <= key_generation
+}
+
+/// The peers that are members, each with the earliest generation of its key that is not revoked.
+pub(crate) type Admitted = BTreeMap<NodeName, u32>;
+
 pub(crate) struct Mesh {
     pub(super) me: Member,
     pub(super) inbox: mpsc::Sender<Event>,
@@ -78,6 +92,8 @@ pub(crate) struct Mesh {
     /// still be able to learn the newer one from them.
     unlisted: Mutex<Vec<Member>>,
     links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
+    /// As of the last plan. `None` before the first.
+    pub(crate) admitted: watch::Sender<Option<Admitted>>,
     /// `None` once stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -86,7 +102,7 @@ pub(crate) struct Mesh {
 struct Link {
     /// `None` while it is not a member.
     member: watch::Sender<Option<Member>>,
-    accepted: mpsc::Sender<Box<dyn Stream>>,
+    accepted: mpsc::Sender<Verified>,
     /// `None` while it is not connected.
     outbox: Mutex<Option<Outbox>>,
 }
@@ -110,6 +126,7 @@ impl Mesh {
             configured: members,
             unlisted: Mutex::new(controllers),
             links: RwLock::default(),
+            admitted: watch::Sender::default(),
             tasks: Some(JoinSet::new()).into(),
         });
         mesh.admit(mesh.configured.iter());
@@ -123,9 +140,10 @@ impl Mesh {
     }
 
     /// Takes a connection that `peer` opened. It is dropped unless that is a member that dials this node.
-    pub(crate) fn accept(&self, peer: &Peer, stream: Box<dyn Stream>) {
+    pub(crate) fn accept(&self, peer: &Peer, stream: Verified) {
         let links = self.links.read().unwrap();
-        let expected = |member: &Member| member.role == peer.role && dials(member, &self.me);
+        let expected =
+            |member: &Member| is_holder(member, peer.role, stream.key_generation) && dials(member, &self.me);
         match links.get(&peer.name).filter(|link| link.member.borrow().as_ref().is_some_and(expected)) {
             Some(link) => drop(link.accepted.try_send(stream)),
             None => drop(self.metrics.refused.inc()),
@@ -163,6 +181,12 @@ impl Mesh {
         let mut unlisted = self.unlisted.lock().unwrap();
         unlisted.retain(|controller| members.iter().all(|member| member.name != controller.name));
         self.admit(members.iter().chain(&*unlisted));
+        let links = self.links.read().unwrap();
+        let admitted = links
+            .iter()
+            .filter_map(|(name, link)| Some((name.clone(), link.member.borrow().as_ref()?.key_generation)));
+        let admitted = Some(admitted.collect());
+        self.admitted.send_if_modified(|known| std::mem::replace(known, admitted) != *known);
     }
 
     fn with_outbox<T>(&self, to: &str, action: impl FnOnce(&mut Outbox) -> T) -> Option<T> {
@@ -183,18 +207,23 @@ impl Mesh {
             });
         }
         for (name, link) in links.iter() {
-            let member = peers.get(name).copied().cloned();
+            // An older plan does not bring a revoked key back.
+            let revoked_below = link.member.borrow().as_ref().map_or(0, |known| known.key_generation);
+            let member = peers.get(name).map(|&member| Member {
+                key_generation: member.key_generation.max(revoked_below),
+                ..member.clone()
+            });
             link.member.send_if_modified(|known| std::mem::replace(known, member) != *known);
         }
     }
 
     /// A peer's task.
-    async fn tend(self: Arc<Self>, link: Arc<Link>, mut incoming: mpsc::Receiver<Box<dyn Stream>>) {
+    async fn tend(self: Arc<Self>, link: Arc<Link>, mut incoming: mpsc::Receiver<Verified>) {
         let mut membership = link.member.subscribe();
         let mut replacement = None;
         loop {
             let member = membership.borrow_and_update().clone();
-            let stream = tokio::select! {
+            let Verified { stream, key_generation } = tokio::select! {
                 biased;
                 _ = membership.changed() => continue,
                 Some(stream) = self.connect(member.as_ref(), replacement.take(), &mut incoming) => stream,
@@ -203,8 +232,9 @@ impl Mesh {
             self.open(&link, &peer).await;
             let mut connection = Connection::new(stream, &peer, &link.outbox, self.origin);
             // A new address leaves a working connection alone: the certificate says who it is with.
-            let retired =
-                |member: &Option<Member>| member.as_ref().is_none_or(|member| member.role != peer.role);
+            let retired = |member: &Option<Member>| {
+                member.as_ref().is_none_or(|member| !is_holder(member, peer.role, key_generation))
+            };
             let end = tokio::select! {
                 biased;
                 _ = membership.wait_for(retired) => End::Retired,
@@ -242,32 +272,32 @@ impl Mesh {
     async fn connect(
         &self,
         member: Option<&Member>,
-        mut accepted: Option<Box<dyn Stream>>,
-        incoming: &mut mpsc::Receiver<Box<dyn Stream>>,
-    ) -> Option<Box<dyn Stream>> {
+        mut accepted: Option<Verified>,
+        incoming: &mut mpsc::Receiver<Verified>,
+    ) -> Option<Verified> {
         let member = member?;
         if dials(&self.me, member) {
             return Some(self.dial_until_welcome(member).await);
         }
         loop {
-            let mut stream = match accepted.take() {
-                Some(stream) => stream,
+            let mut verified = match accepted.take() {
+                Some(verified) => verified,
                 None => incoming.recv().await?,
             };
+            let stream = &mut verified.stream;
             if stream.write_all(&KEEPALIVE).await.is_ok() && stream.flush().await.is_ok() {
-                return Some(stream);
+                return Some(verified);
             }
         }
     }
 
     /// Tries the plan's address and the configured one in turn, since either may be the newer.
-    async fn dial_until_welcome(&self, member: &Member) -> Box<dyn Stream> {
-        let peer = Peer::from(member);
+    async fn dial_until_welcome(&self, member: &Member) -> Verified {
         let configured = self.configured.iter().find(|configured| configured.name == member.name);
         let mut addresses = [&member.peer, &configured.unwrap_or(member).peer];
         let (mut pause, mut warned) = (RETRY.0, false);
         loop {
-            let error = match timeout(DIAL_TIMEOUT, self.dial_once(&peer, addresses[0])).await {
+            let error = match timeout(DIAL_TIMEOUT, self.dial_once(member, addresses[0])).await {
                 Ok(Ok(stream)) => return stream,
                 Ok(Err(error)) => error,
                 Err(elapsed) => elapsed.into(),
@@ -276,7 +306,7 @@ impl Mesh {
                 matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied);
             // Peers that start together refuse each other for a moment, which is not worth a line.
             if (refused || pause == RETRY.1) && !std::mem::replace(&mut warned, true) {
-                tracing::warn!(peer = &*peer.name, address = addresses[0], %error, "cannot connect; still trying");
+                tracing::warn!(peer = &*member.name, address = addresses[0], %error, "cannot connect; still trying");
             }
             sleep(if refused { RETRY_REFUSED } else { pause }).await;
             pause = (pause * 2).min(RETRY.1);
@@ -284,14 +314,17 @@ impl Mesh {
         }
     }
 
-    async fn dial_once(&self, peer: &Peer, address: &str) -> io::Result<Box<dyn Stream>> {
-        let mut stream = self.dial.dial(peer, address).await?;
-        match stream.read_exact(&mut KEEPALIVE.clone()).await {
+    async fn dial_once(&self, member: &Member, address: &str) -> io::Result<Verified> {
+        let mut verified = self.dial.dial(&Peer::from(member), address).await?;
+        if verified.key_generation < member.key_generation {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its key has been replaced"));
+        }
+        match verified.stream.read_exact(&mut KEEPALIVE.clone()).await {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,
-                "it does not count this node as a member",
+                "it does not count this node as a member, or this node's key has been replaced",
             )),
-            greeting => greeting.map(|_| stream),
+            greeting => greeting.map(|_| verified),
         }
     }
 }

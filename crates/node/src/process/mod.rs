@@ -1,5 +1,6 @@
 //! A node as a process: its log, its runtime, and an [`Env`] of sockets, files and the machine's clocks.
 
+mod admitted;
 mod folder;
 mod oscillator;
 mod tls;
@@ -59,15 +60,20 @@ pub enum StartError {
     Credentials(#[from] CertError),
     #[error("the certificate was not made for the {role} {name}")]
     WrongCertificate { name: NodeName, role: Role },
+    #[error("the key of {0} has been replaced; copy its host's bundle again")]
+    Revoked(NodeName),
 }
 
 /// Locks the data folder, and starts listening and connecting.
 pub async fn start(settings: Settings) -> Result<Env, StartError> {
     let Settings { me, members, credentials, data_dir, peer_listen } = settings;
-    if credentials.holder()? != Some(Peer::from(&me)) {
-        return Err(StartError::WrongCertificate { name: me.name, role: me.role });
+    match credentials.holder()?.filter(|(holder, _)| *holder == Peer::from(&me)) {
+        None => return Err(StartError::WrongCertificate { name: me.name, role: me.role }),
+        Some((_, generation)) if generation < me.key_generation => return Err(StartError::Revoked(me.name)),
+        Some(_) => {}
     }
-    let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir).await?));
+    let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir.clone()).await?));
+    let members = admitted::restrict(members, &data_dir);
     let (dialler, acceptor) = (tls::Dialler::new(&credentials)?, tls::acceptor(&credentials)?);
     let listen = |address| tls::listen(address).map_err(|source| StartError::Listen { address, source });
     let listener = peer_listen.map(listen).transpose()?;
@@ -77,6 +83,7 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     usage::register(&monitor);
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
     let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
+    tokio::spawn(admitted::keep(mesh.admitted.subscribe(), data_dir));
     if let Some(listener) = listener {
         tokio::spawn(tls::accept(listener, acceptor, mesh));
     }

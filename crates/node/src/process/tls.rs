@@ -15,7 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Peer;
 use crate::certs::{self, CertError, Credentials};
-use crate::net::{Dial, Dialling, Mesh, Stream};
+use crate::net::{Dial, Dialling, Mesh, Verified};
 
 /// The kernel would wait a second before it resent a lost SYN, and then longer each time.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -49,11 +49,11 @@ impl Dial for Dialler {
             let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
             let name = ServerName::try_from(certs::SERVER_NAME).expect("the server name is a DNS name");
             let stream = self.0.connect(name, tune(tcp)?).await?;
-            let found = identify(stream.get_ref().1)?;
+            let (found, key_generation) = identify(stream.get_ref().1)?;
             if found != *peer {
                 return Err(invalid(format!("the {} {} answers there", found.role, found.name)));
             }
-            Ok(Box::new(stream) as Box<dyn Stream>)
+            Ok(Verified { stream: Box::new(stream), key_generation })
         })
     }
 }
@@ -89,7 +89,8 @@ pub(super) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mes
 
 async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Mesh) -> io::Result<()> {
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(tune(tcp)?)).await??;
-    mesh.accept(&identify(stream.get_ref().1)?, Box::new(stream));
+    let (peer, key_generation) = identify(stream.get_ref().1)?;
+    mesh.accept(&peer, Verified { stream: Box::new(stream), key_generation });
     Ok(())
 }
 
@@ -99,7 +100,7 @@ fn tune(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {
     Ok(BufReader::with_capacity(READ_BUFFER, tcp))
 }
 
-fn identify(session: &CommonState) -> io::Result<Peer> {
+fn identify(session: &CommonState) -> io::Result<(Peer, u32)> {
     if session.alpn_protocol() != Some(&protocol()) {
         return Err(invalid("it stated no wire version".into()));
     }

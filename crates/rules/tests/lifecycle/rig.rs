@@ -128,6 +128,7 @@ impl Rig {
             peer: String::new(),
             http: String::new(),
             shard: None,
+            key_generation: 0,
         };
         let members = vec![edge("edge-0"), edge("edge-1")];
         let plan = Plan {
