@@ -63,8 +63,17 @@ copy that has lost nearly everything misses just so. The rule is gone, and such 
 one of the two counts. That exposed a worse fault: the preferred copy was counted however much it had lost.
 Now the fuller copy is preferred. In the scripted test it takes over within 1.2 s at 99% loss, and 6.4 s at 90%.
 
-A gap in the copy that is left out still makes a window partial. Gaps are reported by exporter and copies are
-matched by stream, so excusing one could hide loss in a stream that only that collector receives.
+## A gap in the copy that is left out
+
+At first it made the window partial, so a second destination doubled the loss that operators saw. The difficulty is
+that gaps are reported by exporter and copies are matched by stream. An excuse could hide loss in a stream that only
+that collector receives, and such a stream was folded, so the replica did not know whose it was.
+
+Naming the stream in each gap is exact, but changes what spools hold. Instead a collector now folds an exporter's streams
+together or not at all. A replica excuses a sequence gap if every stream of that exporter is a proven copy, none has been
+counted from that collector since the window began, and the other's was counted on both sides of it. Other reasons are
+never excused: a stream with an unknown template has shown no record, so no replica knows of it. The one case left
+is a stream that goes to that collector alone, has had no record for six minutes, and then loses all that it has.
 
 ## Rows that move while a node is cut off
 

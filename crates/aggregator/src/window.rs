@@ -14,6 +14,7 @@ use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Contribution, Standing};
 use rangemap::RangeSet;
 
+use crate::dual::Arbiter;
 use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
 
 /// How long after its end a window stays open for what may merely be on its way.
@@ -90,6 +91,7 @@ pub(crate) struct Circumstances<'a> {
     pub(crate) plan: u64,
     pub(crate) collectors: &'a [CollectorId],
     pub(crate) streams: &'a Streams,
+    pub(crate) arbiter: &'a Arbiter,
     pub(crate) sibling_heard_at: Option<Instant>,
     /// False just after this replica's own start or pause, when silence says nothing about the others.
     pub(crate) attentive: bool,
@@ -283,6 +285,8 @@ impl Window {
         around: &Circumstances,
         lacks: &mut Vec<Lack>,
     ) -> bool {
+        // A sibling may have counted the copy that this replica leaves out.
+        let own_choice = !matches!(self.counts, Counts::Copied(_));
         let (mut closed, mut short, mut other_plan) = (false, false, false);
         for (_, contribution) in self.contributions.range((id, 0)..=(id, Incarnation::MAX)) {
             other_plan |= contribution.plans.is_some_and(|plans| plans != (around.plan, around.plan));
@@ -294,7 +298,9 @@ impl Window {
                 closed = true;
                 other_plan |= close.plan != around.plan;
                 short |= close.total != contribution.merged + contribution.left_out;
-                lacks.extend(close.gaps.iter().map(|gap| Lack::Gap(id, gap.clone())));
+                let gaps =
+                    close.gaps.iter().filter(|gap| !(own_choice && around.arbiter.excuses(id, gap, epoch)));
+                lacks.extend(gaps.map(|gap| Lack::Gap(id, gap.clone())));
             }
         }
         if !closed {
@@ -324,6 +330,7 @@ mod tests {
             plan: 0,
             collectors: &[],
             streams,
+            arbiter: &Arbiter::default(),
             sibling_heard_at: Some(now),
             attentive: true,
         };

@@ -5,7 +5,7 @@
 //! folded into the common sketch, which is cheaper, and deltas only name it. The aggregator's `dual` module
 //! has the other half.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -109,6 +109,11 @@ impl Apart {
         mut send: impl FnMut(Parcel, Vec<(ShardId, Block)>),
     ) -> Option<Folded> {
         self.now = now;
+        // An exporter's sources are folded together. A replica that sees one of them must know of the others,
+        // to tell whether a gap was in a copy that it leaves out.
+        let all = self.sources.iter().map(|(_, tracked)| tracked);
+        let contested = all.filter(|tracked| self.acknowledged_at - tracked.contested_at < UNCONTESTED);
+        let contested: BTreeSet<IpAddr> = contested.map(|tracked| tracked.exporter).collect();
         let mut folded: Option<Folded> = None;
         for (source, tracked) in &mut self.sources {
             if let Some(sent) = tracked.sent.take() {
@@ -126,7 +131,7 @@ impl Apart {
                     send(parcel, self.sketcher.take(Epoch::MAX));
                 }
             }
-            tracked.folded = self.acknowledged_at - tracked.contested_at >= UNCONTESTED;
+            tracked.folded = !contested.contains(&tracked.exporter);
         }
         if self.sources.iter().any(|(_, tracked)| now - tracked.active_at >= IDLE) {
             self.sources.retain(|(_, tracked)| now - tracked.active_at < IDLE);
@@ -168,5 +173,33 @@ fn keep_least(prints: &mut Vec<u32>, print: u32) {
     {
         prints.truncate(PRINTS - 1);
         prints.insert(place, print);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Plan, Policy};
+
+    use super::*;
+
+    #[test]
+    fn a_source_is_folded_only_if_no_source_of_its_exporter_is_shared() {
+        let (customers, policy) = (Vec::new().into(), Policy::default());
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+        let mut apart = Apart::new(Plans::new(plan.into()), Instant(0));
+        let mut in_parcels = Vec::new();
+        for second in 0..4 {
+            let (now, sent) = (Instant(0) + Duration::from_secs(second), Time::start_of(second as Epoch));
+            for (router, source) in [(1, 10), (1, 11), (2, 20)] {
+                apart.begin(
+                    [192, 0, 2, router].into(),
+                    &Sending { source, sequence: 0, earliest: sent, latest: sent },
+                );
+            }
+            apart.handle_ack(&[10], now);
+            in_parcels.clear();
+            apart.poll(now, |parcel, _| in_parcels.push(parcel.source));
+        }
+        assert_eq!(in_parcels, [10, 11]);
     }
 }

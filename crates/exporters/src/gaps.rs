@@ -35,7 +35,7 @@ impl Reason {
             Self::WarmingUp => "warming up: its clock is still being measured",
             Self::Silent => "silent",
             Self::Delayed => "delayed: its export has not moved past this window",
-            Self::SequenceGap => "sequence gap",
+            Self::SequenceGap => Gap::SEQUENCE,
             Self::Restart => "restarted",
             Self::ClockStep => "its clock stepped",
             Self::LooseClock => "its clock is not known closely enough: its datagrams come in bursts",

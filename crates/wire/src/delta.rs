@@ -67,6 +67,11 @@ pub struct Gap {
     pub part: f32,
 }
 
+impl Gap {
+    /// The reason for datagrams that were lost on their way to this collector.
+    pub const SEQUENCE: &str = "sequence gap";
+}
+
 /// What a collector saw in one second of the traffic that a rule's target received.
 ///
 /// It is sent two seconds after that second ends, and reaches back to a second before the rule was made.

@@ -10,31 +10,23 @@
 //! its window is marked partial.
 
 mod likeness;
+mod receivers;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_wire::delta::Gap;
 use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
-use rangemap::RangeSet;
 
-use self::likeness::{Likeness, Prints, Votes};
+use self::receivers::{Decision, Receivers, Strays, widen};
 use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
 const GUARD_MS: i64 = 200;
-/// How long a parcel waits for the preferred collector's copy.
-const DEFERENCE: Duration = Duration::from_millis(500);
-/// A preferred collector is waited for this long after it was last heard.
-const PRESENCE: Duration = Duration::from_secs(10);
-/// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
-const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
-/// How long it waits if the little evidence that there is says that it is not.
-const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
 /// Longer than a collector keeps a delta.
 const MEMORY: Duration = Duration::from_secs(360);
 /// Beyond this many waiting parcels, the oldest are left out at once.
@@ -59,126 +51,6 @@ pub(crate) enum Ruling {
     },
 }
 
-/// One collector's dealings with one source.
-struct Receiver {
-    /// The least is preferred.
-    rank: (Time, NodeName),
-    heard_at: Instant,
-    /// The sending times counted from it, each widened by half a guard.
-    counted: RangeSet<i64>,
-    prints: Prints,
-    /// How its parcels have fared among each other receiver's.
-    votes: BTreeMap<CollectorId, Votes>,
-    /// What was last left out, in case this collector is about to take over.
-    left_out: VecDeque<(Stretch, StreamId, Epoch)>,
-}
-
-impl Receiver {
-    fn has_counted_near(&self, sent: Stretch, ms: i64) -> bool {
-        self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
-    }
-}
-
-fn widen(sent: Stretch, ms: i64) -> Range<i64> {
-    sent.from.plus_ms(-ms).0.min(i64::MAX - 1)..sent.to.max(sent.from).plus_ms(ms + 1).0
-}
-
-type Strays = BTreeMap<CollectorId, (Epoch, bool)>;
-
-#[derive(Default)]
-struct Receivers(BTreeMap<CollectorId, Receiver>);
-
-impl Receivers {
-    fn hear(&mut self, id: CollectorId, name: &NodeName, now: Instant) -> &mut Receiver {
-        let receiver = self.0.entry(id).or_insert_with(|| Receiver {
-            // One that is first met folded has had the source for some time.
-            rank: (Time(i64::MIN), name.clone()),
-            heard_at: now,
-            counted: RangeSet::new(),
-            prints: Prints::default(),
-            votes: BTreeMap::new(),
-            left_out: VecDeque::new(),
-        });
-        receiver.heard_at = now;
-        receiver
-    }
-
-    fn votes(&self, of: CollectorId, among: CollectorId) -> Votes {
-        self.0.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
-    }
-
-    /// Whether `one`'s copy should count rather than `other`'s.
-    fn prefers(&self, one: CollectorId, other: CollectorId, strays: &Strays) -> bool {
-        let strays = |id| strays.get(&id).is_some_and(|(_, strays)| *strays);
-        let (ones, others) = (self.votes(one, other), self.votes(other, one));
-        let demerit = |id, other_is_fuller| (strays(id), other_is_fuller, &self.0[&id].rank);
-        demerit(one, others.is_fuller(ones)) < demerit(other, ones.is_fuller(others))
-    }
-
-    /// The other receivers that may have the same records.
-    fn rivals(&self, id: CollectorId) -> impl Iterator<Item = (CollectorId, &Receiver, Likeness)> {
-        let others = self.0.iter().filter(move |(other, _)| **other != id);
-        others
-            .map(move |(other, rival)| {
-                (*other, rival, Likeness::of(self.votes(id, *other), self.votes(*other, id)))
-            })
-            .filter(|(.., likeness)| *likeness != Likeness::Different)
-    }
-
-    fn compare(&mut self, read_at: &BTreeMap<CollectorId, Time>, now: Instant) {
-        let ids: Vec<_> = self.0.keys().copied().collect();
-        for (ours, theirs) in ids.iter().flat_map(|ours| ids.iter().map(move |theirs| (ours, theirs))) {
-            if ours != theirs {
-                let mut votes = self.votes(*ours, *theirs);
-                votes.update(
-                    &self.0[ours].prints,
-                    &self.0[theirs].prints,
-                    read_at.get(theirs).copied().unwrap_or_default(),
-                    now,
-                );
-                if let Some(receiver) = self.0.get_mut(ours) {
-                    receiver.votes.insert(*theirs, votes);
-                }
-            }
-        }
-    }
-
-    fn decide(
-        &self,
-        id: CollectorId,
-        sent: Stretch,
-        waited: Duration,
-        strays: &Strays,
-        now: Instant,
-    ) -> Decision {
-        let mut decision = Decision::Count;
-        for (other, rival, likeness) in self.rivals(id) {
-            if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
-                continue;
-            }
-            if rival.has_counted_near(sent, GUARD_MS) {
-                match likeness {
-                    Likeness::Copies => return Decision::Copy,
-                    _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
-                    _ => decision = Decision::Wait,
-                }
-            } else if waited < DEFERENCE && self.prefers(other, id, strays) && now - rival.heard_at < PRESENCE
-            {
-                decision = Decision::Wait;
-            }
-        }
-        decision
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Decision {
-    Count,
-    Wait,
-    Copy,
-    Doubtful,
-}
-
 /// Call `handle_*` for what each new delta carries, `handle_time` every few tens of milliseconds, and then
 /// drain `poll_ruling`.
 #[derive(Default)]
@@ -187,8 +59,8 @@ pub(crate) struct Arbiter {
     read_at: BTreeMap<CollectorId, Time>,
     /// Each collector's newest window, and whether its blocks for that are strays.
     strays: Strays,
-    /// The exporters whose last parcel from a collector was left out, with its source.
-    left_out: BTreeMap<(CollectorId, IpAddr), Source>,
+    /// The sources of which each collector has sent parcels, by exporter.
+    exporters: BTreeSet<(CollectorId, IpAddr, Source)>,
     waiting: VecDeque<(Instant, Delivery)>,
     rulings: VecDeque<Ruling>,
     next_review: Instant,
@@ -236,6 +108,7 @@ impl Arbiter {
         let receiver = self.sources.entry(parcel.source).or_default().hear(delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
+        self.exporters.insert((delivery.stream.0, parcel.exporter, parcel.source));
         self.consider(now, delivery, now);
         if self.waiting.len() > MAX_WAITING
             && let Some((_, oldest)) = self.waiting.pop_front()
@@ -271,9 +144,9 @@ impl Arbiter {
         let receiver = self.sources.get_mut(source).and_then(|receivers| receivers.0.get_mut(&stream.0));
         let receiver = receiver.expect("a receiver outlives its waiting parcels");
         let doubt = |stream, epoch| Ruling::Doubt { stream, exporter, epoch };
+        receiver.stands_by = decision != Decision::Count;
         // At a handover, the guard lies between what one collector has had left out and what it has had counted.
         if decision == Decision::Count {
-            self.left_out.remove(&(stream.0, exporter));
             receiver.counted.insert(widen(sent, GUARD_MS / 2));
             let in_guard =
                 receiver.left_out.drain(..).filter(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
@@ -281,7 +154,6 @@ impl Arbiter {
             self.rulings.push_back(Ruling::Count(delivery));
             return;
         }
-        self.left_out.insert((stream.0, exporter), *source);
         let epochs = delivery.parcel.blocks.iter().map(|block| block.epoch);
         if decision == Decision::Doubtful || receiver.has_counted_near(sent, 2 * GUARD_MS) {
             self.rulings.extend(epochs.map(|epoch| doubt(stream, epoch)));
@@ -292,9 +164,23 @@ impl Arbiter {
         self.rulings.push_back(Ruling::LeaveOut(delivery));
     }
 
+    fn sources_of(&self, id: CollectorId, exporter: IpAddr) -> impl Iterator<Item = &Receivers> {
+        let sources = self.exporters.range((id, exporter, Source::MIN)..=(id, exporter, Source::MAX));
+        sources.map(|(.., source)| &self.sources[source])
+    }
+
     /// Whether another collector's copy of this exporter is being counted instead.
     pub(crate) fn leaves_out(&self, id: CollectorId, exporter: IpAddr) -> bool {
-        self.left_out.contains_key(&(id, exporter))
+        self.sources_of(id, exporter).any(|receivers| receivers.0.len() > 1 && receivers.0[&id].stands_by)
+    }
+
+    /// Whether a gap cost a window nothing, because every stream of that exporter counts at another collector.
+    /// That one reports its own gaps. Other kinds of gap may be in a stream that has never shown a record.
+    pub(crate) fn excuses(&self, id: CollectorId, gap: &Gap, epoch: Epoch) -> bool {
+        let Some(exporter) = gap.exporter.filter(|_| gap.reason == Gap::SEQUENCE) else { return false };
+        let window = Stretch { from: Time::start_of(epoch), to: Time::start_of(epoch + 1) };
+        let mut sources = self.sources_of(id, exporter).peekable();
+        sources.peek().is_some() && sources.all(|receivers| receivers.is_spare(id, window))
     }
 
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
@@ -322,7 +208,8 @@ impl Arbiter {
             });
             !receivers.0.is_empty()
         });
-        self.left_out
-            .retain(|_, source| self.sources.get(source).is_some_and(|receivers| receivers.0.len() > 1));
+        self.exporters.retain(|(id, _, source)| {
+            self.sources.get(source).is_some_and(|receivers| receivers.0.contains_key(id))
+        });
     }
 }

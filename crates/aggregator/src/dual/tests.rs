@@ -1,7 +1,7 @@
 //! One router sends a record every millisecond, numbered by its time. Collectors pack what reaches them into
 //! parcels, whose one block lists those numbers.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 
 use floodwall_model::Count;
 use floodwall_sketch::Block;

@@ -90,6 +90,7 @@ impl Replica {
                 plan,
                 collectors: &self.collectors[&plan],
                 streams: &self.streams,
+                arbiter: &self.arbiter,
                 sibling_heard_at: self.siblings.heard_at(),
                 attentive: now.instant >= self.attentive_from && now.instant - self.ticked.instant <= PAUSE,
             };

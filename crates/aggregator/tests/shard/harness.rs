@@ -14,7 +14,7 @@ use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Sample, Sketcher, Summary};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Close, Delta, Detail, Gap, Sighting};
-use floodwall_wire::dual::{Parcel, Stretch};
+use floodwall_wire::dual::{Parcel, Source, Stretch};
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::query::{Part, Query, Reply, Request};
 use ipnet::IpNet;
@@ -72,8 +72,8 @@ pub(crate) struct Collector {
     pub(crate) wait: Epoch,
     pub(crate) gaps: Vec<Gap>,
     plans: Plans,
-    /// Whether its blocks go in parcels, as those of a router that exports to two collectors do.
-    pub(crate) in_parcels: bool,
+    /// Its blocks go in parcels of the last of these sources, as those of a router with two destinations do.
+    pub(crate) sources: Vec<Source>,
 }
 
 impl Collector {
@@ -92,7 +92,7 @@ impl Collector {
             wait: 1,
             gaps: Vec::new(),
             plans: plans.clone(),
-            in_parcels: false,
+            sources: Vec::new(),
         }
     }
 
@@ -157,13 +157,13 @@ impl Collector {
             closes: closing.iter().map(close).collect(),
             sightings: Vec::from_iter((self.flood > 0 && now.slice() == 0).then_some(sighting)),
         };
-        if self.in_parcels {
+        for source in self.sources.iter().rev() {
             delta.exports.parcels.push(Parcel {
-                source: 1,
+                source: *source,
                 exporter: ROUTER,
                 since: Time::start_of(self.first_window),
                 sent: Stretch { from: now, to: now },
-                prints: Vec::new(),
+                prints: vec![now.0 as u32],
                 blocks: std::mem::take(&mut delta.blocks),
             });
         }

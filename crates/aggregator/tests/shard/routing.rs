@@ -36,10 +36,10 @@ fn move_bystander(plan: &mut Plan) {
 #[tokio::test(start_paused = true)]
 async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_if_rows_have_moved_since() {
     let add_customer: fn(&mut Plan) = |plan| add_row(plan, "203.0.113.0/24");
-    for in_parcels in [false, true] {
+    for sources in [&[][..], &[1]] {
         for (change, counted) in [(add_customer, BACKGROUND), (add_shard, BACKGROUND / 2)] {
             let mut shard = Shard::start().await;
-            shard.collectors[1].in_parcels = in_parcels;
+            shard.collectors[1].sources = sources.to_vec();
             let from = shard.change_plan(change);
             shard.tell_plans(0);
             shard.run(9.0).await;
@@ -57,7 +57,7 @@ async fn an_edit_of_prefixes_that_moves_an_address_leaves_out_what_was_counted_u
     shard.change_plan(add_shard);
     (0..2).for_each(|collector| shard.tell_plans(collector));
     shard.run(5.0).await;
-    shard.collectors[1].in_parcels = true;
+    shard.collectors[1].sources = vec![1];
     shard.collectors[0].running = false;
     let from = shard.change_plan(move_bystander);
     shard.run(9.0).await;
@@ -80,9 +80,9 @@ async fn counts_made_before_the_replica_heard_of_a_new_shard_are_taken_back_thou
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_through_a_collector_on_an_old_plan_is_still_detected() {
-    for in_parcels in [false, true] {
+    for sources in [&[][..], &[1]] {
         let mut shard = Shard::start().await;
-        shard.collectors[1].in_parcels = in_parcels;
+        shard.collectors[1].sources = sources.to_vec();
         shard.change_plan(add_shard);
         shard.run(5.0).await;
         shard.collectors[1].flood = 2 * HOST_PPS / 20;
@@ -94,7 +94,7 @@ async fn a_flood_through_a_collector_on_an_old_plan_is_still_detected() {
 #[tokio::test(start_paused = true)]
 async fn of_two_copies_the_one_under_the_new_plan_counts() {
     let mut shard = Shard::start().await;
-    shard.collectors.iter_mut().for_each(|collector| collector.in_parcels = true);
+    shard.collectors.iter_mut().for_each(|collector| collector.sources = vec![1]);
     let from = shard.change_plan(add_shard);
     shard.tell_plans(1);
     shard.run(12.0).await;
