@@ -137,3 +137,13 @@ time of a commit cannot be in its own entry, and a second entry for every rule w
 that had already read it. So the stamp stands if the commit follows within 100 ms, and otherwise the leader commits a
 correction. The first version let a controller that caught up after a cut date the rule from its own return, which a
 test of silent edges caught. It now needs to have heard an edge throughout, and takes the earliest edge's word.
+
+## A block so quick that it hid the flood's size
+
+Simulator seed 200193: a flood at six times the limit was blocked after 200 ms, by edges that do not export what they
+drop. The replicas' peak for it was therefore under the limit. Then the only collector died and the flood switched
+to a protocol that the rule did not match. No drops, no records and too small an allowance ended the rule 57 s after
+the flood. Replicas now also say which *part* of the flood came through the missing collectors, and the controller
+applies that to the most that the edges have dropped. The part is taken net of each collector's traffic from before
+the flood, or one that carried only the victim's ordinary traffic would hold a large flood's rule. Lost datagrams are
+not scaled this way: steady loss must not keep a rule.

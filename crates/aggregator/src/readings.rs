@@ -150,6 +150,7 @@ impl Readings {
             for (target, watch) in &mut self.watches {
                 if watch.first_read.is_none() && first_time {
                     watch.first_read = Some(epoch);
+                    watch.note_usual(&live.reading(*target, epoch - LOOK_BACK - 1).collectors);
                     for earlier in epoch - LOOK_BACK..epoch {
                         watch.raise_peaks(&live.reading(*target, earlier).collectors);
                     }
@@ -190,7 +191,8 @@ fn read(
     watch.raise_peaks(&seen.collectors);
     watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
     let (allowance, missing) = allowance(watch, window, sources);
-    Reading { target, seen: seen.classes, allowance, missing, detail: watch.take_detail(epoch) }
+    let missing_part = watch.missing_part(&window.lacks);
+    Reading { target, seen: seen.classes, allowance, missing_part, missing, detail: watch.take_detail(epoch) }
 }
 
 /// What the records that a window lacks could have carried of one flood, and which lacks those are.

@@ -144,6 +144,25 @@ impl Watch {
         }
     }
 
+    /// Notes what each collector carried in a second before the flood.
+    pub(crate) fn note_usual(&mut self, collectors: &[(CollectorId, Volume)]) {
+        for (collector, volume) in collectors {
+            self.shares.entry(*collector).or_default().usual = *volume;
+        }
+    }
+
+    /// The part of the flood that came through collectors which a window lacks altogether.
+    pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
+        let flood = |share: &Share| share.peak.packets.saturating_sub(share.usual.packets) as f32;
+        let missing = lacks.iter().filter_map(|lack| match lack {
+            Lack::Unclosed(collector, why) if *why != Unclosed::Waiting => {
+                self.shares.get(collector).map(flood)
+            }
+            _ => None,
+        });
+        missing.sum::<f32>() / self.shares.values().map(flood).sum::<f32>().max(1.0)
+    }
+
     /// Notes a reading, to learn how much of this flood comes from slow exporters. A second from before the
     /// rule tells that only if it is revised, as when an exporter has just turned slow.
     pub(crate) fn note_reading(&mut self, epoch: Epoch, seen: Volume, window: &Window) {
@@ -239,7 +258,7 @@ impl Watch {
         }
         for (name, theirs) in theirs.collectors {
             let share = self.shares.entry(streams.id(&name)).or_default();
-            share.peak = max(share.peak, theirs.peak);
+            (share.peak, share.usual) = (max(share.peak, theirs.peak), max(share.usual, theirs.usual));
             for (address, volume) in theirs.exporters {
                 raise(&mut share.exporters, address, volume);
             }

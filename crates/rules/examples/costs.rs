@@ -98,7 +98,14 @@ fn decide(rules: usize, packets: u64) {
         for replica in ["a", "b", "c"].map(NodeName::from) {
             let readings = ledger.filters().map(|filter| {
                 let (seen, missing, detail) = Default::default();
-                Reading { target: filter.target, seen, allowance: Some(Volume::ZERO), missing, detail }
+                Reading {
+                    target: filter.target,
+                    seen,
+                    allowance: Some(Volume::ZERO),
+                    missing_part: 0.0,
+                    missing,
+                    detail,
+                }
             });
             let evidence = Evidence::Readings { epoch: now.epoch() - 3, readings: readings.collect() };
             timed(&mut || decider.handle_evidence(&replica, evidence.clone(), context));

@@ -114,6 +114,8 @@ pub(crate) struct Tally {
     missing: Vec<Missing>,
     /// The newest second in which an edge could not count its drops, and that edge.
     uncounted: Option<(Epoch, NodeName)>,
+    /// The most that all edges have dropped in a second.
+    peak_drops: Volume,
     /// By the edge's index.
     pub(crate) shares: Vec<Share>,
     /// The newest second with a reading, and the traffic seen in it.
@@ -137,7 +139,8 @@ impl Tally {
 
     /// Forgets every second, because true time has stepped. The edges' shares still hold.
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
-        *self = Self { shares: std::mem::take(&mut self.shares), ..Self::default() };
+        *self =
+            Self { shares: std::mem::take(&mut self.shares), peak_drops: self.peak_drops, ..Self::default() };
         self.restart_after(epoch);
     }
 
@@ -157,7 +160,10 @@ impl Tally {
         let Some(bare_room) = room(rule, &limits, reading, Volume::ZERO) else {
             return self.restart_after(epoch);
         };
-        let room = reading.allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
+        let part = |amount: u64| (amount as f64 * f64::from(reading.missing_part)) as u64;
+        let hidden = Volume { packets: part(self.peak_drops.packets), bytes: part(self.peak_drops.bytes) };
+        let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
+        let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
         let Some(second) = self.second(epoch) else { return };
         let matched = reading.seen.iter().filter(|(class, _)| rule.filter.classes.contains(*class));
         if rule.filter.action == Action::Drop {
@@ -182,6 +188,7 @@ impl Tally {
         }
         if let Some((_, sum)) = self.drops.iter_mut().rfind(|(second, _)| *second == epoch) {
             *sum += dropped.rate;
+            self.peak_drops = self.peak_drops.zip(*sum, u64::max);
         }
         if let Some(second) = self.second(epoch) {
             second.drops += dropped.rate;

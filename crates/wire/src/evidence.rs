@@ -24,6 +24,9 @@ pub struct Reading {
     pub seen: Vec<(Class, Volume)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.
     pub allowance: Option<Volume>,
+    /// The part of the flood that came through collectors which are now missing. A quick block hides a flood's
+    /// size from the replicas, so the controllers apply this to what the edges have dropped.
+    pub missing_part: f32,
     /// What the allowance is for.
     pub missing: Vec<Missing>,
     pub detail: Detail,

@@ -96,6 +96,8 @@ pub struct FloodShares {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub peak: Volume,
+    /// What it carried to the target in a second before the flood.
+    pub usual: Volume,
     /// Sorted by address.
     pub exporters: Vec<(IpAddr, Volume)>,
 }

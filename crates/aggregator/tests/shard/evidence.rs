@@ -73,6 +73,7 @@ async fn a_dead_collector_is_worth_its_peak_share_of_the_flood() {
         shard.collectors[dead].running = false;
         shard.run(10.0).await;
         assert_eq!(shard.allowance(4), Some(worth));
+        assert_eq!(shard.readings[&("a".to_owned(), shard.epoch() - 4)].missing_part, (worth / FLOOD) as f32);
     }
 }
 

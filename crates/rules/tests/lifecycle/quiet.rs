@@ -91,8 +91,10 @@ fn a_shard_that_says_nothing_holds_the_rule() {
 
 #[test]
 fn one_well_informed_replica_is_enough_but_none_can_talk_a_flood_away() {
-    let (blind, loud) =
-        (Told { seen: vec![], allowance: 5000 }, Told { seen: vec![(Class::Udp, 2000)], allowance: 0 });
+    let (blind, loud) = (
+        Told { allowance: 5000, ..Told::default() },
+        Told { seen: vec![(Class::Udp, 2000)], ..Told::default() },
+    );
     let with =
         |other: Told| Second { replicas: [Some(Told::default()), Some(other), None], ..Second::quiet() };
     assert_goes_on_time(&mut Rig::flooded(), &with(blind));
@@ -305,4 +307,15 @@ fn an_edge_that_returns_and_only_then_installs_the_filter_does_not_restart_the_c
     rig.flood(VICTIM, Class::Udp);
     rig.pass(30, &without);
     assert!(matches!(rig.lasts(&Second::quiet()), Some(30..=34)));
+}
+
+#[test]
+fn a_dead_collector_is_worth_its_part_of_what_the_edges_dropped_if_the_replicas_saw_less() {
+    for (missing_part, is_held) in [(0.5, true), (0.1, false)] {
+        let mut rig = Rig::flooded();
+        rig.pass(5, &Second::quiet().dropped([Some(3000), Some(3000)]));
+        let told = Some(Told { seen: vec![], allowance: 100, missing_part });
+        let without = Second { replicas: [told, None, None], ..Second::quiet() };
+        assert_eq!(rig.lasts(&without).is_none(), is_held, "{missing_part}");
+    }
 }

@@ -77,6 +77,7 @@ pub(crate) struct Second {
 pub(crate) struct Told {
     pub(crate) seen: Vec<(Class, u64)>,
     pub(crate) allowance: u64,
+    pub(crate) missing_part: f32,
 }
 
 impl Second {
@@ -85,7 +86,7 @@ impl Second {
     }
 
     pub(crate) fn seen(seen: &[(Class, u64)]) -> Self {
-        let told = Some(Told { seen: seen.to_vec(), allowance: 0 });
+        let told = Some(Told { seen: seen.to_vec(), ..Told::default() });
         Self {
             replicas: [told.clone(), told.clone(), told],
             edges: [Some(0); 2],
@@ -262,6 +263,7 @@ impl Rig {
                 target: filter.target,
                 seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
                 allowance: Some(packets(told.allowance)),
+                missing_part: told.missing_part,
                 missing: Vec::from_iter((told.allowance > 0).then(|| lacking.clone())),
                 detail: Detail {
                     source_ports: told.seen.iter().map(|(_, count)| (123, packets(*count))).collect(),
