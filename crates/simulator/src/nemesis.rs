@@ -73,7 +73,9 @@ impl Nemesis {
         for name in cluster.names(|member| member.role != Role::Controller || member.name == bad_clock) {
             let error_ms = pick(&mut rng, &[0, 0, 300, -300, 7_200_000, -7_200_000]);
             cluster.world.step_clock(&name, error_ms);
-            cluster.log.lock().a_controller_starts_wrong |= name == bad_clock && error_ms != 0;
+            if name == bad_clock && error_ms != 0 {
+                cluster.log.lock().controller_set_wrong = Some(name);
+            }
         }
         let nemesis = Self {
             moments: moments(script, &mut rng),

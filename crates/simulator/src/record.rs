@@ -83,7 +83,8 @@ pub(crate) struct Record {
     /// Every node, and when it joined.
     pub(crate) members: Vec<(Member, Time)>,
     pub(crate) faults: Vec<(Span, Fault)>,
-    pub(crate) a_controller_starts_wrong: bool,
+    /// The controller whose clock is wrong from the start.
+    pub(crate) controller_set_wrong: Option<NodeName>,
     /// When each node's `/healthz` did not answer 200.
     pub(crate) unready: BTreeMap<NodeName, Vec<Span>>,
     /// Nodes that stopped by themselves, and why.
@@ -149,21 +150,28 @@ impl Record {
         times.take_while(|time| *time > self.members[0].1).find(have_met).unwrap_or(World::START)
     }
 
-    /// Whether a collector may have had nobody to learn true time from: one controller's clock is wrong, and
-    /// since they all last met, the collector and most of them have restarted. The median needs the missing one.
-    pub(crate) fn may_lack_true_time(&self, at: Time) -> bool {
-        let since = Span { from: self.last_meeting(at), to: at };
-        let restarted = |role| {
-            let crashes = |member: &&Member| {
-                self.faults_in(since).any(|f| matches!(f, Fault::Crash { .. }) && f.disables(&member.name))
-            };
-            self.with_role(role).filter(crashes).count()
+    /// Whether a collector has had nobody to learn true time from. Most controllers were down together, and so
+    /// forgot the votes. The collector has started since, a controller with a right clock has not been back, and
+    /// another's clock is wrong.
+    pub(crate) fn may_lack_true_time(&self, collector: &NodeName, at: Time) -> bool {
+        let crashed = |name: &NodeName, span| {
+            self.faults_in(span).any(|fault| matches!(fault, Fault::Crash { .. }) && fault.disables(name))
         };
-        let jumps =
-            |fault: &Fault| matches!(fault, Fault::ClockJump(name, _) if name.starts_with("controller"));
-        (self.a_controller_starts_wrong || self.faults_in(since).any(jumps))
-            && restarted(Role::Collector) > 0
-            && 2 * restarted(Role::Controller) > self.with_role(Role::Controller).count()
+        let controllers = || self.with_role(Role::Controller).map(|member| &member.name);
+        let forgot = |time: &Time| {
+            2 * controllers().filter(|name| crashed(name, Span::at(*time))).count() > controllers().count()
+        };
+        let unmet = self.last_meeting(at)..=at;
+        let mut moments = self.faults.iter().map(|(span, _)| span.from).filter(|time| unmet.contains(time));
+        let Some(since) = moments.find(forgot).map(|from| Span { from, to: at }) else { return false };
+        let is_wrong = |name: &&NodeName| {
+            self.controller_set_wrong.as_ref() == Some(name)
+                || self.faults_in(since).any(|fault| matches!(fault, Fault::ClockJump(of, _) if of == *name))
+        };
+        let (wrong, right): (Vec<_>, Vec<_>) = controllers().partition(is_wrong);
+        crashed(collector, since)
+            && !wrong.is_empty()
+            && right.iter().any(|name| !self.is_reachable(name, Span::at(at)))
     }
 
     /// The shards that had joined by then.

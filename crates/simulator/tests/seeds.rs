@@ -9,7 +9,7 @@ const SEEDS: u64 = 200;
 /// Each of these must have applied, or passing would mean little.
 const EXERCISED: [&str; 24] = [
     "P1: a burst of one second is blocked within 3 s",
-    "P1: a flood in long records is blocked within 3 s of the first",
+    "P1: a flood in long records is blocked within 3 s of their arrival",
     "P1: a host flood is blocked within 3 s during a fault",
     "P1: a wide flood is blocked within 3 s",
     "P1: targets at 0.8 times their limit",

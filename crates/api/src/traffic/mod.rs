@@ -116,8 +116,11 @@ impl<A: Aggregators> Traffic<A> {
         let last_second = period.end().epoch() - 1;
         let shards = 0..self.replicas.plans()?.at(last_second).shards;
         let mut parts = join_all(shards.map(|shard| self.part(shard, period, previous.as_deref()))).await;
-        // Shards added since then have no part in it, whatever they say.
-        if let Some(shards) = parts.iter().flatten().flatten().map(|part| part.shards).max() {
+        // Shards added since then have no part in it, whatever they say. A plan that is committed late can add
+        // one to a minute that has been shown as saved, so what the first shard saved has the last word.
+        let said = || parts.iter().flatten().flatten().map(|part| part.shards);
+        let is_settled = matches!(parts.first(), Some(Ok(Some(first))) if first.saved);
+        if let Some(shards) = if is_settled { said().next() } else { said().max() } {
             parts.resize(shards.into(), Ok(None));
         }
         let parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;

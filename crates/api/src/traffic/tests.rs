@@ -268,6 +268,19 @@ async fn a_minute_is_saved_only_if_every_shard_that_it_had_saved_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_that_a_late_plan_adds_to_a_saved_minute_does_not_change_it() {
+    let (script, traffic) = healthy();
+    script.set("0a 0b 0c", Reply::Part(Part { saved: true, shards: 1, ..part(0, Status::Partial, 10) }));
+    script.set("1a 1b 1c", Reply::NotFound);
+    let first = report(&traffic, MINUTE).await.unwrap();
+    assert_eq!(first["saved"], true);
+    for saved in [false, true] {
+        script.set("1a 1b 1c", Reply::Part(Part { saved, ..part(1, Status::Partial, 20) }));
+        assert_eq!(report(&traffic, MINUTE).await.unwrap(), first);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn latest_is_that_of_the_shard_furthest_behind() {
     assert_eq!(healthy().1.latest().await.unwrap().period, WINDOW);
 }

@@ -134,11 +134,14 @@ impl Council {
     /// Whether the well-measured votes fix the median, whatever the rest may be.
     pub(crate) fn is_settled(&self, wall_offset: i64) -> bool {
         let measured = self.others.values().filter(|voter| !voter.gauge.is_doubtful());
-        let votes: Vec<i64> =
+        let mut votes: Vec<i64> =
             measured.filter_map(|voter| Some(voter.vote?.offset)).chain([wall_offset]).collect();
+        votes.sort_unstable();
+        // The median is lowest if all the missing votes are low, and highest if they are all high.
         let seats = self.others.len() + 1;
-        let agree = |(low, high): (i64, i64)| low.abs_diff(high) <= AGREEMENT_US;
-        votes.len() == seats || (votes.len() * 2 > seats && middles(votes).is_some_and(agree))
+        let (middle, missing) = (seats / 2, seats - votes.len());
+        missing == 0
+            || (missing < seats - middle && votes[middle].abs_diff(votes[middle - missing]) <= AGREEMENT_US)
     }
 
     /// True time's offset, given that of the local wall clock. `None` while too little is known.
@@ -161,5 +164,38 @@ impl Council {
         let best = self.beliefs.values().map(|belief| belief.ground).max();
         let belief = self.belief(best.filter(|best| *best > Ground::Clock || has_waited)?)?;
         Some(if belief.abs_diff(high) < belief.abs_diff(low) { high } else { low })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A controller with a right clock, of five, which has heard clocks that are so many milliseconds off.
+    fn is_settled_by(errors_ms: &[i64]) -> bool {
+        let names = ["b", "c", "d", "e"].map(NodeName::from);
+        let mut council = Council::new("a".into(), Instant(0));
+        council.set_controllers(names.iter().cloned());
+        for (name, error_ms) in names.iter().zip(errors_ms) {
+            let pong = Pong {
+                ping_sent: 0,
+                wall: error_ms * 1000,
+                true_time: None,
+                is_guess: false,
+                hearsay: vec![],
+            };
+            council.handle_pong(name, &pong, Instant(0));
+        }
+        council.is_settled(0)
+    }
+
+    #[test]
+    fn time_is_settled_only_if_the_missing_votes_cannot_move_the_median() {
+        assert!(is_settled_by(&[10, 20]));
+        assert!(is_settled_by(&[10, 20, 9000]));
+        assert!(is_settled_by(&[-9000, 300, 900, 9000]));
+        assert!(!is_settled_by(&[0]));
+        assert!(!is_settled_by(&[9000, 9000]));
+        assert!(!is_settled_by(&[0, 9000, 9000]));
     }
 }

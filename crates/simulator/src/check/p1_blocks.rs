@@ -28,7 +28,10 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
             true => Some(onset),
             false => record.truth.exceeded(number, (flood.limit_pps as f64 * SURE) as u64),
         };
-        let span = Span { from: onset, to: clock_starts.unwrap_or(onset.plus_ms(1000)).plus_ms(BLOCK_MS) };
+        // One datagram carries all of a long flow, and under steady loss the second may be the first to arrive.
+        let lost_ms = if script.traffic.scenario().routers.loss_share > 0.0 { flood.flow_ms } else { 0 };
+        let due = clock_starts.unwrap_or(onset.plus_ms(1000)).plus_ms(lost_ms + BLOCK_MS);
+        let span = Span { from: onset, to: due };
         if can_be_seen(script, record, flood, span) {
             blocked_in_time(record, flood, span, outcome);
         }
@@ -71,10 +74,7 @@ fn can_be_seen(script: &Script, record: &Record, flood: &Flood, span: Span) -> b
     let losses = record
         .faults_in(span)
         .map(|fault| if let Fault::Datagrams(faults) = fault { faults.loss } else { 0.0 });
-    // One datagram carries all of a long flow.
-    let loses_datagrams =
-        losses.clone().any(|loss| loss > 0.0) || script.traffic.scenario().routers.loss_share > 0.0;
-    if flood.flow_ms > 0 && loses_datagrams {
+    if flood.flow_ms > 0 && losses.clone().any(|loss| loss > 0.0) {
         return false;
     }
     let seen = flood.times_limit * heard * (1.0 - losses.fold(0.0, f64::max));
@@ -92,7 +92,7 @@ fn can_be_seen(script: &Script, record: &Record, flood: &Flood, span: Span) -> b
 
 fn blocked_in_time(record: &Record, flood: &Flood, span: Span, outcome: &mut Outcome) {
     let check = match flood.target {
-        _ if flood.flow_ms > 0 => "P1: a flood in long records is blocked within 3 s of the first",
+        _ if flood.flow_ms > 0 => "P1: a flood in long records is blocked within 3 s of their arrival",
         _ if flood.times_limit < 2.0 => "P1: a burst of one second is blocked within 3 s",
         target if target.prefix_len() < target.max_prefix_len() => "P1: a wide flood is blocked within 3 s",
         _ if record.faults_in(span).count() > 0 => "P1: a host flood is blocked within 3 s during a fault",

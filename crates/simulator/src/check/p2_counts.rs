@@ -121,9 +121,11 @@ fn doubts_times(missing: &Missing) -> bool {
 
 /// Whether all that a window lacks is true time, when that was not to be had.
 fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
-    shown.status == Status::Partial
-        && shown.missing.iter().all(|missing| missing.reason.starts_with("true time is uncertain"))
-        && record.may_lack_true_time(Time::start_of(shown.epoch))
+    let is_excused = |missing: &Missing| {
+        missing.reason.starts_with("true time is uncertain")
+            && record.may_lack_true_time(&missing.name.as_str().into(), Time::start_of(shown.epoch))
+    };
+    shown.status == Status::Partial && !shown.missing.is_empty() && shown.missing.iter().all(is_excused)
 }
 
 /// Whether every collector had had the time to learn its routers' clocks. Before that, a record may be put in
