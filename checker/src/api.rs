@@ -1,5 +1,6 @@
 //! The HTTP client.
 
+use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,14 @@ impl Api {
             agent: config.timeout_global(Some(Duration::from_secs(4))).build().into(),
             token: token.into(),
         }
+    }
+
+    /// The lines of an answer that goes on, for `seconds` at most.
+    pub(crate) fn stream(&self, url: &str, seconds: f64) -> Result<impl Iterator<Item = String>> {
+        let request = self.agent.get(url).header("Authorization", format!("Bearer {}", self.token));
+        let response =
+            request.config().timeout_global(Some(Duration::from_secs_f64(seconds))).build().call()?;
+        Ok(BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok))
     }
 
     /// The status code and the body. An error means that no answer came.

@@ -138,7 +138,12 @@ impl Cluster {
         output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
         let (dir, customers) = (folder.join("cluster"), folder.join("customers.csv"));
         fs::write(&customers, plan.customers.csv())?;
-        let sizes = [("collectors", plan.collectors), ("shards", plan.shards), ("enforcers", plan.enforcers)];
+        let sizes = [
+            ("collectors", plan.collectors),
+            ("shards", plan.shards),
+            ("enforcers", plan.enforcers),
+            ("controllers", plan.controllers),
+        ];
         let sizes = sizes.map(|(role, count)| format!("--{role}={count}"));
         output(Command::new(binary).arg("init").arg(&dir).arg("--customers").arg(customers).args(sizes))?;
         let mut cluster = Self::open(binary, folder, &folder.join("logs"))?;

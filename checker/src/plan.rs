@@ -103,6 +103,8 @@ pub(crate) struct Stream {
     /// Each record's packets, in units of `SCALE`, and the ticks that its flow lasted.
     pub weight: u64,
     pub span: i64,
+    /// The ticks for which its records are held, while the router's others are not.
+    pub held: i64,
 }
 
 impl Stream {
@@ -144,6 +146,7 @@ pub(crate) struct Plan {
     pub collectors: usize,
     pub shards: usize,
     pub enforcers: usize,
+    pub controllers: usize,
     pub customers: Customers,
     pub routers: Vec<Router>,
     pub streams: Vec<Stream>,
@@ -187,6 +190,7 @@ impl Plan {
             collectors,
             shards: 2,
             enforcers: 2,
+            controllers: 3,
             customers,
             routers,
             streams: Vec::new(),
@@ -277,7 +281,7 @@ impl Plan {
     fn stream(&mut self, table: Vec<Sample>, rate: f64, during: Range<f64>) -> &mut Stream {
         let carries = |&index: &usize| table[0].to.is_ipv4() || self.routers[index].format != Format::V5;
         let routers = (0..self.routers.len()).filter(carries).collect();
-        self.streams.push(Stream { table, rate, during, routers, inner: false, weight: 1, span: 0 });
+        self.streams.push(Stream { table, rate, during, routers, inner: false, weight: 1, span: 0, held: 0 });
         self.last_stream()
     }
 

@@ -126,6 +126,8 @@ pub(crate) struct Breakdown {
     pub revised: bool,
     #[serde(default)]
     pub saved: bool,
+    #[serde(default)]
+    pub superseded: bool,
     pub total: Count,
     pub rows: Vec<Row>,
     /// Stands in for the rows once they have been held against the truth, and dropped to save room.

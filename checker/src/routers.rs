@@ -46,13 +46,16 @@ pub(crate) fn play(
     let mut last_prompt = from as f64;
     for second in from..plan.seconds.ceil() as i64 {
         let mut played = Played { second: second as usize, ..Played::default() };
-        let near = |s: &&Stream| s.during.start < (second + 2) as f64 && ((second - 1) as f64) < s.during.end;
+        let near = |stream: &&Stream| {
+            let ended = (second - stream.held / TICKS) as f64;
+            stream.during.start < ended + 2.0 && ended - 2.0 < stream.during.end
+        };
         let streams: Vec<&Stream> = plan.streams.iter().filter(near).collect();
         for now in second * TICKS..tick(plan.seconds).min((second + 1) * TICKS) {
             let due = now as f64 / TICKS as f64;
             clock.sleep_until(due);
             for stream in &streams {
-                hand_out(stream, now, &mut exporters);
+                hand_out(stream, now - stream.held, &mut exporters);
             }
             for exporter in exporters.iter_mut().flatten() {
                 exporter.export(due, clock, &mut played)?;

@@ -13,8 +13,8 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::api::Api;
-use crate::check::{self, Kind, Report};
-use crate::cluster::{Cluster, Disk, flow_addresses};
+use crate::check::{self, Blocked, Kind, Report};
+use crate::cluster::{Cluster, Disk, flow_addresses, output};
 use crate::plan::Plan;
 use crate::record::{Answer, Breakdown, Clock, Fault, Harm, Listings, Period, Played, Record};
 use crate::routers;
@@ -187,7 +187,7 @@ impl Run {
     }
 
     /// The leader, and then the other controllers.
-    pub(crate) fn controllers(&mut self) -> Result<[String; 3]> {
+    pub(crate) fn controllers<const N: usize>(&mut self) -> Result<[String; N]> {
         let mut names = self.cluster.names("controller");
         let leader = self.wait(20.0, |run| {
             let well = |name: &&String| {
@@ -201,7 +201,7 @@ impl Run {
         });
         let leader = leader.context("no controller leads")?;
         names.sort_by_key(|name| *name != leader);
-        names.try_into().map_err(|_| anyhow!("there are not three controllers"))
+        names.try_into().map_err(|_| anyhow!("there are not {N} controllers"))
     }
 
     /// The replicas of the shard that counts `target`.
@@ -236,6 +236,21 @@ impl Run {
         println!("{:8.2} {name}: starts on disk {disk:?}", self.clock.now());
         self.cluster.start(name)?;
         self.end(name, Harm::Down);
+        Ok(())
+    }
+
+    /// Adds one of each of `parts` to the running cluster.
+    pub(crate) fn add(&mut self, parts: &[&str]) -> Result<()> {
+        let old = self.cluster.names("");
+        for part in parts {
+            output(self.cluster.command("add").arg(part))?;
+        }
+        self.cluster.read_nodes()?;
+        let new: Vec<String> =
+            self.cluster.names("").into_iter().filter(|name| !old.contains(name)).collect();
+        new.iter().try_for_each(|name| self.cluster.start(name))?;
+        output(&mut self.cluster.command("reload"))?;
+        new.iter().for_each(|name| self.comes_back(name));
         Ok(())
     }
 
@@ -310,7 +325,12 @@ impl Run {
     }
 
     /// Waits for the end of the plan, keeps the record, and checks it.
-    pub(crate) fn finish(mut self) -> Result<Report> {
+    pub(crate) fn finish(self) -> Result<Report> {
+        Ok(self.finish_timed()?.0)
+    }
+
+    /// The same, with each prompt flood's time to block.
+    pub(crate) fn finish_timed(mut self) -> Result<(Report, Vec<Blocked>)> {
         let seconds = self.plan.seconds;
         self.at(seconds - 1.0);
         if let Some(name) = self.cluster.names("controller").into_iter().find(|name| self.serves(name)) {
@@ -335,7 +355,7 @@ impl Run {
         }
         self.record.answers.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
         serde_json::to_writer(BufWriter::new(File::create(self.folder.join("record.json"))?), &self.record)?;
-        check::all(&self.plan, &self.record, &mut self.report);
-        Ok(self.report)
+        let blocked = check::all(&self.plan, &self.record, &mut self.report);
+        Ok((self.report, blocked))
     }
 }

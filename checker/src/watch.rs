@@ -26,6 +26,8 @@ const DETAILS: [Query; 8] = [
 ];
 /// How old a window is when it is asked for again, to see that it is final and still there.
 const REVISITS: [f64; 3] = [12.0, 40.0, 115.0];
+/// How often a dashboard opens its stream anew, since it cannot tell a dead one.
+const RECONNECTING: f64 = 9.0;
 
 #[derive(Clone)]
 pub(crate) struct Watcher {
@@ -122,6 +124,34 @@ impl Watcher {
             round += 1;
             self.clock.sleep_until(now + 1.0);
         }
+    }
+
+    /// Holds a dashboard's stream open. A silence of over 5 s is passed on as a request that got no answer.
+    pub(crate) fn dashboard(&self, mut keep: impl FnMut(Answer)) {
+        let url = format!("{}/api/v1/live?topics=pulse,health,traffic,protocols,rules", self.node.http);
+        let mut last = self.clock.now();
+        let mut heard = |now: f64| {
+            if now - last > 5.0 {
+                let (node, body) =
+                    (self.node.name.clone(), Err(format!("no dashboard event until {now:.2}")));
+                keep(Answer {
+                    node,
+                    during: last..now,
+                    period: Period::Latest,
+                    query: SUMMARY,
+                    code: NO_ANSWER,
+                    body,
+                });
+            }
+            last = now;
+        };
+        while self.clock.now() < self.until {
+            let lines = self.api.stream(&url, RECONNECTING).into_iter().flatten();
+            let events = lines.filter(|line| line.starts_with("data:")).map(|_| self.clock.now());
+            events.take_while(|&now| now < self.until).for_each(&mut heard);
+            self.clock.sleep_until(self.clock.now() + 0.2);
+        }
+        heard(self.until);
     }
 
     /// Lists a controller's `rules` or an enforcer's `filters` every `gap` seconds.

@@ -40,10 +40,12 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
             let warming = is_warming(*start..*end)
                 .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
-            // A revised window was low until its last record came.
+            // A revised window was low until its last record came, and a superseded minute stays so.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
             for (answer, body) in answers {
-                let whole = body.status == Status::Complete && answer.during.start >= settled_from;
+                let whole = body.status == Status::Complete
+                    && answer.during.start >= settled_from
+                    && !body.superseded;
                 let truth = warming.as_ref().filter(|_| body.status != Status::Complete).unwrap_or(&truth);
                 let findings =
                     numbers(truth, body, *query, whole).or_else(|| order(&record.targets, body, *query));

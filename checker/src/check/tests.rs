@@ -38,6 +38,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
         age_ms: 0,
         revised: false,
         saved: true,
+        superseded: false,
         total,
         rows,
         audited: None,

@@ -16,6 +16,7 @@ use crate::cluster::Node;
 use crate::record::{Answer, Clock};
 use crate::watch::{Watcher, targets};
 
+const DASHBOARDS: usize = 50;
 const AUDITORS: usize = 6;
 /// How many answers may wait for an auditor before the clients do.
 const WAITING: usize = 512;
@@ -60,6 +61,11 @@ pub(super) fn observe(setup: &Setup, start: i64, out: &Path) -> Result<()> {
             let (windows, minutes, keeps) = (watcher(node)?, watcher(node)?, (keep.clone(), keep.clone()));
             scope.spawn(move || windows.windows(turn, WINDOW_STRIDE, keeps.0));
             scope.spawn(move || minutes.minutes(MINUTE_STRIDE, keeps.1));
+        }
+        let controllers: Vec<&Node> = setup.role("controller").collect();
+        for node in controllers.iter().cycle().take(DASHBOARDS) {
+            let (dashboard, keep) = (watcher(node)?, keep.clone());
+            scope.spawn(move || dashboard.dashboard(keep));
         }
         let edges = setup.edges().into_iter().map(|node| (node, FILTERS_GAP));
         for (node, gap) in setup.role("controller").map(|node| (node, RULES_GAP)).chain(edges) {

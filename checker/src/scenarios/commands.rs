@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 
 use crate::api::Api;
 use crate::check::Report;
-use crate::cluster::{Cluster, output};
+use crate::cluster::Cluster;
 use crate::plan::Plan;
 use crate::run::{Run, Setting};
 
@@ -23,15 +23,7 @@ pub(super) fn growth(setting: &Setting) -> Result<Report> {
         plan.host_flood(7.0 + f64::from(index) / 2.0, 40.0);
     }
     let mut run = Run::start(setting, plan)?;
-    let old = run.at(12.0).cluster.names("");
-    for part in ["shard", "collector", "enforcer"] {
-        output(run.cluster.command("add").arg(part))?;
-    }
-    run.cluster.read_nodes()?;
-    let new: Vec<String> = run.cluster.names("").into_iter().filter(|name| !old.contains(name)).collect();
-    new.iter().try_for_each(|name| run.cluster.start(name))?;
-    output(&mut run.cluster.command("reload"))?;
-    new.iter().for_each(|name| run.comes_back(name));
+    run.at(12.0).add(&["shard", "collector", "enforcer"])?;
     run.record.disturbed.push(14.0..run.clock.now() + 1.0);
     let (_, listing) = run.at(35.0).get("enforcer-2", "/api/v1/filters");
     let filters = listing["filters"].as_array().map(Vec::len);

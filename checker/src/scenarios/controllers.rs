@@ -20,7 +20,7 @@ pub(super) fn leader_faults(setting: &Setting) -> Result<Report> {
     }
     let mut run = Run::start(setting, plan)?;
     for (step, time) in times.into_iter().enumerate() {
-        let [leader, ..] = run.at(time - 0.2).controllers()?;
+        let [leader, ..] = run.at(time - 0.2).controllers::<3>()?;
         match (step, run.at(time)) {
             (0, run) => run.kill(&leader)?,
             (1, run) => run.pause(&leader)?,
@@ -116,7 +116,7 @@ pub(super) fn power_cut(setting: &Setting) -> Result<Report> {
     let mut run = Run::start(setting, plan)?;
     let names = run.cluster.names("");
     for (time, disk) in [(15.0, Disk::Own), (38.0, Disk::Empty)] {
-        let [leader, ..] = run.at(time).controllers()?;
+        let [leader, ..] = run.at(time).controllers::<3>()?;
         names.iter().try_for_each(|name| run.kill(name))?;
         run.at(time + 2.0);
         names
@@ -125,5 +125,28 @@ pub(super) fn power_cut(setting: &Setting) -> Result<Report> {
         names.iter().for_each(|name| run.comes_back(name));
         run.record.outages.push(time..run.clock.now());
     }
+    run.finish()
+}
+
+/// Of five controllers, the leader and one more fail together. One comes back on an empty disk while the other is dead.
+pub(super) fn five_controllers(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 56.0);
+    plan.controllers = 5;
+    for from in [8.0, 11.0, 12.0, 13.0, 20.0, 37.0, 38.0, 39.0] {
+        plan.host_flood(from, 56.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    let [leader, second, ..] = run.at(12.0).controllers::<5>()?;
+    run.kill(&leader)?;
+    run.kill(&second)?;
+    for (time, name, disk) in [(18.0, &leader, Disk::Empty), (26.0, &second, Disk::Own)] {
+        run.at(time).restart(name, disk)?;
+        run.comes_back(name);
+    }
+    let [leader, second, ..] = run.at(38.0).controllers::<5>()?;
+    run.isolate(&leader)?;
+    run.pause(&second)?;
+    run.at(46.0).heal(&leader)?;
+    run.resume(&second)?;
     run.finish()
 }

@@ -1,8 +1,10 @@
 //! Which traffic is blocked, and by which rule: F1, F2 and F3.
 
+use std::ops::Range;
+
 use anyhow::Result;
 
-use crate::check::{Kind, Report};
+use crate::check::{Kind, Report, percentiles};
 use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
 use crate::plan::{Format, Plan, TCP, TICKS, UDP};
 use crate::run::{Run, Setting};
@@ -143,6 +145,9 @@ pub(super) fn hot_victim(setting: &Setting) -> Result<Report> {
     for index in 0..12 {
         plan.host_flood(10.0 + f64::from(index), 32.0);
     }
+    for _ in 0..12 {
+        plan.host_flood(6.0, 32.0);
+    }
     let mut run = Run::start(setting, plan)?;
     let cpu = |run: &Run, shard: usize| -> Result<f64> {
         run.cluster
@@ -160,7 +165,18 @@ pub(super) fn hot_victim(setting: &Setting) -> Result<Report> {
     if ratio > 1.5 {
         run.report.add(Kind::Late, "F3: no shard uses over 1.5 times the mean CPU", format!("{used:.2?}"));
     }
-    run.finish()
+    let (mut report, blocked) = run.finish_timed()?;
+    let median = |onsets: Range<f64>| {
+        let floods = blocked.iter().filter(|flood| onsets.contains(&flood.onset));
+        percentiles(floods.map(|flood| flood.stated)).map_or(f64::INFINITY, |[median, ..]| median)
+    };
+    let (before, beside) = (median(6.0..8.0), median(10.0..32.0));
+    let evidence = format!("other floods took {before:.3} s before it and {beside:.3} s beside it");
+    if beside > before + 0.05 {
+        report.add(Kind::Late, "F3: other floods are blocked as fast as ever", evidence.clone());
+    }
+    report.figure(evidence);
+    Ok(report)
 }
 
 /// Rows inside rows, a /24 with two owners, and a never-block range.

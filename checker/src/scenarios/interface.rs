@@ -1,10 +1,11 @@
 //! Odd corners of the interface.
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::api::Api;
 use crate::check::Report;
+use crate::cluster::output;
 use crate::customers::{HOST_LIMIT, net};
 use crate::plan::{Format, Plan, TCP, TICKS, UDP};
 use crate::run::{Run, Setting};
@@ -115,6 +116,8 @@ pub(super) fn api(setting: &Setting) -> Result<Report> {
             run.expect(code == *wanted, "status codes are as documented", format!("{path}: {code} {body}"));
         }
         shapes(&mut run, &name);
+        narrowed(&mut run, &name);
+        read_only(&mut run, &name)?;
     }
     run.finish()
 }
@@ -150,4 +153,36 @@ fn shapes(run: &mut Run, name: &str) {
         "lookup names owner and replicas",
         &found,
     );
+}
+
+/// A breakdown for one customer or network has those rows of the whole one, under the same total.
+fn narrowed(run: &mut Run, name: &str) {
+    let window = format!("/api/v1/windows/{}?by=subnet&limit=0", run.clock.origin + 8);
+    let (_, whole) = run.get(name, &window);
+    for (filter, networks) in [
+        ("customer=customer-1", vec![net("10.0.2.0/23"), net("2001:db8:1::/48")]),
+        ("within=10.0.0.0/21", vec![net("10.0.0.0/21")]),
+    ] {
+        let (_, part) = run.get(name, &format!("{window}&{filter}"));
+        let is_inside =
+            |row: &&Value| networks.iter().any(|it| it.contains(&net(row["key"].as_str().unwrap_or("::/0"))));
+        let wanted: Vec<&Value> = whole["rows"].as_array().into_iter().flatten().filter(is_inside).collect();
+        let holds = !wanted.is_empty() && part["rows"] == json!(wanted) && part["total"] == whole["total"];
+        run.expect(holds, "a filter keeps its own rows and the whole total", format!("{filter}: {part}"));
+    }
+}
+
+fn read_only(run: &mut Run, name: &str) -> Result<()> {
+    let api = Api::new(output(run.cluster.command("token").arg("--read-only"))?.trim());
+    for (method, path, body, wanted) in [
+        ("GET", "rules", None, 200),
+        ("POST", "windows/latest/counts", Some(json!({ "targets": ["10.0.0.1"] })), 200),
+        ("POST", "rules", Some(json!({ "target": "10.0.0.1" })), 403),
+        ("PUT", "pause", Some(json!({ "paused": true })), 403),
+    ] {
+        let (code, _) =
+            api.send(method, &format!("{}/api/v1/{path}", run.cluster.node(name).http), body.as_ref())?;
+        run.expect(code == wanted, "the read-only token only reads", format!("{method} {path}: {code}"));
+    }
+    Ok(())
 }
