@@ -163,7 +163,7 @@ async fn assert_opens_whole(folders: Folders) {
     for (period, status, saved, count) in [
         (Period::Minute(START + 60), Status::Complete, Some(true), minute),
         (Period::Window(START + SPOOLED), Status::Complete, None, SECOND),
-        (Period::Window(START + 164), Status::Complete, None, SECOND),
+        (Period::Window(START + 160), Status::Complete, None, SECOND),
     ] {
         let view = traffic.view(period).await.unwrap_or_else(|error| panic!("{period:?}: {error}"));
         let report = view.report(serde_json::value::to_raw_value(&()).unwrap().into(), traffic.now());
