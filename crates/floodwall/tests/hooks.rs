@@ -88,9 +88,19 @@ fn withdraw(cluster: &Cluster, controller: &str, id: &str) {
     eventually("the withdrawal", || matches!(request(), 200..300 | 404).then_some(()));
 }
 
-fn backlog(cluster: &Cluster, node: &str, hook: &str) -> Option<u64> {
-    let name = format!("floodwall_hook_backlog{{hook=\"{hook}\"}} ");
+fn metric(cluster: &Cluster, node: &str, name: &str) -> Option<u64> {
+    let name = format!("{name} ");
     cluster.get(node, "/metrics").1.as_str()?.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+}
+
+fn backlog(cluster: &Cluster, node: &str, hook: &str) -> Option<u64> {
+    metric(cluster, node, &format!("floodwall_hook_backlog{{hook=\"{hook}\"}}"))
+}
+
+/// How many leaders there have been. Only a new one may repeat an event.
+fn leaders(cluster: &Cluster) -> usize {
+    let won = |node| metric(cluster, node, "floodwall_controller_elections_won_total").unwrap_or(0);
+    CONTROLLERS.map(won).iter().sum::<u64>() as usize
 }
 
 /// The different lines of a file that a script writes, once one of them contains `last`.
@@ -128,6 +138,7 @@ fn each_hook_hears_every_event_in_order_across_a_leader_kill_whatever_the_others
     });
     let firsts = || healthy.heard.requests.lock().unwrap().iter().filter(|it| it.2["sequence"] == 1).count();
     let firsts_before = firsts();
+    assert!(firsts_before <= leaders(&cluster), "one leader sent an event twice");
     ids.extend((10..40).map(|host| block(&cluster, survivor, target(host))));
     cluster.kill(leader);
     ids.extend((40..50).map(|host| block(&cluster, survivor, target(host))));
@@ -213,6 +224,8 @@ fn scripts_get_json_or_fastnetmons_arguments_and_users_text_stays_text() {
         calls,
         ["198.18.3.0/24 incoming 0 ban", "198.18.0.7 incoming 0 ban", "198.18.0.7 incoming 0 unban"]
     );
+    let with_repeats = fs::read_to_string(cluster.dir().join("all.txt")).unwrap();
+    assert!(with_repeats.lines().count() <= calls.len() * leaders(&cluster), "{with_repeats}");
     assert_eq!(lines_through(&cluster, "hosts.txt", "unban"), calls[1..]);
     assert_eq!(lines_through(&cluster, "details.txt", customer)[0], "IP: 198.18.0.7");
     let first: Value = serde_json::from_str(&lines_through(&cluster, "json.txt", "rule.end")[0]).unwrap();
