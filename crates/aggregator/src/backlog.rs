@@ -6,31 +6,48 @@
 //! It was never acknowledged, so its windows stay partial and its collector sends it again when there is room.
 //!
 //! Age alone drops nothing: an idle replica merges the deltas of a distant or late collector at once.
+//!
+//! Resends must not be an overload of their own. Only the replica knows how many collectors have some, so it
+//! shares out the free room in this queue among them, like a receive window. What it has asked for it does not
+//! drop, so a delta is resent once. Resends go last, so that mending old windows spoils no new one, and in order
+//! of their time, so that few windows are being mended at once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName};
-use floodwall_wire::delta::Delta;
+use floodwall_model::{Instant, NodeName, Time};
+use floodwall_wire::delta::{DELTA_OVERHEAD_BYTES, Delta};
 
 use crate::Now;
 
 /// A delta is stale this long after its records reached the collector. It is what overload adds to a block's time.
 const STALE_MS: i64 = 300;
+/// A late delta is dropped when it has waited this long. One that is older than this on arrival is a resend.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 64 << 20;
-/// What a delta is taken to cost beside its sketch entries.
-const OVERHEAD_BYTES: usize = 2048;
-/// The replica is behind while a delta has waited this long, and for `CALM` after it has dropped one.
+/// Resends are asked for while less waits than was merged from here in two beats, because reading more would only
+/// hold up fresh deltas. The upper end is a small part of `MAX_BYTES`: several helpings may be on their way.
+const ROOM_BYTES: RangeInclusive<usize> = 1 << 20..=8 << 20;
+/// The replica is behind while a late delta has waited this long, and for `CALM` after it has dropped one.
 const PROMPT: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(1);
-/// Dropped deltas are expected back until none has been dropped or resent for this long.
+/// A collector is taken to have more to resend for this long after a stale delta came from it.
+const RESENDING: Duration = Duration::from_secs(1);
+/// More resends are expected until no delta has been dropped or resent for this long.
 const RESEND_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    waiting: VecDeque<(Instant, NodeName, Delta)>,
+    /// With when each came.
+    late: VecDeque<(Instant, NodeName, Delta)>,
+    /// By their time, and then by `arrivals`.
+    resent: BTreeMap<(Time, u64), (NodeName, Delta)>,
+    arrivals: u64,
     bytes: usize,
+    /// The bytes that have left since the last helpings.
+    drained: usize,
+    resending: BTreeMap<NodeName, Instant>,
     dropped_at: Option<Instant>,
     resends_until: Option<Instant>,
 }
@@ -40,26 +57,32 @@ pub(crate) fn is_stale(delta: &Delta, now: Now) -> bool {
 }
 
 fn cost(delta: &Delta) -> usize {
-    OVERHEAD_BYTES + delta.all_blocks().map(|block| block.entries.len()).sum::<usize>()
+    DELTA_OVERHEAD_BYTES + delta.all_blocks().map(|block| block.entries.len()).sum::<usize>()
 }
 
 impl Backlog {
     pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Now) {
-        let resent = now.instant - now.instant_of(delta.read_at) > LONGEST_WAIT;
-        if resent && self.expects_resends(now.instant) {
-            self.resends_until = Some(now.instant + RESEND_PAUSE);
-        }
         self.bytes += cost(&delta);
-        self.waiting.push_back((now.instant, from, delta));
+        self.resending.insert(from.clone(), now.instant);
+        if now.instant - now.instant_of(delta.read_at) > LONGEST_WAIT {
+            self.resends_until = Some(now.instant + RESEND_PAUSE);
+            self.arrivals += 1;
+            self.resent.insert((delta.read_at, self.arrivals), (from, delta));
+        } else {
+            self.late.push_back((now.instant, from, delta));
+        }
     }
 
+    /// The late delta that has waited longest, or else the oldest resend.
     pub(crate) fn pop(&mut self) -> Option<(NodeName, Delta)> {
-        let (_, from, delta) = self.waiting.pop_front()?;
+        let late = self.late.pop_front().map(|(_, from, delta)| (from, delta));
+        let (from, delta) = late.or_else(|| Some(self.resent.pop_first()?.1))?;
         self.bytes -= cost(&delta);
+        self.drained += cost(&delta);
         Some((from, delta))
     }
 
-    /// Drops the oldest until the bounds hold, and returns how many those were.
+    /// Drops deltas until the bounds hold, and returns how many those were.
     pub(crate) fn shed(&mut self, now: Instant) -> u64 {
         let mut dropped = 0;
         while self.bytes > MAX_BYTES || self.longest_wait(now) > LONGEST_WAIT {
@@ -72,7 +95,7 @@ impl Backlog {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.late.is_empty() && self.resent.is_empty()
     }
 
     /// Whether work that can wait should.
@@ -80,12 +103,22 @@ impl Backlog {
         self.longest_wait(now) > PROMPT || self.dropped_at.is_some_and(|at| now - at < CALM)
     }
 
-    /// Whether deltas that were dropped here may still come again.
+    /// Whether deltas that this replica lacks may still come, or wait here.
     pub(crate) fn expects_resends(&self, now: Instant) -> bool {
-        self.resends_until.is_some_and(|until| now < until)
+        !self.resent.is_empty() || self.resends_until.is_some_and(|until| now < until)
+    }
+
+    /// How many bytes each of `collectors` may resend in this beat. Those that are resending share the room, and the
+    /// others get enough to show that they want to. Together that is at most twice the room.
+    pub(crate) fn helpings(&mut self, collectors: usize, now: Instant) -> impl Fn(&NodeName) -> usize {
+        self.resending.retain(|_, at| now - *at < RESENDING);
+        let room = (2 * std::mem::take(&mut self.drained)).clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end());
+        let room = if self.is_behind(now) { 0 } else { room.saturating_sub(self.bytes) };
+        let resending = &self.resending;
+        move |name| room / if resending.contains_key(name) { resending.len() } else { collectors.max(1) }
     }
 
     fn longest_wait(&self, now: Instant) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |(since, ..)| now - *since)
+        self.late.front().map_or(Duration::ZERO, |(since, ..)| now - *since)
     }
 }

@@ -139,15 +139,21 @@ impl Siblings {
         true
     }
 
-    /// The windows to ask for now, and whom to ask.
-    pub(crate) fn poll_fetches(&mut self, windows: &Windows, now: Now) -> Vec<(NodeName, Epoch)> {
+    /// The windows to ask for now, and whom to ask. A replica that is catching up wants them all, and one that has
+    /// caught up wants the better ones, or with `only_complete` those of them that are complete.
+    pub(crate) fn poll_fetches(
+        &mut self,
+        windows: &Windows,
+        only_complete: bool,
+        now: Now,
+    ) -> Vec<(NodeName, Epoch)> {
         self.advance(now.instant);
         self.fetching.retain(|_, (_, asked_at)| now.instant - *asked_at < FETCH_TIMEOUT);
         self.tried = self.tried.split_off(&windows.horizon());
         let wanted: BTreeSet<Epoch> = match &self.progress {
             Progress::Listening { .. } => return Vec::new(),
             Progress::Copying(wanted) => wanted.clone(),
-            Progress::CaughtUp => self.better_elsewhere(windows, now).collect(),
+            Progress::CaughtUp => self.better_elsewhere(windows, only_complete, now).collect(),
         };
         // Newest first: those are the ones that deltas are still arriving for.
         let fetches: Vec<_> = wanted
@@ -186,14 +192,20 @@ impl Siblings {
             .map(|(_, name)| name)
     }
 
-    fn better_elsewhere(&self, windows: &Windows, now: Now) -> impl Iterator<Item = Epoch> {
+    fn better_elsewhere(
+        &self,
+        windows: &Windows,
+        only_complete: bool,
+        now: Now,
+    ) -> impl Iterator<Item = Epoch> {
         // Only those that `best_source` may choose: a copy from any other would never be good enough.
         let sources = self.live(now.instant).filter(|(_, sibling)| sibling.caught_up);
         let standings = sources.flat_map(|(_, sibling)| &sibling.windows);
         standings.filter_map(move |(epoch, theirs)| {
             let ours = windows.ledgers.get(epoch).map(|window| window.standing());
             let better = *theirs > ours.max(self.tried.get(epoch).copied());
-            (better && windows.has_room_for(*epoch, now)).then_some(*epoch)
+            let is_safe = !only_complete || theirs.is_some_and(|theirs| theirs.complete);
+            (better && is_safe && windows.has_room_for(*epoch, now)).then_some(*epoch)
         })
     }
 }

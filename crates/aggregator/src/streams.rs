@@ -58,7 +58,8 @@ struct Stream {
     hole_opened_at: Option<Instant>,
     /// The newest window that any of its deltas has named.
     newest_window: Epoch,
-    ack_due: bool,
+    /// The deltas that have come since the last acknowledgement.
+    unanswered: RangeSet<u64>,
 }
 
 impl Stream {
@@ -122,9 +123,9 @@ impl Streams {
             current_at: now.instant_of(delta.read_at),
             hole_opened_at: None,
             newest_window: Epoch::MIN,
-            ack_due: false,
+            unanswered: RangeSet::new(),
         });
-        stream.ack_due = true;
+        stream.unanswered.insert(delta.sequence..after);
         if stream.merged.contains(&delta.sequence) {
             return false;
         }
@@ -210,25 +211,21 @@ impl Streams {
         }
     }
 
-    /// An acknowledgement for each stream that has sent anything since the last call.
+    /// An acknowledgement for each stream that has sent anything since the last call. It leaves out the runs
+    /// that have not changed: overload makes hundreds, and those between deltas that are lost stay for good.
     pub(crate) fn take_acks(
         &mut self,
         mut shared: BTreeMap<CollectorId, Vec<Source>>,
-        behind: bool,
+        helping: impl Fn(&NodeName) -> usize,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
-            let shared = shared.remove(&id).unwrap_or_default();
-            streams.iter_mut().filter(|(_, stream)| stream.ack_due).map(move |(incarnation, stream)| {
-                stream.ack_due = false;
-                (
-                    name.clone(),
-                    Ack {
-                        incarnation: *incarnation,
-                        merged: stream.merged.clone(),
-                        shared: shared.clone(),
-                        behind,
-                    },
-                )
+            let (shared, helping_bytes) = (shared.remove(&id).unwrap_or_default(), helping(name));
+            let due = streams.iter_mut().filter(|(_, stream)| !stream.unanswered.is_empty());
+            due.map(move |(&incarnation, stream)| {
+                let unanswered = std::mem::take(&mut stream.unanswered);
+                let merged =
+                    unanswered.iter().filter_map(|run| stream.merged.get(&run.start).cloned()).collect();
+                (name.clone(), Ack { incarnation, merged, shared: shared.clone(), helping_bytes })
             })
         })
     }

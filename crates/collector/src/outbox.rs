@@ -2,7 +2,7 @@
 //!
 //! A fresh delta goes to all its replicas at once, whatever they are still owed. What a replica missed
 //! follows in the bulk lane when it is back, so a backlog never delays detection. The replica sets the pace:
-//! each acknowledgement allows one more helping of resends, or none if it says that the replica is behind.
+//! each acknowledgement says how large a helping of resends it has room for.
 //!
 //! Memory holds every owed delta, within a bound. The disk is only for surviving a crash of this process,
 //! so it gets a delta only if a majority of its replicas still lack it after a second. A healthy cluster,
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, NodeName, Plans, ShardId};
 use floodwall_node::Frame;
-use floodwall_wire::delta::{Ack, Incarnation};
+use floodwall_wire::delta::{Ack, DELTA_OVERHEAD_BYTES, Incarnation};
 use rangemap::RangeSet;
 
 /// Past this, deltas that a majority has are dropped first, and then the oldest.
@@ -26,8 +26,8 @@ const MAX_AGE: Duration = Duration::from_secs(300);
 const SPOOL_AFTER: Duration = Duration::from_secs(1);
 /// A replica that answers, yet has not taken a delta for this long, is sent it again.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
-/// How much is resent to a replica for each acknowledgement.
-const HELPING_BYTES: usize = 1 << 20;
+/// How much is resent to a replica before its first acknowledgement. Every collector may connect at once.
+const FIRST_HELPING_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeltaId {
@@ -142,14 +142,14 @@ impl Outbox {
 
     /// A replica has connected. Whatever was on its way before is lost.
     pub(crate) fn handle_up(&mut self, replica: &str) {
-        self.helpings.insert(replica.into(), HELPING_BYTES);
+        self.helpings.insert(replica.into(), FIRST_HELPING_BYTES);
         for debt in self.streams.values_mut().filter_map(|stream| stream.debts.get_mut(replica)) {
             debt.to_resend = debt.owed.clone();
         }
     }
 
     pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
-        self.helpings.insert(replica.into(), if ack.behind { 0 } else { HELPING_BYTES });
+        self.helpings.insert(replica.into(), ack.helping_bytes);
         // An earlier incarnation's stream is never acknowledged if the replica has dropped all of it.
         for (&key, stream) in &mut self.streams {
             let Some(debt) = stream.debts.get_mut(replica) else { continue };
@@ -161,7 +161,7 @@ impl Outbox {
             }
             let oldest = debt.owed.first().and_then(|range| stream.kept.get(&range.start));
             let last_sent = oldest.map(|kept| kept.made.max(debt.resent_at.unwrap_or(kept.made)));
-            if !ack.behind
+            if ack.helping_bytes > 0
                 && debt.to_resend.is_empty()
                 && last_sent.is_some_and(|sent| now - sent >= RESEND_AFTER)
             {
@@ -184,7 +184,8 @@ impl Outbox {
                     && send(name, &stream.kept[&sequence].frame)
                 {
                     debt.to_resend.remove(only(sequence));
-                    *helping = helping.saturating_sub(stream.kept[&sequence].frame.0.len());
+                    *helping =
+                        helping.saturating_sub(stream.kept[&sequence].frame.0.len() + DELTA_OVERHEAD_BYTES);
                     debt.resent_at = Some(now);
                     self.ledger.stats.resent += 1;
                 }
@@ -287,6 +288,7 @@ mod tests {
     use super::*;
 
     const REPLICAS: [&str; 3] = ["a", "b", "c"];
+    const HELPING_BYTES: usize = 1 << 20;
 
     fn outbox() -> Outbox {
         Outbox {
@@ -312,7 +314,7 @@ mod tests {
     fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
         outbox.handle_ack(
             replica,
-            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), behind: false },
+            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), helping_bytes: HELPING_BYTES },
             now,
         );
     }
@@ -352,8 +354,12 @@ mod tests {
     fn a_replica_that_is_behind_is_resent_nothing_and_then_one_helping_for_each_acknowledgement() {
         let mut outbox = outbox();
         (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, HELPING_BYTES / 2, at(0)));
-        let behind =
-            Ack { incarnation: 0, merged: RangeSet::from_iter([only(5)]), shared: Vec::new(), behind: true };
+        let behind = Ack {
+            incarnation: 0,
+            merged: RangeSet::from_iter([only(5)]),
+            shared: Vec::new(),
+            helping_bytes: 0,
+        };
         outbox.handle_ack("a", &behind, at(10));
         assert!(resent(&mut outbox, at(10)).is_empty());
         for helping in [[0, 1], [2, 3]] {
@@ -361,6 +367,16 @@ mod tests {
             assert_eq!(resent(&mut outbox, at(11)), helping);
             assert!(resent(&mut outbox, at(11)).is_empty());
         }
+    }
+
+    #[test]
+    fn a_replica_that_connects_is_sent_only_a_few_deltas_however_small_until_it_asks_for_more() {
+        let mut outbox = outbox();
+        (0..200).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
+        outbox.handle_up("a");
+        assert_eq!(resent(&mut outbox, at(10)).len(), 8);
+        ack(&mut outbox, "a", 0, 0..8, at(10));
+        assert_eq!(resent(&mut outbox, at(10)).len(), 192);
     }
 
     #[test]

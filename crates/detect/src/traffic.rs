@@ -20,6 +20,9 @@ use crate::view::{Second, View};
 const LIVE_MS: i64 = 3100;
 /// How long a settled window waits for late blocks: after one has come, and before that if memory allows.
 const LATE_MS: i64 = 15_000;
+/// A compacted window that has grown again is compacted when no block has come for this long. Resends come to
+/// it from many collectors in turn, and each compaction costs about as much as the first.
+const MENDED_MS: i64 = 1000;
 /// Up to this many entries, memory allows it.
 const LINGER_BUDGET: usize = 4 << 20;
 /// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
@@ -44,6 +47,8 @@ struct Window {
     settled: bool,
     /// When the newest block's records reached their collector.
     newest: Time,
+    /// When the last block was merged.
+    merged_at: Time,
     /// The summary of both parts, until the next block.
     summary: Option<Frozen>,
 }
@@ -116,6 +121,7 @@ impl Traffic {
         window.total += block.total;
         window.floor += block.floor;
         window.newest = window.newest.max(arrived_at);
+        window.merged_at = self.now;
         window.summary = None;
         self.staged.insert(block.epoch);
         if full {
@@ -320,7 +326,8 @@ impl Traffic {
         let next_settled = self.windows.get(&(epoch + 1)).is_none_or(|next| next.settled);
         let doubted =
             self.agenda.range((epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
-        let idle = window.frozen.is_none() || now.ms_since(window.newest) >= LATE_MS;
+        let mended = !(0..MENDED_MS).contains(&now.ms_since(window.merged_at));
+        let idle = window.frozen.is_none() || (mended && now.ms_since(window.newest) >= LATE_MS);
         window.settled && next_settled && idle && !doubted
     }
 

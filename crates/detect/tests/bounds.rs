@@ -142,3 +142,26 @@ fn a_spray_over_more_subnets_than_are_kept_is_folded_and_its_heavy_host_stays_bo
     assert!((1..=100).contains(&records(subnet_of(address(78)))));
     assert_eq!(records("2001:d00::/24".parse().unwrap()), 100_499);
 }
+
+#[test]
+fn an_old_window_that_resends_keep_coming_to_is_compacted_once_when_they_stop() {
+    let plans = plans(vec![row("10.0.0.0/16", [100, 1000, 10_000])], 1, 1);
+    let (mut traffic, mut sketcher) =
+        (floodwall_detect::Traffic::new(plans.clone()), floodwall_sketch::Sketcher::new(plans));
+    let mut compactions = 0;
+    for tick in 0..100 {
+        let now = START.plus_ms(30_000 + 100 * tick);
+        traffic.poll_crossings(now, now);
+        if tick == 0 || (20..70).contains(&tick) {
+            sketcher.add(&sample([10, 0, 0, 1].into(), Class::Udp, START));
+            for (_, block) in sketcher.take(START.epoch()) {
+                traffic.merge(&block, 0, START).unwrap();
+            }
+        }
+        traffic.settle(START.epoch());
+        let was_live = !traffic.has_summary(START.epoch());
+        traffic.tidy(now);
+        compactions += u32::from(was_live && traffic.has_summary(START.epoch()));
+    }
+    assert_eq!((compactions, traffic.total(START.epoch()).records), (2, 51));
+}

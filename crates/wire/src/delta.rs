@@ -92,13 +92,17 @@ pub struct Detail {
     pub source_networks: Vec<(IpNet, Volume)>,
 }
 
-/// The deltas of a stream that a replica has merged since it started. Sent a few times a second.
+/// What a delta is taken to cost beside its own bytes, in memory and in time.
+pub const DELTA_OVERHEAD_BYTES: usize = 2048;
+
+/// A replica's receipt for deltas of one stream. Sent a few times a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub incarnation: Incarnation,
+    /// Each run of merged deltas that one has come for since the last receipt, be it a repeat.
     pub merged: RangeSet<u64>,
     /// The sources that the replica also has from another collector.
     pub shared: Vec<Source>,
-    /// The replica has no time for old deltas now.
-    pub behind: bool,
+    /// The collector may resend until it has used up this many bytes, overheads included.
+    pub helping_bytes: usize,
 }

@@ -28,7 +28,7 @@ impl Replica {
         !self.backlog.is_empty()
     }
 
-    /// Merges the stale delta that has waited longest.
+    /// Merges the most pressing of the stale deltas.
     pub fn merge_stale(&mut self, now: Now) {
         if let Some((from, delta)) = self.backlog.pop() {
             self.merge(&from, delta, now);

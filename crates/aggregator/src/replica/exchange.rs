@@ -58,12 +58,13 @@ impl Replica {
     }
 
     pub(super) fn fetch(&mut self, now: Now) {
-        // Each overloaded replica lacks other deltas. A copy of one's window would take the place of deltas that
-        // this one has acknowledged, and then no resend could complete it.
-        if self.is_caught_up() && (self.is_behind(now) || self.backlog.expects_resends(now.instant)) {
+        if self.is_caught_up() && self.is_behind(now) {
             return;
         }
-        for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
+        // Each replica lacks other deltas. A copy of one's partial window would take the place of deltas that this
+        // one has acknowledged, and then no resend could complete it.
+        let only_complete = self.backlog.expects_resends(now.instant);
+        for (source, epoch) in self.siblings.poll_fetches(&self.windows, only_complete, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
         }
         if now.instant >= self.next_shares && self.siblings.count_live(now.instant) > 0 {
@@ -82,10 +83,10 @@ impl Replica {
 
     /// Acknowledges deltas, and tells the siblings what is here.
     pub(super) fn beat(&mut self, now: Now) {
-        let behind = self.is_behind(now);
-        let acks = self.streams.take_acks(self.arbiter.shared(), behind);
-        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        let helpings = self.backlog.helpings(collectors.len(), now.instant);
+        let acks = self.streams.take_acks(self.arbiter.shared(), helpings);
+        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
         self.metrics.silent_collectors.set(silent.len() as i64);

@@ -1,5 +1,6 @@
 //! One shard as its collectors and controllers see it, through faults, in simulated time.
 
+mod crowd;
 mod dual;
 mod evidence;
 mod harness;

@@ -9,6 +9,7 @@ use floodwall_wire::delta::{Ack, Close, Delta};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::{Reply, Standing, Status};
 use floodwall_wire::replica::{self, Beat, Exchange};
+use rangemap::RangeSet;
 
 use crate::harness::{HOST_PPS, plan, victim};
 
@@ -29,6 +30,7 @@ struct Rig {
     sent: Vec<Delta>,
     inbox: VecDeque<Delta>,
     ack: Option<Ack>,
+    acknowledged: RangeSet<u64>,
     crossed_at: Option<i64>,
     /// A window of which the sibling has more.
     better_elsewhere: Option<Epoch>,
@@ -55,6 +57,7 @@ impl Rig {
             sent: Vec::new(),
             inbox: VecDeque::new(),
             ack: None,
+            acknowledged: RangeSet::new(),
             crossed_at: None,
             better_elsewhere: None,
             fetched_at: None,
@@ -96,8 +99,7 @@ impl Rig {
     /// A helping of resends in each of these seconds.
     fn resend_through(&mut self, seconds: std::ops::Range<i64>) {
         for second in seconds {
-            let ack = self.ack.clone().unwrap();
-            let owed = self.sent.iter().filter(|delta| !ack.merged.contains(&delta.sequence));
+            let owed = self.sent.iter().filter(|delta| !self.acknowledged.contains(&delta.sequence));
             self.inbox.extend(owed.take(50).cloned());
             self.run_to((second + 1) * 1000);
         }
@@ -118,7 +120,10 @@ impl Rig {
             self.replica.handle_tick(now);
             while let Some(output) = self.replica.poll_output() {
                 match output {
-                    Output::Ack(_, ack) => self.ack = Some(ack),
+                    Output::Ack(_, ack) => {
+                        self.acknowledged.extend(ack.merged.iter().cloned());
+                        self.ack = Some(ack);
+                    }
                     Output::Evidence(Evidence::Crossings(_)) => _ = self.crossed_at.get_or_insert(self.ms),
                     Output::Sibling(_, Exchange::FetchWindow(_)) => {
                         _ = self.fetched_at.get_or_insert(self.ms)
@@ -155,11 +160,13 @@ fn a_replica_with_half_the_time_it_needs_proves_a_flood_promptly_and_recovers() 
     rig.run_to(31_500);
     assert!(rig.crossed_at.is_some_and(|ms| (30_000..31_000).contains(&ms)), "{:?}", rig.crossed_at);
     assert!((START + 5..START + 28).all(|epoch| !rig.is_whole(epoch)));
-    assert!(rig.ack.as_ref().is_some_and(|ack| ack.behind) && rig.metrics.shed_deltas.get() > 200);
+    assert!(
+        rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes == 0) && rig.metrics.shed_deltas.get() > 200
+    );
 
     rig.merge_ms = 5;
     rig.run_to(34_000);
-    assert!(rig.ack.as_ref().is_some_and(|ack| !ack.behind));
+    assert!(rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes > 0));
     rig.resend_through(34..45);
     assert!((START..START + 36).all(|epoch| rig.is_whole(epoch)));
 }
@@ -169,7 +176,7 @@ fn a_replica_with_time_to_spare_drops_nothing_of_a_collector_that_is_always_late
     let mut rig = Rig::new(5, 900);
     rig.run_to(20_000);
     assert!((START..START + 16).all(|epoch| rig.is_whole(epoch)));
-    assert!(rig.ack.is_some_and(|ack| !ack.behind) && rig.metrics.shed_deltas.get() == 0);
+    assert!(rig.ack.is_some_and(|ack| ack.helping_bytes > 0) && rig.metrics.shed_deltas.get() == 0);
 }
 
 #[test]

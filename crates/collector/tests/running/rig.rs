@@ -248,7 +248,12 @@ async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
             merged.insert(delta.sequence..delta.sequence + 1);
             env.net.send(
                 &peer.name,
-                &Message::Ack(Ack { incarnation, merged: merged.clone(), shared: Vec::new(), behind: false }),
+                &Message::Ack(Ack {
+                    incarnation,
+                    merged: merged.clone(),
+                    shared: Vec::new(),
+                    helping_bytes: 1 << 20,
+                }),
             );
             notes.lock().unwrap().0.push(delta);
         }
