@@ -86,3 +86,40 @@ a resend, dozens of windows are uncompacted. Now a replica makes one such answer
 summarises one window between two rounds of detection, and takes none of those places. A request that comes
 during the work waits for the next answer, since joining would let `open` be said after another replica had said
 `complete`. Minutes to be saved are also summarised one window a tick, starting as their windows settle.
+
+## A restart beside a dead replica
+
+With C dead, a minute that ends just before B restarts is not saved until C returns, though A and B are a majority.
+The deadline says 15 s. No protocol can meet it there and also keep saved minutes, as two runs show:
+
+1. B and C crash as the minute ends. Nothing is saved. Twenty seconds later B starts on its own disk.
+2. A is cut off as the minute ends. B and C must save their version within 15 s, and a client sees it saved. Both crash,
+   the cut heals, and B starts on a copy of its disk from the minute's end.
+
+A hears the same in both, and B's disk is the same. If they save A's version in the first run, they do in the second, and
+a saved minute has changed with one disk lost. `a_wiped_replica_waits_for_the_only_other_one_that_knows_the_minute` is
+the second run.
+
+| way round | why not |
+| --- | --- |
+| Controllers as witnesses of each vote | Then nothing is saved while they are down. If they are optional, their silence proves nothing. |
+| A lease: B promises A not to vote without it for some seconds | It helps only a restart shorter than the lease, and the lease delays every save beside a dead replica. Safety would rest on clocks. |
+| Save only complete minutes this way | B and C may have saved a partial one. |
+
+None was built. The minute is served meanwhile with `"saved": false`, and the guarantee now states this assumption.
+
+## What redb does with a damaged page
+
+Its source shows that a commit is synced before it returns, and that quick repair implies two phases. It also shows
+that reads verify no checksum, and that quick repair skips the walk that would after a crash. Records had their own
+checksums, but keys and page structure did not. So one bit was flipped at random in a store of 200 minutes, 1,500 times:
+
+| outcome | before | now |
+| --- | --- | --- |
+| a wrong inventory, from a damaged key | 36 | 0 |
+| a table lost or retyped, so that the store failed and reopened for ever | 3 | 0 |
+| writes or reads fail with an alert, until the file is removed | 7 | 7 |
+
+Most flips failed a record's checksum or did no harm. But 30 made redb panic, which stops the replica and could recur at
+every start. Checking at every start would read 120 GB, so a panic now leaves a mark, and only
+a marked file is checked. Three flips in 1,500 still panic then, and need the file removed by hand.

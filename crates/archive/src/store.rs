@@ -14,7 +14,7 @@ use floodwall_model::{Count, Epoch, ShardId};
 use floodwall_wire::minutes::{Inventory, Merit, Vote};
 use floodwall_wire::query::{Peak, Point, Status, Subject};
 use ipnet::IpNet;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -72,21 +72,34 @@ pub(crate) struct Store(Arc<Database>);
 impl Store {
     pub(crate) fn open(database: Arc<Database>) -> Result<(Self, Contents), redb::Error> {
         let store = Self(database);
-        let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
-        if store.0.begin_read()?.open_table(HEADS).is_err() {
+        // A table that is not as this format defines it has had its name or its type damaged.
+        let damage = |error| match error {
+            TableError::Storage(error) => redb::Error::from(error),
+            error => redb::Error::Corrupted(error.to_string()),
+        };
+        if matches!(store.0.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_))) {
             let transaction = store.0.begin_write()?;
             for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
-                transaction.open_table(table)?;
+                transaction.open_table(table).map_err(damage)?;
             }
-            transaction.open_table(SUPERSEDED)?;
-            transaction.open_table(ROWS)?;
+            transaction.open_table(SUPERSEDED).map_err(damage)?;
+            transaction.open_table(ROWS).map_err(damage)?;
             transaction.commit()?;
         }
         let transaction = store.0.begin_read()?;
-        for entry in transaction.open_table(HEADS)?.iter()? {
-            contents.inventory.saved.insert(span(entry?.0.value()));
+        for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
+            transaction.open_table(table).map_err(damage)?;
         }
-        for entry in transaction.open_table(SUPERSEDED)?.iter()? {
+        transaction.open_table(ROWS).map_err(damage)?;
+        let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
+        for entry in transaction.open_table(HEADS)?.iter()? {
+            // Keys have no checksum. A minute that is not listed here is fetched again.
+            let (start, head) = entry?;
+            if unseal::<Head>(head.value()).is_ok_and(|head| head.start == start.value()) {
+                contents.inventory.saved.insert(span(start.value()));
+            }
+        }
+        for entry in transaction.open_table(SUPERSEDED).map_err(damage)?.iter()? {
             contents.inventory.superseded.insert(span(entry?.0.value()));
         }
         for entry in transaction.open_table(VOTES)?.iter()? {
@@ -193,8 +206,12 @@ impl Store {
         };
         let mut points = Vec::new();
         for entry in transaction.open_table(HEADS)?.range(starts)? {
-            let (Head { start, status, shards, by_protocol, .. }, routing) =
-                unseal_extended(entry?.1.value())?;
+            let (key, head) = entry?;
+            let (Head { start, status, shards, by_protocol, .. }, routing) = unseal_extended(head.value())?;
+            // Under a damaged key, it would stand beside the copy that was fetched in its place.
+            if key.value() != start {
+                continue;
+            }
             let mut point = Point { epoch: start, status, shards, routing, by_protocol };
             if let Some((customer, prefix)) = wanted {
                 let bucket = rows.get((point.epoch, bucket_of(customer)))?;

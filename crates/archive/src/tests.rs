@@ -75,10 +75,7 @@ fn a_minute_that_rots_on_disk_is_found_and_fetched_again_unasked() {
     for name in ["a", "b"] {
         give(&mut keeper(folder.path(), name, time), 60, value(60));
     }
-    let mut file = std::fs::read(folder.path().join("a")).unwrap();
-    let at = file.windows(value(60).len()).position(|bytes| *bytes == value(60)).unwrap();
-    file[at + 3] ^= 1;
-    std::fs::write(folder.path().join("a"), file).unwrap();
+    rot(folder.path(), &value(60), 3);
 
     let mut keepers = ["a", "b"].map(|name| keeper(folder.path(), name, time));
     assert!(keepers[0].view(time).store.unwrap().read(60).is_err());
@@ -167,4 +164,37 @@ fn a_saved_minute_and_its_point_say_how_it_was_routed() {
     assert_ne!(minute(60).routing, Routing::default());
     assert_eq!(store.read(60).unwrap().1.routing, minute(60).routing);
     assert_eq!(store.series(&Subject::Carrier, 0..120).unwrap()[0].routing, minute(60).routing);
+}
+
+/// Flips a bit `offset` bytes into each place in `a`'s file that holds `bytes`.
+fn rot(folder: &Path, bytes: &[u8], offset: usize) {
+    let mut file = std::fs::read(folder.join("a")).unwrap();
+    let places: Vec<_> = (0..file.len()).filter(|at| file[*at..].starts_with(bytes)).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| file[at + offset] ^= 1);
+    std::fs::write(folder.join("a"), file).unwrap();
+}
+
+#[test]
+fn a_minute_under_a_damaged_key_is_fetched_again_and_not_listed_twice() {
+    let (folder, start) = (tempfile::tempdir().unwrap(), 1_800_000_000);
+    let time = Time::start_of(start + 600);
+    for name in ["a", "b"] {
+        give(&mut keeper(folder.path(), name, time), start, value(start));
+    }
+    rot(folder.path(), &start.to_le_bytes(), 0);
+    let mut keepers = ["a", "b"].map(|name| keeper(folder.path(), name, time));
+    run(&mut keepers, 5, time);
+    let view = keepers[0].view(time);
+    assert_eq!(Vec::from_iter(view.inventory.saved), [span(start)]);
+    assert_eq!(view.store.unwrap().series(&Subject::Carrier, start..start + 60).unwrap().len(), 1);
+}
+
+#[test]
+fn a_file_that_has_lost_a_table_is_damaged_as_a_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    give(&mut keeper(folder.path(), "a", Time(0)), 60, value(60));
+    rot(folder.path(), b"hourly_peaks", 8);
+    let database = redb::Database::create(folder.path().join("a")).unwrap();
+    assert!(matches!(Store::open(Arc::new(database)), Err(redb::Error::Corrupted(_))));
 }

@@ -30,13 +30,29 @@ impl Folder {
         let give_up = tokio::time::Instant::now() + LOCK_PATIENCE;
         loop {
             match handle.try_lock() {
-                Ok(()) => return Ok(Self { path, handle }),
+                Ok(()) => {
+                    suspect_on_panic(path.clone());
+                    return Ok(Self { path, handle });
+                }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
                 Err(_) if tokio::time::Instant::now() >= give_up => return Err(StartError::InUse(path)),
                 Err(_) => tokio::time::sleep(LOCK_RETRY).await,
             }
         }
     }
+}
+
+/// redb trusts the pages that it reads, and a damaged one can make it panic at every start. So a panic has the
+/// folder's databases checked whole when they are next opened.
+fn suspect_on_panic(folder: PathBuf) {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb")) {
+            _ = File::create(database.with_extension("suspect"));
+        }
+    }));
 }
 
 /// Makes a folder and those above it, each synced into its parent so that a power cut cannot undo it.
@@ -56,7 +72,12 @@ impl Storage for Folder {
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError> {
         let path = self.path.join(format!("{name}.redb"));
         if path.try_exists()? {
-            return builder.create(path);
+            let (mut database, suspect) = (builder.create(&path)?, path.with_extension("suspect"));
+            if suspect.try_exists()? {
+                database.check_integrity()?;
+                std::fs::remove_file(suspect)?;
+            }
+            return Ok(database);
         }
         let draft = path.with_extension("new");
         File::create(&draft)?;
@@ -72,5 +93,33 @@ impl Storage for Folder {
 
     fn run(&self, job: Job) {
         tokio::task::spawn_blocking(job);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn after_a_panic_a_database_is_checked_whole_as_it_is_opened() {
+        const TABLE: redb::TableDefinition<u8, &str> = redb::TableDefinition::new("table");
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(place.path().into()).await.unwrap();
+        for name in ["sound", "rotten"] {
+            let database = folder.create(name, &Builder::new()).unwrap();
+            let transaction = database.begin_write().unwrap();
+            transaction.open_table(TABLE).unwrap().insert(0, "intact").unwrap();
+            transaction.commit().unwrap();
+        }
+        let rotten = place.path().join("rotten.redb");
+        let mut file = std::fs::read(&rotten).unwrap();
+        let at = file.windows(6).position(|bytes| bytes == b"intact").unwrap();
+        file[at] ^= 1;
+        std::fs::write(rotten, file).unwrap();
+
+        std::panic::catch_unwind(|| panic!("as redb may")).unwrap_err();
+        assert!(folder.create("sound", &Builder::new()).is_ok());
+        let error = redb::Error::from(folder.create("rotten", &Builder::new()).unwrap_err());
+        assert!(matches!(error, redb::Error::Corrupted(_)));
     }
 }
