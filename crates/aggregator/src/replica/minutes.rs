@@ -63,6 +63,13 @@ impl Replica {
         std::iter::successors(from(Epoch::MIN), move |start| from(start + 60))
     }
 
+    /// Whether resends are changing a minute, so that a summary made now would be wasted.
+    fn is_being_mended(&self, start: Epoch, now: Now) -> bool {
+        let mut windows = self.windows.ledgers.range(start..start + 60);
+        self.backlog.expects_resends(now.instant)
+            && windows.any(|(_, window)| now.instant - window.changed_at < REDRAFT)
+    }
+
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
     /// A call summarises one window at most: after a resend, all sixty may need it.
     pub(super) fn draft_minutes(&mut self, now: Now) {
@@ -77,6 +84,10 @@ impl Replica {
                 continue;
             }
             let settled = self.has_settled(start, now);
+            let is_first_draft = settled && !self.drafted.contains_key(&start);
+            if !is_first_draft && self.is_being_mended(start, now) {
+                continue;
+            }
             let done =
                 self.windows.ledgers.range(start..start + 60).filter(|(_, window)| !window.is_pending());
             let unsummarised: Vec<_> =

@@ -35,6 +35,7 @@ struct Rig {
     /// A window of which the sibling has more.
     better_elsewhere: Option<Epoch>,
     fetched_at: Option<i64>,
+    drafts: u32,
 }
 
 fn at(ms: i64) -> Now {
@@ -61,6 +62,7 @@ impl Rig {
             crossed_at: None,
             better_elsewhere: None,
             fetched_at: None,
+            drafts: 0,
         }
     }
 
@@ -128,6 +130,7 @@ impl Rig {
                     Output::Sibling(_, Exchange::FetchWindow(_)) => {
                         _ = self.fetched_at.get_or_insert(self.ms)
                     }
+                    Output::Minute(_) => self.drafts += 1,
                     _ => {}
                 }
             }
@@ -192,6 +195,18 @@ fn a_siblings_partial_window_is_not_copied_until_the_dropped_deltas_have_been_re
     rig.better_elsewhere = Some(START - 1);
     rig.run_to(50_100);
     assert!(rig.fetched_at.is_some());
+}
+
+#[test]
+fn a_minute_that_is_being_mended_is_drafted_again_only_when_that_is_done() {
+    let mut rig = Rig::new(2 * PERIOD_MS, 0);
+    rig.run_to(60_000);
+    rig.merge_ms = 5;
+    rig.run_to(80_000);
+    let before = rig.drafts;
+    rig.resend_through(80..105);
+    assert!(before > 0 && (START..START + 60).all(|epoch| rig.is_whole(epoch)));
+    assert_eq!(rig.drafts, before + 1);
 }
 
 #[test]
