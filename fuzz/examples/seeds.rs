@@ -26,7 +26,7 @@ fn main() {
     let block = block();
     let mut traffic = Traffic::new(plans());
     traffic.merge(&block, 0, START).unwrap();
-    let summary = traffic.summary(block.epoch);
+    let summary = traffic.snapshot(block.epoch).summary();
     write("blocks", [(8, block.entries.to_vec()), (11, block.entries.to_vec())]);
     write("stored", [(0, summary.to_vec())]);
     write("stored", [(2, postcard::to_stdvec(plans().newest()).unwrap())]);

@@ -23,14 +23,16 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         traffic.poll_crossings(now, now);
         if control & 8 != 0 {
             traffic.settle(epoch);
-            traffic.tidy(now);
+            while let Some(snapshot) = traffic.tidy(now) {
+                snapshot.summary();
+            }
         }
     }
     for epoch in [START.epoch(), START.epoch() + 1] {
         for target in prefixes() {
             traffic.reading(target, epoch);
         }
-        let summary = Summary::decode(&traffic.summary(epoch)).expect("a replica makes sound summaries");
+        let summary = Summary::decode(&traffic.snapshot(epoch).summary()).expect("a replica makes sound summaries");
         assert!(summary.total().within(traffic.total(epoch)));
         question(&summary);
     }

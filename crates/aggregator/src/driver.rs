@@ -110,7 +110,7 @@ impl Driver {
         let mut ticker = self.uplink.env.clock.ticker(DETECT);
         let mut next_tick = self.now().instant;
         loop {
-            let unfinished = self.replica.has_stale() || self.drafts.is_gathering();
+            let unfinished = self.replica.has_stale();
             // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
             let spare = tokio::select! {
                 biased;
@@ -191,7 +191,15 @@ impl Driver {
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
-            Request::Window(epoch) => respond(self.replica.window(epoch, now)),
+            Request::Window(epoch) => match self.replica.standing(epoch, now) {
+                Reply::Standing(standing) => {
+                    let snapshot = self.replica.snapshot(epoch);
+                    let ready = snapshot.is_ready();
+                    let answer = move || respond(Reply::Part(standing.into_part(snapshot.summary())));
+                    if ready { answer() } else { drop(self.uplink.env.disk.offload(answer)) }
+                }
+                excuse => respond(excuse),
+            },
             Request::Minute(start) => self.drafts.handle_request(start, Box::new(respond)),
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
             Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
@@ -214,6 +222,7 @@ impl Driver {
                 Output::Sibling(to, exchange) => {
                     net.send(&to, &Message::Replica(exchange));
                 }
+                Output::Summarise(snapshot) => drop(self.uplink.env.disk.offload(move || snapshot.summary())),
                 Output::Minute(draft) => self.archive.handle_draft(draft),
                 Output::Late { minute, collector, resent } => {
                     self.archive.handle_late(minute, collector, resent)

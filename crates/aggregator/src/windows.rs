@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwall_detect::Traffic;
 use floodwall_model::{Count, Epoch, Instant, Plans, Time};
-use floodwall_sketch::{Block, Summary};
+use floodwall_sketch::{Block, Snapshot, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
@@ -181,13 +181,8 @@ impl Windows {
         self.ledgers.get(&epoch).is_some_and(|window| !matches!(window.counts, Counts::Live))
     }
 
-    pub(crate) fn summary(&mut self, epoch: Epoch) -> Bytes {
-        if self.is_apart(epoch) { &mut self.apart } else { &mut self.live }.summary(epoch)
-    }
-
-    /// Whether `summary` would cost nothing.
-    pub(crate) fn has_summary(&self, epoch: Epoch) -> bool {
-        if self.is_apart(epoch) { &self.apart } else { &self.live }.has_summary(epoch)
+    pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
+        if self.is_apart(epoch) { &mut self.apart } else { &mut self.live }.snapshot(epoch)
     }
 
     pub(crate) fn total(&self, epoch: Epoch) -> Count {
@@ -220,7 +215,7 @@ impl Windows {
             complete: window.status == Status::Complete,
             revised: window.revised,
             streams: window.contributions.iter().map(copy_stream).collect(),
-            summary: self.summary(epoch),
+            summary: self.snapshot(epoch).summary(),
         })
     }
 
@@ -288,9 +283,9 @@ impl Windows {
         }
     }
 
-    pub(crate) fn compact(&mut self, now: Time) {
-        self.live.tidy(now);
-        self.apart.tidy(now);
+    /// Returns the snapshots whose summaries windows are waiting for.
+    pub(crate) fn compact(&mut self, now: Time) -> impl Iterator<Item = Snapshot> + use<> {
+        self.live.tidy(now).into_iter().chain(self.apart.tidy(now))
     }
 
     /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself.
@@ -330,7 +325,7 @@ fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Bytes)
 /// Lets a window's counts differ from what detection sees from now on.
 fn set_apart(live: &mut Traffic, apart: &mut Traffic, epoch: Epoch, window: &mut Window) {
     if matches!(window.counts, Counts::Live) {
-        replace(apart, epoch, window, live.summary(epoch));
+        replace(apart, epoch, window, live.snapshot(epoch).summary());
         window.counts = Counts::Apart;
     }
 }

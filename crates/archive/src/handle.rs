@@ -164,7 +164,7 @@ impl Archive {
     pub fn render(&self, draft: Draft, askers: Vec<Respond>) {
         let rendering = self.rendering.clone();
         drop(self.disk.offload(move || {
-            let part = Minute::render(&draft).and_then(|minute| minute.into_part(false, false));
+            let part = Minute::render(&draft).into_part(false, false);
             let reply = part.map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Part);
             askers.into_iter().for_each(|respond| respond(reply.clone()));
             drop(rendering);

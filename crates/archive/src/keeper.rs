@@ -179,10 +179,7 @@ impl Keeper {
     }
 
     fn handle_draft(&mut self, draft: &Draft) {
-        let candidate = match Minute::render(draft) {
-            Ok(minute) => minute.into_candidate(),
-            Err(error) => return tracing::error!(%error, minute = draft.start, "cannot add up a minute"),
-        };
+        let candidate = Minute::render(draft).into_candidate();
         if !self.inventory.saved.contains(&draft.start) {
             self.agreements.entry(draft.start).or_default().offer(candidate);
         } else if self.read(draft.start, Store::merit).is_some_and(|saved| saved < candidate.merit) {

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use floodwall_model::{Epoch, Missing, ShardId};
-use floodwall_sketch::Summary;
+use floodwall_sketch::{Snapshot, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
-use floodwall_wire::query::{Part, Peak, Status};
+use floodwall_wire::query::{Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub struct Draft {
     pub start: Epoch,
     /// Some of its windows are open, or still to come.
     pub open: bool,
-    pub seconds: Vec<Part>,
+    pub seconds: Vec<(Standing, Snapshot)>,
     /// Set if a window that should be among `seconds` is not.
     pub absent: Option<Missing>,
 }
@@ -76,30 +76,30 @@ fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
 }
 
 impl Minute {
-    pub(crate) fn render(draft: &Draft) -> Result<Self, Error> {
+    pub(crate) fn render(draft: &Draft) -> Self {
         let (mut sum, mut peaks, mut routing) = (Summary::default(), BTreeMap::new(), Routing::default());
-        for part in &draft.seconds {
-            let second = Summary::decode(&part.summary).map_err(|_| Error::Damaged)?;
+        for (standing, snapshot) in &draft.seconds {
+            let second = snapshot.frozen().thaw();
             peaks_of(&second).for_each(|peak| raise_peak(&mut peaks, peak));
             sum.add(&second);
-            routing.extend(&part.routing);
+            routing.extend(&standing.routing);
         }
-        let mut missing: Vec<_> =
-            draft.seconds.iter().flat_map(|part| &part.missing).chain(&draft.absent).collect();
+        let seconds = || draft.seconds.iter().map(|(standing, _)| standing);
+        let mut missing: Vec<_> = seconds().flat_map(|part| &part.missing).chain(&draft.absent).collect();
         missing.sort_by_key(|missing| (missing.kind, &missing.name));
         missing.dedup_by_key(|missing| (missing.kind, &missing.name));
-        let complete_seconds = draft.seconds.iter().filter(|part| part.status == Status::Complete).count();
+        let complete_seconds = seconds().filter(|part| part.status == Status::Complete).count();
         let status = match (draft.open, complete_seconds == draft.seconds.len() && draft.absent.is_none()) {
             (true, _) => Status::Open,
             (false, true) => Status::Complete,
             (false, false) => Status::Partial,
         };
-        Ok(Self {
+        Self {
             start: draft.start,
             status,
             missing: missing.into_iter().cloned().collect(),
-            revised: draft.seconds.iter().any(|part| part.revised),
-            shards: draft.seconds.iter().map(|part| part.shards).max().unwrap_or_default(),
+            revised: seconds().any(|part| part.revised),
+            shards: seconds().map(|part| part.shards).max().unwrap_or_default(),
             merit: Merit {
                 complete: status == Status::Complete,
                 packets: sum.total().packets,
@@ -111,7 +111,7 @@ impl Minute {
                 .expect("writing to memory cannot fail")
                 .into(),
             routing,
-        })
+        }
     }
 
     pub(crate) fn into_candidate(self) -> Candidate {

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Instant, NodeName, Time, Volume};
-use floodwall_sketch::Summary;
+use floodwall_model::{Count, Epoch, Instant, NodeName, Time, Volume};
+use floodwall_sketch::Snapshot;
 use floodwall_wire::minutes::{Ballot, Exchange, Step};
-use floodwall_wire::query::{Part, Peak, Status, Subject};
+use floodwall_wire::query::{Peak, Standing, Status, Subject};
 use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
@@ -21,18 +21,15 @@ fn value(start: Epoch) -> bytes::Bytes {
 }
 
 fn minute(start: Epoch) -> Minute {
-    let second = Part {
+    let second = Standing {
         status: Status::Complete,
         missing: Vec::new(),
         revised: false,
-        saved: false,
-        superseded: false,
         shards: 1,
         routing: Routing::of_window(start, Versions { oldest: 1, newest: 2 }),
-        summary: Summary::default().encode(),
+        total: Count::ZERO,
     };
-    let draft = Draft { start, open: false, seconds: vec![second], absent: None };
-    Minute::render(&draft).unwrap()
+    Minute::render(&Draft { start, open: false, seconds: vec![(second, Snapshot::default())], absent: None })
 }
 
 fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {

@@ -5,25 +5,24 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_model::{Count, Row};
-use floodwall_sketch::{Cell, Frozen, Kind, Line, Summary, Tally, WINDOW_BOUND};
+use floodwall_sketch::{ByKind, Cell, Frozen, Line, Summary, WINDOW_BOUND};
 use foldhash::fast::FixedState;
 
-use crate::live::Live;
-use crate::log::Log;
-use crate::room::BUCKETS;
+use crate::hosts::BUCKETS;
+use crate::live::{Contents, is_host};
+use crate::log::Trail;
+use crate::packed::Packed;
 
 /// A host with over one part in this many of its limit stays listed, so it is counted exactly, and a late
 /// record can still prove a span at 1.25 times the limit.
 const LIMIT_SHARE: u64 = 4;
-/// A log this short is quicker to sort than to sum by bucket.
-const SHORT_LOG: usize = 12;
 
 /// The summary of a window's frozen part and its live one. `floor` is the sum of its blocks' floors.
 ///
 /// A cell's floors add up over repeated compactions, so each may use only one part in `thrift` of what the
 /// earlier ones left.
 pub(crate) fn summarise(
-    live: &Live,
+    live: &Contents,
     frozen: Option<&Frozen>,
     total: Count,
     floor: Count,
@@ -33,16 +32,15 @@ pub(crate) fn summarise(
     let mut cells = frozen.map(|frozen| frozen.thaw().into_cells()).unwrap_or_default();
     let earlier = cells.len();
     let mut names = HashMap::<&str, Arc<str>, FixedState>::default();
-    let mut sums = Sums::default();
-    for from in live.cells.iter().filter(|cell| cell.log.len() > 0) {
-        let row = live.plan.customers.row(from.row);
+    let mut sums = Sums::new();
+    for (row, from) in live.trails() {
         let first = cells[..earlier].partition_point(|other| other.subnet < from.target);
         let same = cells[first..earlier].iter().take_while(|other| other.subnet == from.target);
         let spent: Count = same.map(|other| other.floor).sum();
         let allowed = allowance(row, bound).zip(spent, u64::saturating_sub).map(|amount| amount / thrift);
         let customer = names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into());
         let mut cell = Cell::new(customer.clone(), row.prefix, from.target);
-        sums.fill(&mut cell, &from.log, allowed);
+        sums.fill(&mut cell, from, allowed);
         cells.push(cell);
     }
     // A spray's floor is spent from the same bound, so only the first compaction folds one.
@@ -51,9 +49,6 @@ pub(crate) fn summarise(
 }
 
 fn allowance(row: &Row, bound: Count) -> Count {
-    if row.prefix.prefix_len() == row.prefix.max_prefix_len() {
-        return Count::ZERO;
-    }
     let limit = row.limits.tightest_for_host();
     bound.zip(
         Count { records: u64::MAX, packets: limit.pps / LIMIT_SHARE, bytes: limit.bps / 8 / LIMIT_SHARE },
@@ -61,65 +56,79 @@ fn allowance(row: &Row, bound: Count) -> Count {
     )
 }
 
-/// Working memory for summing a log.
-#[derive(Default)]
+/// Working memory for summing a cell's entries. Between cells it holds nothing.
 struct Sums {
-    /// Each listed host with a tally for each kind, after the same for the unlisted ones.
-    hosts: Vec<(Option<IpAddr>, [Tally; Kind::COUNT])>,
+    slots: Vec<Packed>,
+    /// Of each bucket's listed entries.
+    totals: [Count; BUCKETS],
+    unlisted: ByKind,
+    /// The first host of each bucket that is too heavy to unlist.
+    heavy: Vec<(Option<IpAddr>, ByKind)>,
+    heavy_buckets: Vec<u8>,
     lines: Vec<Line>,
 }
 
 impl Sums {
-    fn fill(&mut self, cell: &mut Cell, log: &Log, allowed: Count) {
-        let neighbour = cell.subnet.addr();
-        let mut floor = Count::ZERO;
-        if log.len() <= SHORT_LOG {
-            self.lines.extend(log.iter().map(|entry| entry.line(neighbour)));
-        } else {
-            floor = self.sum_by_bucket(log, neighbour, allowed);
+    fn new() -> Self {
+        Self {
+            slots: Vec::new(),
+            totals: [Count::ZERO; BUCKETS],
+            unlisted: ByKind::default(),
+            heavy: vec![(None, ByKind::default()); BUCKETS],
+            heavy_buckets: Vec::new(),
+            lines: Vec::new(),
         }
-        cell.lines = self.lines.drain(..).collect();
-        cell.unlist_within(allowed);
-        cell.floor = cell.floor.zip(floor, u64::max);
     }
 
-    /// Adds lines for a log, unlisting the buckets within `allowed`. Returns the most that one of those held.
-    fn sum_by_bucket(&mut self, log: &Log, neighbour: IpAddr, allowed: Count) -> Count {
-        let mut totals = [Count::ZERO; BUCKETS];
-        log.iter()
-            .filter(|entry| entry.listed())
-            .for_each(|entry| totals[usize::from(entry.bucket())] += entry.tally().count);
-        let light = totals.iter().filter(|total| total.within(allowed));
-        let floor = light.fold(Count::ZERO, |most, total| most.zip(*total, u64::max));
-
-        // Each bucket's place in `hosts`. A heavy one gets its place at its first entry.
-        let mut places = totals.map(|total| total.within(allowed).then_some(0u16));
-        self.hosts.push((None, Default::default()));
-        for entry in log.iter() {
-            let place = usize::from(match &mut places[usize::from(entry.bucket())] {
-                _ if !entry.listed() => 0,
-                place => *place.get_or_insert_with(|| {
-                    self.hosts.push((Some(entry.address(neighbour)), Default::default()));
-                    self.hosts.len() as u16 - 1
-                }),
-            });
-            let (host, tallies) = &mut self.hosts[place];
+    /// Gives a cell its lines, unlisting the hosts within `allowed`.
+    fn fill(&mut self, cell: &mut Cell, trail: Trail<'_>, allowed: Count) {
+        let entries = trail.gather(&mut self.slots);
+        let line = |host| move |kind, tally| Line { host, kind, tally };
+        if is_host(cell.subnet) {
+            let (_, listed) = &mut self.heavy[0];
+            for entry in entries {
+                if entry.listed() { &mut *listed } else { &mut self.unlisted }
+                    .add(entry.kind(), entry.tally());
+            }
+            cell.lines =
+                self.unlisted.drain(line(None)).chain(listed.drain(line(Some(cell.subnet.addr())))).collect();
+            return;
+        }
+        for entry in entries.clone().filter(|entry| entry.listed()) {
+            self.totals[usize::from(entry.bucket())] += entry.tally().count;
+        }
+        let mut floor = Count::ZERO;
+        for entry in entries.clone() {
+            let total = if entry.listed() { self.totals[usize::from(entry.bucket())] } else { Count::ZERO };
+            if total.within(allowed) {
+                floor = floor.zip(total, u64::max);
+                self.unlisted.add(entry.kind(), entry.tally());
+                continue;
+            }
+            let (host, sums) = &mut self.heavy[usize::from(entry.bucket())];
+            if host.is_none() {
+                *host = Some(entry.address());
+                self.heavy_buckets.push(entry.bucket());
+            }
             // IPv6 hosts share buckets.
-            if neighbour.is_ipv6() && host.is_some_and(|host| host != entry.address(neighbour)) {
-                self.lines.push(entry.line(neighbour));
+            if cell.subnet.addr().is_ipv4() || *host == Some(entry.address()) {
+                sums.add(entry.kind(), entry.tally());
             } else {
-                tallies[entry.kind().index()] += entry.tally();
+                self.lines.push(entry.line());
             }
         }
-        for (host, tallies) in &self.hosts {
-            let kinds = tallies.iter().enumerate().filter(|(_, tally)| tally.count != Count::ZERO);
-            self.lines.extend(kinds.map(|(kind, tally)| Line {
-                host: *host,
-                kind: Kind::from_index(kind),
-                tally: *tally,
-            }));
+        entries.for_each(|entry| self.totals[usize::from(entry.bucket())] = Count::ZERO);
+
+        self.lines.extend(self.unlisted.drain(line(None)));
+        let has_heavy = !self.heavy_buckets.is_empty();
+        for bucket in self.heavy_buckets.drain(..) {
+            let (host, sums) = &mut self.heavy[usize::from(bucket)];
+            self.lines.extend(sums.drain(line(host.take())));
         }
-        self.hosts.clear();
-        floor
+        cell.lines = self.lines.drain(..).collect();
+        if has_heavy {
+            cell.unlist_within(allowed);
+        }
+        cell.floor = cell.floor.zip(floor, u64::max);
     }
 }

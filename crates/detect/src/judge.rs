@@ -11,11 +11,12 @@ use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Limit, SLICES, Time
 use floodwall_sketch::LIMIT_SHARE;
 use ipnet::IpNet;
 
-use crate::live::host_limit;
-use crate::log::bucket_of;
+use crate::hosts::{BUCKETS, Judged};
+use crate::live::{host_limit, is_host};
 use crate::own::{Own, Standing, Suspects};
-use crate::profile::{Amount, Piece, Profile, SPANS, Series};
-use crate::room::{BUCKETS, Room, Scale};
+use crate::packed::bucket_of;
+use crate::profile::{Amount, JUDGED, Piece, Profile, SPANS, Series};
+use crate::room::{Room, Scale};
 use crate::vectors::{classes_to_match, is_over, prove};
 use crate::view::{SPAN_SECONDS, View};
 
@@ -49,12 +50,6 @@ pub(crate) struct Findings {
     pub(crate) work: usize,
 }
 
-/// The rooms of a subnet's hosts.
-pub(crate) enum Hosts {
-    Shared(Room),
-    Each,
-}
-
 /// The sums of a wide target's own traffic.
 #[derive(Default)]
 struct Sums {
@@ -76,33 +71,26 @@ impl Sums {
 }
 
 impl Judge<'_> {
-    /// Judges a subnet and its hosts. Returns the subnet's room and the hosts', which may be in `rooms`.
-    pub(crate) fn cell(&mut self, subnet: IpNet, rooms: &mut [Room; BUCKETS]) -> (Room, Hosts) {
-        let limit = self.view.row.limit(subnet);
-        let (mut loads, total) = self.loads(subnet, SPAN_SECONDS);
-        let all_hosts: f32 = loads.iter().sum();
-        let single = subnet.prefix_len() == subnet.max_prefix_len();
-        let muted = if all_hosts > WARM { self.warm_hosts(subnet, &mut loads) } else { Vec::new() };
-        let hosts = if single {
-            let bucket = usize::from(bucket_of(subnet.addr()));
-            Hosts::Shared(if muted.is_empty() { Room::above(loads[bucket]) } else { Room::MUTED })
-        } else if all_hosts <= 0.25 {
-            Hosts::Shared(Room::above(all_hosts))
-        } else {
-            rooms.iter_mut().zip(loads).for_each(|(room, load)| *room = Room::above(load));
-            muted.iter().for_each(|bucket| rooms[usize::from(*bucket)] = Room::MUTED);
-            Hosts::Each
-        };
+    /// Judges a subnet and its hosts. Returns the subnet's room and the hosts', or just its only host's.
+    pub(crate) fn cell(&mut self, subnet: IpNet) -> (Room, Option<Judged>) {
+        let ((before, earlier), (mut loads, total)) =
+            (self.loads(subnet, JUDGED - 1..JUDGED), self.loads(subnet, JUDGED..JUDGED + 1));
+        let ceilings = loads.map(Room::above);
+        loads.iter_mut().zip(before).for_each(|(load, before)| *load += before);
+        let muted = self.warm_hosts(subnet, &mut loads);
+        let mut rooms = loads.map(Room::above);
+        muted.iter().for_each(|bucket| rooms[usize::from(*bucket)] = Room::MUTED);
         self.found.muted |= !muted.is_empty();
-        let room =
-            if single { Room::FULL } else { self.wide(subnet, Level::Subnet, Scale::of(limit).load(total)) };
-        (room, hosts)
+        if is_host(subnet) {
+            return (rooms[usize::from(bucket_of(subnet.addr()))], None);
+        }
+        let load = Scale::of(self.view.row.limit(subnet)).load(total + earlier);
+        (self.wide(subnet, Level::Subnet, load), Some(Judged { rooms, ceilings }))
     }
 
     /// Judges a row of several subnets, and returns its room.
     pub(crate) fn row(&mut self) -> Room {
-        let row = self.view.row;
-        self.wide(row.prefix, Level::Prefix, Scale::of(row.limits.prefix).load(self.view.row_total()))
+        self.wide(self.view.row.prefix, Level::Prefix, self.view.row_load())
     }
 
     /// Bounds on the load of each bucket of hosts, and the subnet's total, over some whole seconds.
@@ -110,12 +98,14 @@ impl Judge<'_> {
         let (mut loads, mut total) = ([0.0; BUCKETS], Volume::ZERO);
         let (scale, by_class) = (Scale::of(host_limit(self.view.row)), &self.view.row.limits.by_class[..]);
         for second in seconds {
-            for entry in self.view.cell(second, subnet).into_iter().flat_map(|cell| cell.log.iter()) {
-                total += entry.volume();
-                if entry.listed() {
-                    loads[usize::from(entry.bucket())] +=
-                        scale.host_load(by_class, entry.kind().class(), entry.volume());
-                }
+            if let Some(trail) = self.view.trail(second, subnet) {
+                trail.for_each(|entry| {
+                    total += entry.volume();
+                    if entry.listed() {
+                        loads[usize::from(entry.bucket())] +=
+                            scale.host_load(by_class, entry.kind().class(), entry.volume());
+                    }
+                });
             }
             for line in self.view.frozen_cells(second, subnet).flat_map(|cell| cell.lines) {
                 let volume = line.tally.count.volume();

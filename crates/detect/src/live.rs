@@ -1,17 +1,27 @@
 //! The part of a window that is still kept entry by entry.
 
 use std::collections::{BTreeMap, HashMap};
+use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Level, Limit, Plan, Row, RowId, Time, Volume, subnet_key};
+use floodwall_model::{Level, Limit, NO_ROW, Plan, Row, RowId, Time, subnet_key};
+use floodwall_sketch::Slices;
 use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use ipnet::IpNet;
 
-use crate::log::{Log, Packed};
-use crate::room::{HostRooms, Room, Scale};
-use crate::stage::{Stage, Staged};
+use crate::batch::{Batch, Decoded};
+use crate::hosts::{Berth, HostRooms, Judged};
+use crate::log::{Log, Newest, Trail};
+use crate::room::{Room, Scale};
+use crate::watch::{Alarm, Quarters, Watch};
+
+/// Entries are placed this many at a time, so that what they touch stays in the nearest cache.
+const CHUNK: usize = 256;
+/// In place of a cell or a row that there is none of.
+const NOWHERE: u32 = u32::MAX;
 
 /// What is judged as a whole, by its place in a [`Live`]. Cells sort first, so they are judged first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,165 +32,278 @@ pub(crate) enum Unit {
     Row(u32),
 }
 
-/// What cells and rows both keep between judgements. Rooms are for the spans that end in this second.
+/// One row's part of one subnet. It is all that merging an entry needs, in one cache line.
 #[derive(Debug)]
-pub(crate) struct Watch {
-    scale: Scale,
-    pub(crate) room: Room,
-    /// Some room has run out, and it is on the list to be judged.
-    pub(crate) alarmed: bool,
-    /// Entries came since it was last judged.
-    pub(crate) changed: bool,
-}
-
-/// One row's part of one subnet. What merging an IPv4 entry needs is in the first cache line.
-#[derive(Debug)]
-#[repr(C, align(64))]
-pub(crate) struct Cell {
-    pub(crate) watch: Watch,
+#[repr(align(64))]
+struct Cell {
+    subnet: u64,
+    row: RowId,
+    watch: Watch,
     host_scale: Scale,
-    /// The place of its row in `Live::rows`, or `NARROW`.
+    hosts: Berth,
+    /// The place of its row in `Live::rows`, unless it is the row's only cell.
     wide: u32,
-    pub(crate) hosts: HostRooms,
-    pub(crate) log: Log,
-    pub(crate) row: RowId,
-    pub(crate) target: IpNet,
+    newest: Newest,
 }
-
-/// The cell is its row's only one.
-const NARROW: u32 = u32::MAX;
 
 /// A row of several subnets.
 #[derive(Debug)]
-pub(crate) struct WideRow {
-    pub(crate) watch: Watch,
-    pub(crate) total: Volume,
-    pub(crate) row: RowId,
-    pub(crate) cells: Vec<u32>,
+#[repr(align(64))]
+struct WideRow {
+    watch: Watch,
+    row: RowId,
+    cells: Vec<u32>,
 }
 
-/// No customer owns the entry's address under this window's plan.
-const NOWHERE: u32 = u32::MAX;
-
-/// What is known of the second before a new one.
+/// What is known of the second before another.
 #[derive(Clone, Copy)]
 pub(crate) enum Earlier<'a> {
     Empty,
+    /// It is live, under the same plan.
     Live(&'a Live),
-    /// It, or the new second itself, has a compacted part.
+    /// It has another plan, or one of the two seconds has a compacted part.
     Unknown,
 }
 
 pub(crate) struct Live {
     pub(crate) plan: Arc<Plan>,
-    pub(crate) cells: Vec<Cell>,
-    pub(crate) rows: Vec<WideRow>,
-    cell_places: HashMap<(RowId, u64), u32, FixedState>,
+    cells: Vec<Cell>,
+    /// Each cell's subnet, or its row's prefix if that is narrower.
+    targets: Vec<IpNet>,
+    rows: Vec<WideRow>,
+    cell_places: HashTable<u32>,
     row_places: HashMap<RowId, u32, FixedState>,
+    hosts: HostRooms,
+    log: Log,
     pub(crate) alarms: Vec<Unit>,
     /// When each unit was first over its limit while narrower targets might still explain that.
     pub(crate) doubted_since: BTreeMap<Unit, Time>,
     has_class_limits: bool,
     /// The room of a target that has had no traffic yet.
     fresh_room: Room,
-    pub(crate) stage: Stage,
-    /// The cell of each entry of the run being appended.
-    places: Vec<u32>,
-    entries: usize,
+    /// The row and the cell of each entry of the chunk being placed.
+    places: Vec<(RowId, u32)>,
 }
 
-impl Watch {
-    fn new(scale: Scale, room: Room) -> Self {
-        Self { scale, room, alarmed: false, changed: false }
-    }
-
-    /// Takes traffic off the room. True if that raises the alarm, as it also does if a host had no room.
-    #[inline]
-    fn take(&mut self, volume: Volume, host_had_room: bool) -> bool {
-        let raised = !(self.room.take(self.scale.load(volume)) & host_had_room) && !self.alarmed;
-        self.alarmed |= raised;
-        self.changed = true;
-        raised
-    }
+#[inline]
+fn hash(row: RowId, subnet: u64) -> u64 {
+    FixedState::default().hash_one((row, subnet))
 }
 
 impl Live {
-    pub(crate) fn new(plan: Arc<Plan>) -> Self {
-        let (cell_places, row_places) = Default::default();
-        Self {
+    /// A second that has had no entry yet.
+    ///
+    /// Every span that ends in it has so far only traffic of the second before, so each room is what that second
+    /// left of the limit. If that is `Unknown`, there is no room, and every cell is judged at its first entry.
+    pub(crate) fn new(plan: Arc<Plan>, earlier: Earlier<'_>) -> Self {
+        let mut live = Self {
             plan,
             cells: Vec::new(),
+            targets: Vec::new(),
             rows: Vec::new(),
-            cell_places,
-            row_places,
+            cell_places: HashTable::new(),
+            row_places: HashMap::default(),
+            hosts: HostRooms::default(),
+            log: Log::default(),
             alarms: Vec::new(),
             doubted_since: BTreeMap::new(),
             has_class_limits: false,
-            fresh_room: Room::default(),
-            stage: Stage::default(),
+            fresh_room: if matches!(earlier, Earlier::Unknown) { Room::default() } else { Room::FULL },
             places: Vec::new(),
-            entries: 0,
-        }
-    }
-
-    /// Makes this ready for a later second. Traffic changes little between seconds, so the cells and their
-    /// memory are worth keeping, unless most went unused.
-    pub(crate) fn recycled(mut self: Box<Self>) -> Option<Box<Self>> {
-        let used = self.cells.iter().filter(|cell| cell.log.len() > 0).count();
-        if used * 2 < self.cells.len() {
-            return None;
-        }
-        self.cells.iter_mut().for_each(|cell| cell.log.clear());
-        self.alarms.clear();
-        self.doubted_since.clear();
-        self.entries = 0;
-        Some(self)
-    }
-
-    /// Sets the rooms for a second that has had no entry yet.
-    ///
-    /// Every span that ends in it has so far only traffic of the second before, so the rooms that that one ended
-    /// with still hold. Without them, every cell would have to be judged at the top of every second. If the
-    /// second before is `Unknown`, there is no room and they are.
-    pub(crate) fn begin(&mut self, earlier: Earlier<'_>) {
-        let earlier = match earlier {
-            Earlier::Live(live) if live.plan.version != self.plan.version => Earlier::Unknown,
-            earlier => earlier,
         };
-        self.fresh_room = if matches!(earlier, Earlier::Unknown) { Room::default() } else { Room::FULL };
-        for row in &mut self.rows {
-            (row.watch, row.total) = (Watch::new(row.watch.scale, self.fresh_room), Volume::ZERO);
-        }
-        let mut inherited = vec![false; self.cells.len()];
         if let Earlier::Live(earlier) = earlier {
-            for from in earlier.cells.iter().filter(|cell| cell.log.len() > 0) {
-                let place = self.place_of(from.row, from.target.addr()) as usize;
-                let cell = &mut self.cells[place];
-                cell.watch = Watch::new(cell.watch.scale, from.watch.room.carried_over());
-                cell.hosts.inherit(&from.hosts);
-                if let Some(row) = self.rows.get_mut(cell.wide as usize) {
-                    row.watch.room = earlier.rows[from.wide as usize].watch.room.carried_over();
-                }
-                inherited.get_mut(place).into_iter().for_each(|inherited| *inherited = true);
+            live.inherit(earlier);
+        }
+        live
+    }
+
+    /// Takes over the cells that had traffic, in order of address, so that a block walks through them in order.
+    fn inherit(&mut self, earlier: &Self) {
+        let used = earlier.used_cells();
+        let expected = used.len() + used.len() / 16;
+        self.cells.reserve(expected);
+        self.targets.reserve(expected);
+        self.cell_places = HashTable::with_capacity(expected);
+        self.has_class_limits = earlier.has_class_limits;
+        let after = |watch: &Watch| Watch::new(watch.scale, Room::above(watch.quarters.load()));
+        for (target, place) in used {
+            let from = &earlier.cells[place as usize];
+            let hosts = match from.hosts {
+                Berth::NONE => Berth::NONE,
+                _ if from.watch.alarm == Alarm::Host => self.hosts.add_shared(Room::default()),
+                berth => self.hosts.inherit(&earlier.hosts, berth),
+            };
+            let row = earlier.rows.get(from.wide as usize).map(|row| after(&row.watch));
+            let cell = Cell { watch: after(&from.watch), hosts, newest: Newest::default(), ..*from };
+            self.insert(cell, target, row);
+        }
+    }
+
+    /// The target and the place of each cell that has entries, in order.
+    fn used_cells(&self) -> Vec<(IpNet, u32)> {
+        let cells = self.targets.iter().copied().zip(0..).zip(&self.cells);
+        let mut used: Vec<_> = cells.filter(|(_, cell)| cell.newest.exists()).map(|(used, _)| used).collect();
+        // All but the newest are in order already, which this sort makes use of.
+        used.sort();
+        used
+    }
+
+    /// Its memory, in slots of the log. A cell takes as much as eight.
+    pub(crate) fn size(&self) -> usize {
+        self.log.len() + 8 * self.cells.len() + self.hosts.size() / 16
+    }
+
+    /// Adds a block's entries to the log, and takes them off the rooms.
+    pub(crate) fn add(&mut self, batch: &Batch) {
+        let mut shares = (Slices::WHOLE, Quarters::shares(Slices::WHOLE));
+        self.for_each_placed(batch, |live, place, entry| {
+            if entry.packed.slices() != shares.0 {
+                shares = (entry.packed.slices(), Quarters::shares(entry.packed.slices()));
+            }
+            let cell = &mut live.cells[place as usize];
+            let address = match entry.address {
+                IpAddr::V6(address) if entry.packed.listed() && cell.hosts != Berth::NONE => Some(address),
+                _ => None,
+            };
+            live.log.push(place, &mut cell.newest, entry.packed, &batch.large, address);
+            live.take_room(place, entry, batch, shares.1);
+        });
+        self.log.sort_if_due(self.cells.len());
+    }
+
+    /// Takes a block of the second before off the rooms, since the spans that end in this one cover it too.
+    pub(crate) fn add_earlier(&mut self, batch: &Batch) {
+        self.for_each_placed(batch, |live, place, entry| {
+            live.take_room(place, entry, batch, Quarters::default())
+        });
+    }
+
+    /// Calls `each` with every entry that a customer owns, and its cell.
+    ///
+    /// Each step towards a room can miss the cache. Short loops over many entries, a step at a time, let the
+    /// processor wait for dozens of misses at once.
+    #[inline]
+    fn for_each_placed(&mut self, batch: &Batch, mut each: impl FnMut(&mut Self, u32, &Decoded)) {
+        let mut places = std::mem::take(&mut self.places);
+        for entries in batch.entries.chunks(CHUNK) {
+            self.plan.customers.owners().find(entries, |entry| entry.address, &mut places);
+            // The first cell with the right tag is nearly always the right one. It is checked once it is at hand.
+            for ((row, place), entry) in places.iter_mut().zip(entries) {
+                *place =
+                    self.cell_places.find(hash(*row, entry.subnet), |_| true).map_or(NOWHERE, |place| *place);
+            }
+            let cell = |place: u32| self.cells.get(place as usize);
+            black_box(
+                places.iter().filter_map(|(_, place)| cell(*place)).fold(0, |sum, cell| sum ^ cell.row),
+            );
+            let last_row = self.rows.len().saturating_sub(1);
+            black_box(places.iter().zip(entries).fold(0, |sum, ((_, place), entry)| {
+                let Some(cell) = cell(*place) else { return sum };
+                let row = self.rows.get(last_row.min(cell.wide as usize)).map_or(0, |row| row.row);
+                sum ^ row ^ self.hosts.touch(cell.hosts, entry.packed.bucket())
+            }));
+            for (&(row, place), entry) in places.iter().zip(entries) {
+                let place = match self.cells.get(place as usize) {
+                    Some(cell) if (cell.row, cell.subnet) == (row, entry.subnet) => place,
+                    _ if row == NO_ROW => continue,
+                    _ => self.place_of(row, entry.subnet, entry.address),
+                };
+                each(self, place, entry);
             }
         }
-        for (cell, _) in self.cells.iter_mut().zip(inherited).filter(|(_, inherited)| !inherited) {
-            cell.watch = Watch::new(cell.watch.scale, self.fresh_room);
-            cell.hosts.share(self.fresh_room);
+        self.places = places;
+    }
+
+    /// `shares` says how the entry is spread over this second.
+    #[inline(always)]
+    fn take_room(&mut self, place: u32, entry: &Decoded, batch: &Batch, shares: Quarters) {
+        let (packed, volume) = (entry.packed, batch.volume(entry));
+        if packed.kind().trusted() {
+            return;
+        }
+        let cell = &mut self.cells[place as usize];
+        let (mut load, mut host_load) = (cell.watch.scale.load(volume), cell.host_scale.load(volume));
+        if self.has_class_limits {
+            let by_class = &self.plan.customers.row(cell.row).limits.by_class;
+            host_load = cell.host_scale.host_load(by_class, packed.kind().class(), volume);
+            load = if cell.hosts == Berth::NONE { host_load } else { load };
+        }
+        let berth = if packed.listed() { cell.hosts } else { Berth::NONE };
+        let host_had_room = self.hosts.room(berth, packed.bucket()).take(host_load);
+        cell.watch.quarters.add(load, shares);
+        if cell.watch.take(load, host_had_room) {
+            self.alarms.push(Unit::Cell(place));
+        }
+        if let Some(row) = self.rows.get_mut(cell.wide as usize) {
+            let load = row.watch.scale.load(volume);
+            row.watch.quarters.add(load, shares);
+            if row.watch.take(load, true) {
+                self.alarms.push(Unit::Row(cell.wide));
+            }
         }
     }
 
-    /// Its memory, in entries. A cell with its rooms takes as much as about thirty.
-    pub(crate) fn size(&self) -> usize {
-        self.entries + 30 * self.cells.len()
+    fn find(&self, row: RowId, subnet: u64) -> Option<u32> {
+        let is_it = |place: &u32| {
+            self.cells.get(*place as usize).is_some_and(|cell| (cell.row, cell.subnet) == (row, subnet))
+        };
+        self.cell_places.find(hash(row, subnet), is_it).copied()
     }
 
-    pub(crate) fn cell(&self, row: RowId, address: IpAddr) -> Option<&Cell> {
-        self.cell_places.get(&(row, subnet_key(address))).map(|place| &self.cells[*place as usize])
+    #[inline(never)]
+    fn place_of(&mut self, row: RowId, subnet: u64, address: IpAddr) -> u32 {
+        self.find(row, subnet).unwrap_or_else(|| self.add_cell(row, address))
     }
 
-    pub(crate) fn wide_row(&self, row: RowId) -> Option<&WideRow> {
-        self.row_places.get(&row).map(|place| &self.rows[*place as usize])
+    fn add_cell(&mut self, id: RowId, address: IpAddr) -> u32 {
+        let row = self.plan.customers.row(id);
+        let target = row.target(Level::Subnet, address);
+        let watch = |limit| Watch::new(Scale::of(limit), self.fresh_room);
+        let (own, wide) =
+            (watch(row.limit(target)), (target != row.prefix).then(|| watch(row.limits.prefix)));
+        self.has_class_limits |= !row.limits.by_class.is_empty();
+        let cell = Cell {
+            subnet: subnet_key(address),
+            row: id,
+            watch: own,
+            host_scale: Scale::of(host_limit(row)),
+            hosts: if is_host(target) { Berth::NONE } else { self.hosts.add_shared(self.fresh_room) },
+            wide: NOWHERE,
+            newest: Newest::default(),
+        };
+        self.insert(cell, target, wide)
+    }
+
+    /// `wide` is how the cell's row starts out, if it has several subnets and this is the first.
+    fn insert(&mut self, mut cell: Cell, target: IpNet, wide: Option<Watch>) -> u32 {
+        let place = self.cells.len() as u32;
+        if let Some(watch) = wide {
+            cell.wide = *self.row_places.entry(cell.row).or_insert_with(|| {
+                self.rows.push(WideRow { watch, row: cell.row, cells: Vec::new() });
+                self.rows.len() as u32 - 1
+            });
+            self.rows[cell.wide as usize].cells.push(place);
+        }
+        self.targets.push(target);
+        self.cells.push(cell);
+        let hash_of = |place: &u32| hash(self.cells[*place as usize].row, self.cells[*place as usize].subnet);
+        self.cell_places.insert_unique(hash_of(&place), place, hash_of);
+        place
+    }
+
+    /// A unit's row, and its subnet if it is a cell.
+    pub(crate) fn subject(&self, unit: Unit) -> (RowId, Option<IpNet>) {
+        match unit {
+            Unit::Cell(place) => (self.cells[place as usize].row, Some(self.targets[place as usize])),
+            Unit::Row(place) => (self.rows[place as usize].row, None),
+        }
+    }
+
+    pub(crate) fn watch(&self, unit: Unit) -> &Watch {
+        match unit {
+            Unit::Cell(place) => &self.cells[place as usize].watch,
+            Unit::Row(place) => &self.rows[place as usize].watch,
+        }
     }
 
     pub(crate) fn watch_mut(&mut self, unit: Unit) -> &mut Watch {
@@ -190,128 +313,85 @@ impl Live {
         }
     }
 
-    /// Appends the staged entries. The spans that end in the `next` second cover them too, so they also come off
-    /// its rooms.
-    pub(crate) fn flush(&mut self, mut next: Option<&mut Self>) {
-        let mut stage = std::mem::take(&mut self.stage);
-        for run in stage.runs() {
-            self.for_each_located(run, &stage, |live, place, staged| {
-                let volume = staged.packed.tally(&stage.large).count.volume();
-                live.cells[place as usize].log.push(staged, &stage);
-                live.take_room(place, staged.packed, volume, volume);
-            });
-            if let Some(next) = &mut next {
-                next.for_each_located(run, &stage, |next, place, staged| {
-                    next.take_room(
-                        place,
-                        staged.packed,
-                        staged.packed.tally(&stage.large).count.volume(),
-                        Volume::ZERO,
-                    );
-                });
+    /// The room that a unit's quarters vouch for, if only its own has run out and they vouch for any.
+    pub(crate) fn room_by_quarters(&self, unit: Unit, earlier: Earlier<'_>) -> Option<Room> {
+        let before = match (earlier, unit) {
+            (Earlier::Unknown, _) => return None,
+            (Earlier::Empty, _) => None,
+            (Earlier::Live(earlier), Unit::Row(place)) => earlier.row_quarters(self.rows[place as usize].row),
+            (Earlier::Live(earlier), Unit::Cell(place)) => {
+                let Cell { row, subnet, .. } = self.cells[place as usize];
+                earlier.find(row, subnet).map(|place| earlier.cells[place as usize].watch.quarters)
             }
-        }
-        self.entries += stage.len();
-        stage.clear();
-        self.stage = stage;
-    }
-
-    /// Calls `each` with every entry that a customer owns, and its cell.
-    ///
-    /// Each step towards a cell's log can miss the cache. Short loops over the whole run, a step at a time, let the
-    /// processor wait for dozens of misses at once.
-    #[inline]
-    fn for_each_located(
-        &mut self,
-        run: &[Staged],
-        stage: &Stage,
-        mut each: impl FnMut(&mut Self, u32, &Staged),
-    ) {
-        let mut places = std::mem::take(&mut self.places);
-        places.clear();
-        places.extend(
-            run.iter().map(|staged| self.plan.customers.owner(stage.address(staged)).unwrap_or(NOWHERE)),
-        );
-        for (place, staged) in places.iter_mut().zip(run).filter(|(row, _)| **row != NOWHERE) {
-            *place = self.place_of(*place, stage.address(staged));
-        }
-        let cells = || {
-            places
-                .iter()
-                .zip(run)
-                .filter_map(|(place, staged)| Some((self.cells.get(*place as usize)?, staged)))
         };
-        black_box(cells().fold(0, |sum, (cell, _)| sum ^ cell.wide));
-        black_box(cells().fold(0, |sum, (cell, staged)| {
-            sum ^ u16::from(cell.log.touch()) ^ cell.hosts.touch(staged.packed.bucket())
-        }));
-        for (place, staged) in places.iter().zip(run).filter(|(place, _)| **place != NOWHERE) {
-            each(self, *place, staged);
-        }
-        self.places = places;
+        let watch = self.watch(unit);
+        let room = Room::above(watch.quarters.busiest_span(before.unwrap_or_default()));
+        (watch.alarm == Alarm::Own && room != Room::default()).then_some(room)
     }
 
-    #[inline(always)]
-    fn take_room(&mut self, place: u32, entry: Packed, volume: Volume, counted: Volume) {
-        if entry.kind().trusted() {
-            return;
-        }
-        let cell = &mut self.cells[place as usize];
-        let by_class =
-            if self.has_class_limits { &self.plan.customers.row(cell.row).limits.by_class[..] } else { &[] };
-        let host_load = cell.host_scale.host_load(by_class, entry.kind().class(), volume);
-        let host_had_room = !entry.listed() || cell.hosts.take(entry.bucket(), host_load);
-        if cell.watch.take(volume, host_had_room) {
-            self.alarms.push(Unit::Cell(place));
-        }
-        let place = cell.wide;
-        if let Some(row) = self.rows.get_mut(place as usize) {
-            row.total += counted;
-            if row.watch.take(volume, true) {
-                self.alarms.push(Unit::Row(place));
-            }
+    pub(crate) fn row_quarters(&self, row: RowId) -> Option<Quarters> {
+        self.row_places.get(&row).map(|place| self.rows[*place as usize].watch.quarters)
+    }
+
+    pub(crate) fn set_host_rooms(&mut self, unit: Unit, judged: &Judged) {
+        if let Unit::Cell(place) = unit {
+            self.hosts.set(&mut self.cells[place as usize].hosts, judged);
         }
     }
 
-    #[inline]
-    fn place_of(&mut self, row: RowId, address: IpAddr) -> u32 {
-        match self.cell_places.get(&(row, subnet_key(address))) {
-            Some(cell) => *cell,
-            None => self.add_cell(row, address),
+    /// Leaves no room to whatever is muted in a unit, so that its next entry has it judged.
+    pub(crate) fn unmute(&mut self, unit: Unit) {
+        let room = &mut self.watch_mut(unit).room;
+        if *room == Room::MUTED {
+            *room = Room::default();
+        }
+        if let Unit::Cell(place) = unit {
+            self.hosts.unmute(self.cells[place as usize].hosts);
         }
     }
 
-    #[cold]
-    fn add_cell(&mut self, id: RowId, address: IpAddr) -> u32 {
-        let row: &Row = self.plan.customers.row(id);
-        let (target, place) = (row.target(Level::Subnet, address), self.cells.len() as u32);
-        let wide = (target != row.prefix).then(|| {
-            let wide = *self.row_places.entry(id).or_insert_with(|| {
-                let watch = Watch::new(Scale::of(row.limits.prefix), self.fresh_room);
-                self.rows.push(WideRow { watch, total: Volume::ZERO, row: id, cells: Vec::new() });
-                self.rows.len() as u32 - 1
-            });
-            self.rows[wide as usize].cells.push(place);
-            wide
-        });
-        // A subnet of one address is judged as a host.
-        let single = target.prefix_len() == target.max_prefix_len();
-        let limit = if single { Limit { pps: u64::MAX, bps: u64::MAX } } else { row.limit(target) };
-        let mut hosts = HostRooms::default();
-        hosts.share(self.fresh_room);
-        self.has_class_limits |= !row.limits.by_class.is_empty();
-        self.cells.push(Cell {
-            log: Log::default(),
-            hosts,
-            watch: Watch::new(Scale::of(limit), self.fresh_room),
-            host_scale: Scale::of(host_limit(row)),
-            wide: wide.unwrap_or(NARROW),
-            row: id,
-            target,
-        });
-        self.cell_places.insert((id, subnet_key(address)), place);
-        place
+    /// The entries of a row's part of the subnet that holds `address`.
+    pub(crate) fn trail(&self, row: RowId, address: IpAddr) -> Option<Trail<'_>> {
+        self.trail_at(self.find(row, subnet_key(address))?)
     }
+
+    /// The entries of each subnet of a wide row.
+    pub(crate) fn row_trails(&self, row: RowId) -> impl Iterator<Item = Trail<'_>> {
+        let cells = self.row_places.get(&row).into_iter().flat_map(|place| &self.rows[*place as usize].cells);
+        cells.filter_map(|place| self.trail_at(*place))
+    }
+
+    fn trail_at(&self, cell: u32) -> Option<Trail<'_>> {
+        let newest = self.cells[cell as usize].newest;
+        newest.exists().then(|| Trail { log: &self.log, cell, newest, target: self.targets[cell as usize] })
+    }
+
+    /// Its entries as they are now, apart from it.
+    pub(crate) fn contents(&self) -> Contents {
+        let with_row = |(target, place): (IpNet, u32)| (place, self.cells[place as usize].row, target);
+        let cells = self.used_cells().into_iter().map(with_row).collect();
+        Contents { plan: self.plan.clone(), log: self.log.sorted_copy(self.cells.len()), cells }
+    }
+}
+
+/// What a [`Live`] held at one moment.
+pub(crate) struct Contents {
+    pub(crate) plan: Arc<Plan>,
+    log: Log,
+    cells: Vec<(u32, RowId, IpNet)>,
+}
+
+impl Contents {
+    /// The entries of each cell that has any.
+    pub(crate) fn trails(&self) -> impl Iterator<Item = (&Row, Trail<'_>)> {
+        self.cells.iter().map(|&(cell, row, target)| {
+            (self.plan.customers.row(row), Trail { log: &self.log, cell, newest: Newest::default(), target })
+        })
+    }
+}
+
+pub(crate) fn is_host(target: IpNet) -> bool {
+    target.prefix_len() == target.max_prefix_len()
 }
 
 /// The limit on all the traffic of any one of a row's hosts.

@@ -1,232 +1,295 @@
-//! The entries that one row received in one subnet in one second, at 16 bytes each.
+//! Every entry of one window, in a form that is cheap to add to and can still be read by cell.
+//!
+//! Each block sweeps the whole of a shard's address space. Appending each entry to a list of its cell's would miss
+//! the cache every time, and nearly all those lists would be read only once. So entries go to the end of one
+//! array, each with a link to its cell's previous one. When there are a few for every cell, that array is sorted
+//! by cell into a *run*, which never changes again and can be shared with another thread.
 
-use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
-use floodwall_model::{Count, Epoch, Time, Volume};
-use floodwall_sketch::{Entry, Kind, Line, Slices, Tally};
-use foldhash::fast::FixedState;
+use floodwall_model::Volume;
+use floodwall_sketch::{Line, Tally};
+use ipnet::IpNet;
 
-use crate::stage::{Stage, Staged};
+use crate::packed::Packed;
 
-const LAG_STEP_MS: i64 = 250;
+/// A run has at least this many slots, and this many for each cell, so that its index is a small part of it.
+const SHORTEST_RUN: usize = 1 << 13;
+const SLOTS_PER_CELL: usize = 8;
 
-/// Which collector a block came from, and how long after its window's start its records arrived there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Origin(u32);
+/// The place of a cell's newest entry, counted from one through the whole window. Zero if it has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Newest(u32);
 
-impl Origin {
-    /// Collectors from 4,095 up share a number, and lags are capped at 255 s.
-    pub(crate) fn new(collector: u16, epoch: Epoch, arrived_at: Time) -> Self {
-        let lag = arrived_at.ms_since(Time::start_of(epoch)).saturating_add(LAG_STEP_MS - 1) / LAG_STEP_MS;
-        Self(u32::from(collector.min(4095)) << 10 | lag.clamp(0, 1023) as u32)
-    }
-
-    pub(crate) fn collector(self) -> u16 {
-        (self.0 >> 10) as u16
-    }
-
-    /// Rounded up to a quarter of a second.
-    pub(crate) fn arrived_at(self, epoch: Epoch) -> Time {
-        Time::start_of(epoch).plus_ms(i64::from(self.0 & 1023) * LAG_STEP_MS)
+impl Newest {
+    pub(crate) fn exists(self) -> bool {
+        self.0 != 0
     }
 }
 
-/// The bucket of a host within its subnet.
-#[inline]
-pub(crate) fn bucket_of(address: IpAddr) -> u8 {
-    match address {
-        IpAddr::V4(address) => address.octets()[3],
-        IpAddr::V6(address) => FixedState::default().hash_one(address.to_bits()) as u8,
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Packed {
-    /// The origin in the high 22 bits, then the first and the last slice in five each.
-    when: u32,
-    /// For a tally that does not fit, its index in a list of large ones.
-    packets: u32,
-    bytes: u32,
-    bucket: u8,
-    /// The kind, `IPV6`, `LISTED` and `LARGE`.
-    flags: u8,
-    records: u8,
-    samples: u8,
-}
-
-const IPV6: u8 = 1 << 5;
-const LISTED: u8 = 1 << 6;
-const LARGE: u8 = 1 << 7;
-
-impl Packed {
-    #[inline(always)]
-    pub(crate) fn new(entry: &Entry, origin: Origin, large: &mut Vec<Tally>) -> Self {
-        let Tally { count, samples } = entry.tally;
-        let mut packed = Self {
-            when: origin.0 << 10 | u32::from(entry.slices.first) << 5 | u32::from(entry.slices.last),
-            packets: count.packets as u32,
-            bytes: count.bytes as u32,
-            bucket: bucket_of(entry.address),
-            flags: entry.kind.index() as u8
-                | (u8::from(entry.listed) * LISTED)
-                | (u8::from(entry.address.is_ipv6()) * IPV6),
-            records: count.records as u8,
-            samples: samples as u8,
-        };
-        if (count.records | samples) >> 8 != 0 || (count.packets | count.bytes) >> 32 != 0 {
-            (packed.flags, packed.packets) = (packed.flags | LARGE, large.len() as u32);
-            large.push(entry.tally);
-        }
-        packed
-    }
-
-    #[inline]
-    pub(crate) fn is_ipv6(self) -> bool {
-        self.flags & IPV6 != 0
-    }
-
-    #[inline]
-    pub(crate) fn bucket(self) -> u8 {
-        self.bucket
-    }
-
-    #[inline]
-    pub(crate) fn listed(self) -> bool {
-        self.flags & LISTED != 0
-    }
-
-    #[inline]
-    pub(crate) fn kind(self) -> Kind {
-        Kind::from_index(self.flags.into())
-    }
-
-    #[inline]
-    pub(crate) fn tally(self, large: &[Tally]) -> Tally {
-        let Self { flags, records, samples, packets, bytes, .. } = self;
-        if flags & LARGE != 0 {
-            return large[packets as usize];
-        }
-        Tally {
-            count: Count { records: records.into(), packets: packets.into(), bytes: bytes.into() },
-            samples: samples.into(),
-        }
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-#[repr(C)]
+#[derive(Default)]
 pub(crate) struct Log {
-    packed: Vec<Packed>,
-    /// Each entry's address, in an IPv6 subnet.
-    ipv6: Vec<Ipv6Addr>,
-    /// The tallies that do not fit in an entry.
+    runs: Vec<Arc<Run>>,
+    /// How many slots the runs have.
+    sorted: u32,
+    slots: Vec<Packed>,
+    /// For each of `slots`, its cell and that cell's entry before it.
+    links: Vec<(u32, Newest)>,
+    /// The tallies that do not fit in a slot.
     large: Vec<Tally>,
 }
 
+struct Run {
+    /// Where each cell's slots start, and where the last one's end.
+    starts: Vec<u32>,
+    slots: Vec<Packed>,
+}
+
+impl Run {
+    #[inline]
+    fn range(&self, cell: u32) -> Range<usize> {
+        let bounds = self.starts.get(cell as usize..).and_then(<[u32]>::first_chunk);
+        bounds.map_or(0..0, |[start, end]| *start as usize..*end as usize)
+    }
+
+    #[inline]
+    fn of(&self, cell: u32) -> &[Packed] {
+        &self.slots[self.range(cell)]
+    }
+
+    /// Appends a cell's slots. They are few, so copying a fixed number and dropping the excess saves a branch
+    /// that no processor could predict.
+    #[inline]
+    fn copy(&self, cell: u32, to: &mut Vec<Packed>) {
+        let range = self.range(cell);
+        let end = to.len() + range.len();
+        match self.slots[range.start..].first_chunk::<{ 2 * SLOTS_PER_CELL }>() {
+            Some(chunk) if range.len() <= chunk.len() => to.extend_from_slice(chunk),
+            _ => to.extend_from_slice(&self.slots[range]),
+        }
+        to.truncate(end);
+    }
+}
+
 impl Log {
+    /// How many slots it has. An entry takes one, and another for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
-        self.packed.len()
+        self.sorted as usize + self.slots.len()
     }
 
-    /// Reads from the end of the log, to bring it into the cache.
+    /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
+    #[inline(always)]
+    pub(crate) fn push(
+        &mut self,
+        cell: u32,
+        newest: &mut Newest,
+        entry: Packed,
+        large: &[Tally],
+        address: Option<Ipv6Addr>,
+    ) {
+        let link = (cell, std::mem::replace(newest, Newest(self.len() as u32 + 1)));
+        let entry = entry.moved(large, &mut self.large);
+        if let Some(address) = address {
+            self.slots.extend(entry.with_address(address));
+            self.links.extend([link; 2]);
+        } else {
+            self.slots.push(entry);
+            self.links.push(link);
+        }
+    }
+
+    /// Makes a run of the newest entries, if there are enough. The window has this many `cells`.
+    pub(crate) fn sort_if_due(&mut self, cells: usize) {
+        if self.slots.len() >= SHORTEST_RUN.max(SLOTS_PER_CELL * cells) {
+            self.runs.push(self.newest_as_run(cells));
+            self.sorted += self.slots.len() as u32;
+            self.slots.clear();
+            self.links.clear();
+        }
+    }
+
+    /// The same entries, all in runs.
+    pub(crate) fn sorted_copy(&self, cells: usize) -> Self {
+        let runs = self.runs.iter().cloned().chain([self.newest_as_run(cells)]).collect();
+        Self { runs, sorted: self.len() as u32, large: self.large.clone(), ..Self::default() }
+    }
+
+    fn newest_as_run(&self, cells: usize) -> Arc<Run> {
+        // Until the slots have been dealt, each cell's start is kept in the next one's place.
+        let mut starts = vec![0u32; cells + 1];
+        self.links.iter().for_each(|(cell, _)| starts[*cell as usize + 1] += 1);
+        starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+        let mut slots = vec![Packed::default(); self.slots.len()];
+        for ((cell, _), slot) in self.links.iter().zip(&self.slots) {
+            let next = &mut starts[*cell as usize + 1];
+            slots[*next as usize] = *slot;
+            *next += 1;
+        }
+        Arc::new(Run { starts, slots })
+    }
+}
+
+/// One cell's entries, in no particular order.
+#[derive(Clone, Copy)]
+pub(crate) struct Trail<'a> {
+    pub(crate) log: &'a Log,
+    pub(crate) cell: u32,
+    pub(crate) newest: Newest,
+    pub(crate) target: IpNet,
+}
+
+impl<'a> Trail<'a> {
+    /// At least how many entries there are, and at most twice that.
+    pub(crate) fn len(&self) -> usize {
+        self.log.runs.iter().map(|run| run.of(self.cell).len()).sum::<usize>() + self.unsorted().count()
+    }
+
     #[inline]
-    pub(crate) fn touch(&self) -> u8 {
-        self.packed.last().map_or(0, |packed| packed.flags)
+    pub(crate) fn for_each(&self, mut each: impl FnMut(Logged<'a>)) {
+        let runs = || self.log.runs.iter().map(|run| run.of(self.cell));
+        // Reading a byte of each run first lets the cache misses overlap.
+        black_box(runs().fold(0, |sum, slots| sum ^ slots.first().map_or(0, |slot| slot.bucket())));
+        runs().for_each(|slots| self.entries(slots).for_each(&mut each));
+        self.unsorted().filter_map(|at| self.entries(&self.log.slots[at..]).next()).for_each(each);
+    }
+
+    /// The entries side by side in `buffer`, to be read more than once.
+    #[inline]
+    pub(crate) fn gather<'b>(
+        &self,
+        buffer: &'b mut Vec<Packed>,
+    ) -> impl Iterator<Item = Logged<'b>> + Clone + use<'b, 'a>
+    where
+        'a: 'b,
+    {
+        buffer.clear();
+        self.log.runs.iter().for_each(|run| run.copy(self.cell, buffer));
+        for slots in self.unsorted().map(|at| &self.log.slots[at..]) {
+            buffer.extend_from_slice(&slots[..=usize::from(slots[0].has_address())]);
+        }
+        self.entries(buffer)
     }
 
     #[inline]
-    pub(crate) fn push(&mut self, staged: &Staged, stage: &Stage) {
-        let mut packed = staged.packed;
-        if packed.flags & LARGE != 0 {
-            self.large.push(packed.tally(&stage.large));
-            packed.packets = self.large.len() as u32 - 1;
-        }
-        if self.packed.len() == self.packed.capacity() {
-            // The logs are most of an aggregator's memory, so they grow by a quarter and not by doubling.
-            self.packed.reserve_exact(self.packed.len() / 4 + 4);
-        }
-        self.packed.push(packed);
-        if let IpAddr::V6(address) = stage.address(staged) {
-            self.ipv6.push(address);
-        }
+    fn entries<'b>(&self, mut slots: &'b [Packed]) -> impl Iterator<Item = Logged<'b>> + Clone + use<'b, 'a>
+    where
+        'a: 'b,
+    {
+        let (large, neighbour) = (&self.log.large[..], self.target.addr());
+        std::iter::from_fn(move || {
+            let entry = Logged { slots, large, neighbour };
+            slots = slots.get(1 + usize::from(slots.first()?.has_address())..)?;
+            Some(entry)
+        })
     }
 
-    /// Empties the log for a later second, keeping about as much memory as this one needed.
-    pub(crate) fn clear(&mut self) {
-        let used = self.packed.len();
-        self.packed.clear();
-        self.ipv6.clear();
-        self.large = Vec::new();
-        if self.packed.capacity() > used * 2 + 16 {
-            self.packed.shrink_to(used);
-            self.ipv6.shrink_to(used);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn iter(&self) -> impl Iterator<Item = Logged<'_>> {
-        self.packed.iter().enumerate().map(|(index, packed)| Logged { log: self, index, packed })
+    fn unsorted(&self) -> impl Iterator<Item = usize> {
+        let index = |newest: Newest| newest.0.checked_sub(self.log.sorted + 1).map(|index| index as usize);
+        std::iter::successors(index(self.newest), move |at| index(self.log.links[*at].1))
     }
 }
 
 /// An entry in a log. Each field is unpacked when it is asked for.
 #[derive(Clone, Copy)]
 pub(crate) struct Logged<'a> {
-    log: &'a Log,
-    index: usize,
-    packed: &'a Packed,
+    /// From its own slot on.
+    slots: &'a [Packed],
+    large: &'a [Tally],
+    /// The first address of its cell.
+    neighbour: IpAddr,
+}
+
+impl Deref for Logged<'_> {
+    type Target = Packed;
+
+    #[inline]
+    fn deref(&self) -> &Packed {
+        &self.slots[0]
+    }
 }
 
 impl Logged<'_> {
     #[inline]
-    pub(crate) fn bucket(self) -> u8 {
-        self.packed.bucket
-    }
-
-    #[inline]
-    pub(crate) fn listed(self) -> bool {
-        self.packed.listed()
-    }
-
-    #[inline]
-    pub(crate) fn kind(self) -> Kind {
-        self.packed.kind()
-    }
-
-    /// `neighbour` is any address of the log's subnet.
-    #[inline]
-    pub(crate) fn address(self, neighbour: IpAddr) -> IpAddr {
-        match neighbour {
+    pub(crate) fn address(self) -> IpAddr {
+        match self.neighbour {
             IpAddr::V4(neighbour) => {
                 Ipv4Addr::from_bits(neighbour.to_bits() & !0xff | u32::from(self.bucket())).into()
             }
-            IpAddr::V6(_) => self.log.ipv6[self.index].into(),
+            IpAddr::V6(_) if self.has_address() => self.slots[1].as_address().into(),
+            only => only,
         }
     }
 
     #[inline]
-    pub(crate) fn slices(self) -> Slices {
-        Slices { first: (self.packed.when >> 5 & 31) as u8, last: (self.packed.when & 31) as u8 }
-    }
-
-    #[inline]
-    pub(crate) fn origin(self) -> Origin {
-        Origin(self.packed.when >> 10)
-    }
-
-    #[inline]
     pub(crate) fn tally(self) -> Tally {
-        self.packed.tally(&self.log.large)
+        self.slots[0].tally(self.large)
     }
 
     #[inline]
-    pub(crate) fn line(self, neighbour: IpAddr) -> Line {
-        Line { host: self.listed().then(|| self.address(neighbour)), kind: self.kind(), tally: self.tally() }
+    pub(crate) fn line(self) -> Line {
+        Line { host: self.listed().then(|| self.address()), kind: self.kind(), tally: self.tally() }
     }
 
     #[inline]
     pub(crate) fn volume(self) -> Volume {
         self.tally().count.volume()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Count, Time};
+    use floodwall_sketch::{Entry, Kind, Slices};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::packed::Origin;
+
+    #[test]
+    fn each_cell_gets_back_its_own_entries_whether_they_are_in_runs_or_not() {
+        let targets: [IpNet; 4] = ["10.0.0.0/24", "2001:db8::/48", "2001:db8:1::1/128", "10.0.1.0/24"]
+            .map(|net| net.parse().unwrap());
+        let (mut log, mut newest, mut rng) =
+            (Log::default(), [Newest::default(); 4], SmallRng::seed_from_u64(1));
+        let mut expected: [Vec<Line>; 4] = Default::default();
+        for packets in 0..5 * SHORTEST_RUN as u64 {
+            // The last cell is rare, and does not exist while the first run is made.
+            let cells = if log.runs.is_empty() { 3 } else { 4 };
+            let cell = if cells == 4 && rng.random_ratio(1, 1000) { 3 } else { rng.random_range(0..3) };
+            let host = rng.random::<u8>();
+            let (address, stored) = match (cell, targets[cell].addr()) {
+                (1, IpAddr::V6(first)) => {
+                    let address = Ipv6Addr::from_bits(first.to_bits() + u128::from(host));
+                    (address.into(), Some(address))
+                }
+                (_, IpAddr::V4(first)) => {
+                    (Ipv4Addr::from_bits(first.to_bits() + u32::from(host)).into(), None)
+                }
+                (_, only) => (only, None),
+            };
+            let count = Count { records: 1, packets, bytes: 1 << rng.random_range(0..35) };
+            let (kind, tally) = (Kind::from_index(rng.random_range(0..32)), Tally { count, samples: 1 });
+            let (entry, mut large) =
+                (Entry { address, listed: true, kind, slices: Slices::WHOLE, tally }, Vec::new());
+            let packed = Packed::new(&entry, Origin::new(0, 0, Time(0)), &mut large);
+            log.push(cell as u32, &mut newest[cell], packed, &large, stored);
+            log.sort_if_due(cells);
+            expected[cell].push(Line { host: Some(address), kind, tally });
+        }
+        assert!(log.runs.len() > 4 && !log.slots.is_empty());
+        for log in [&log, &log.sorted_copy(4)] {
+            for (cell, expected) in expected.iter().enumerate() {
+                let trail = Trail { log, cell: cell as u32, newest: newest[cell], target: targets[cell] };
+                let (mut read, mut buffer) = (Vec::new(), Vec::new());
+                trail.for_each(|entry| read.push(entry.line()));
+                for mut lines in [read, trail.gather(&mut buffer).map(Logged::line).collect()] {
+                    lines.sort_by_key(|line| line.tally.count.packets);
+                    assert!(lines == *expected, "cell {cell}");
+                }
+            }
+        }
     }
 }

@@ -12,7 +12,7 @@ use floodwall_model::{ClassLimit, ClassSet, Level, Volume};
 use ipnet::IpNet;
 
 use crate::judge::{Judge, highest_load};
-use crate::log::bucket_of;
+use crate::packed::bucket_of;
 use crate::profile::{Amount, NEARBY_SPANS, Piece};
 use crate::vectors::is_over;
 use crate::view::{ALL_SECONDS, Part};

@@ -31,7 +31,7 @@ impl Scale {
 }
 
 /// The part of a limit that is known to be free in every span, rounded down.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Room(u16);
 
 impl Room {
@@ -46,64 +46,29 @@ impl Room {
         Self(((1.0 - load) * Self::LIMIT) as u16)
     }
 
-    /// What the next second starts with. A target that is over its limit must be looked at again there.
-    pub(crate) fn carried_over(self) -> Self {
-        if self == Self::MUTED { Self::default() } else { self }
+    /// The part of the limit that is not known to be free.
+    pub(crate) fn load(self) -> f32 {
+        1.0 - f32::from(self.0) / Self::LIMIT
+    }
+
+    /// How much more this is than another room.
+    pub(crate) fn beyond(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
+    }
+
+    /// What the next second starts with, given the room that the second before this one took up. A target that is
+    /// over its limit must be looked at again there.
+    pub(crate) fn carried_over(self, credit: Self) -> Self {
+        if self == Self::MUTED { Self::default() } else { Self(self.0 + credit.0) }
     }
 
     /// Takes a load off. False if there was not room for it.
     #[inline]
     pub(crate) fn take(&mut self, load: f32) -> bool {
-        if *self == Self::MUTED {
-            return true;
-        }
-        let left = self.0.checked_sub(((load * Self::LIMIT) as u16).saturating_add(1));
-        self.0 = left.unwrap_or(0);
-        left.is_some()
-    }
-}
-
-/// A subnet's hosts fall into this many buckets. An IPv4 host has one to itself.
-pub(crate) const BUCKETS: usize = 256;
-
-/// The rooms of a subnet's hosts. While the whole subnet is light, one room does for all.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct HostRooms {
-    shared: Room,
-    each: Option<Box<[Room; BUCKETS]>>,
-}
-
-impl HostRooms {
-    #[inline]
-    pub(crate) fn take(&mut self, bucket: u8, load: f32) -> bool {
-        match &mut self.each {
-            Some(each) => each[usize::from(bucket)].take(load),
-            None => self.shared.take(load),
-        }
-    }
-
-    /// Reads a host's room, to bring it into the cache.
-    #[inline]
-    pub(crate) fn touch(&self, bucket: u8) -> u16 {
-        self.each.as_ref().map_or(0, |each| each[usize::from(bucket)].0)
-    }
-
-    pub(crate) fn share(&mut self, room: Room) {
-        *self = Self { shared: room, each: None };
-    }
-
-    pub(crate) fn set_each(&mut self, rooms: &[Room; BUCKETS]) {
-        match &mut self.each {
-            Some(each) => **each = *rooms,
-            None => self.each = Some(Box::new(*rooms)),
-        }
-    }
-
-    /// Takes over the rooms that the second before ended with.
-    pub(crate) fn inherit(&mut self, earlier: &Self) {
-        match &earlier.each {
-            Some(each) => self.set_each(&each.map(Room::carried_over)),
-            None => self.share(earlier.shared.carried_over()),
-        }
+        let needed =
+            ((load * Self::LIMIT).min(Self::LIMIT + 1.0) as i32 as u16 + 1) * u16::from(*self != Self::MUTED);
+        let had_room = self.0 >= needed;
+        self.0 = self.0.saturating_sub(needed);
+        had_room
     }
 }

@@ -4,31 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use floodwall_model::{ClassSet, Count, Crossing, Epoch, Plan, Plans, RowId, Time};
-use floodwall_sketch::{Block, Frozen, MalformedBlock, MalformedSummary, Summary};
+use floodwall_sketch::{Block, Frozen, MalformedBlock, MalformedSummary, Snapshot, Summary};
 use ipnet::IpNet;
 
+use crate::batch::Batch;
 use crate::compact::summarise;
-use crate::judge::{Findings, Hosts, Judge, Rules};
+use crate::judge::{Findings, Judge, Rules};
 use crate::live::{Earlier, Live, Unit};
-use crate::log::Origin;
+use crate::packed::Origin;
 use crate::profile::JUDGED;
 use crate::reading::{Seen, read};
-use crate::room::{BUCKETS, Room};
 use crate::view::{Second, View};
+use crate::watch::Alarm;
 
 /// A window is compacted no sooner than this after its start, when no new span looks back at it.
 const LIVE_MS: i64 = 3100;
 /// How long a settled window waits for late blocks: after one has come, and before that if memory allows.
 const LATE_MS: i64 = 15_000;
-/// A compacted window that has grown again is compacted when no block has come for this long. Resends come to
-/// it from many collectors in turn, and each compaction costs about as much as the first.
+/// A settled window is summarised when no block has come for this long, or for longer if it was compacted before.
+/// Resends come to that from many collectors in turn, and each compaction costs about as much as the first.
+const REST_MS: i64 = 300;
 const MENDED_MS: i64 = 1000;
 /// Up to this many entries, memory allows it.
 const LINGER_BUDGET: usize = 4 << 20;
 /// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
 const ENTRY_BUDGET: usize = 16 << 20;
-/// The most entries that wait to be appended together.
-const STAGE: usize = 1 << 17;
 /// Evidence older than this starts no rule.
 const EVIDENCE_MS: i64 = 10_000;
 /// How soon a unit is judged again: while it waits for suspects, and while it is over a limit.
@@ -40,17 +40,39 @@ const PIECES_PER_MS: usize = 2000;
 
 #[derive(Default)]
 struct Window {
-    frozen: Option<Frozen>,
+    /// Its summary is ready.
+    frozen: Option<Snapshot>,
     live: Option<Box<Live>>,
     total: Count,
     floor: Count,
     settled: bool,
     /// When the newest block's records reached their collector.
     newest: Time,
-    /// When the last block was merged.
+    /// When the last block was merged, which for a resent one is much later.
     merged_at: Time,
     /// The summary of both parts, until the next block.
-    summary: Option<Frozen>,
+    summary: Option<Snapshot>,
+    /// The summary is being made, or has been.
+    handed_out: bool,
+}
+
+impl Window {
+    fn is_at_rest(&self, now: Time) -> bool {
+        let rested = |ms| self.settled && !(0..ms).contains(&now.ms_since(self.merged_at));
+        match self.frozen {
+            None => rested(REST_MS),
+            Some(_) => rested(MENDED_MS) && now.ms_since(self.newest) >= LATE_MS,
+        }
+    }
+
+    /// `None` if it has no live part. See [`summarise`] for `thrift`.
+    fn snapshot(&self, thrift: u64) -> Option<Snapshot> {
+        let (live, frozen, total, floor) =
+            (self.live.as_ref()?.contents(), self.frozen.clone(), self.total, self.floor);
+        Some(Snapshot::new(move || {
+            Frozen::new(&summarise(&live, frozen.as_ref().map(Snapshot::frozen), total, floor, thrift))
+        }))
+    }
 }
 
 /// The merged view of one shard.
@@ -60,13 +82,9 @@ pub struct Traffic {
     windows: BTreeMap<Epoch, Window>,
     /// The windows that may have alarms.
     touched: BTreeSet<Epoch>,
-    /// The windows that have staged entries.
-    staged: BTreeSet<Epoch>,
+    batch: Batch,
     /// What to judge again and when, and whether it waits for suspects.
     agenda: BTreeMap<(Epoch, Unit), (Time, bool)>,
-    spare: Option<Box<Live>>,
-    /// The third of each second in which this replica compacts.
-    turn: i64,
     seen_through: Time,
     now: Time,
 }
@@ -78,18 +96,11 @@ impl Traffic {
             rules: Rules::default(),
             windows: BTreeMap::new(),
             touched: BTreeSet::new(),
-            staged: BTreeSet::new(),
+            batch: Batch::default(),
             agenda: BTreeMap::new(),
-            spare: None,
-            turn: 0,
             seen_through: Time::default(),
             now: Time::default(),
         }
-    }
-
-    /// Says which of its shard's three replicas this is, so that they do not all pause to compact at once.
-    pub fn set_replica(&mut self, replica: usize) {
-        self.turn = (replica % 3) as i64;
     }
 
     pub fn set_plans(&mut self, plans: Plans) {
@@ -111,50 +122,46 @@ impl Traffic {
         collector: u16,
         arrived_at: Time,
     ) -> Result<usize, MalformedBlock> {
-        let mut live = self.windows.get_mut(&block.epoch).and_then(|window| window.live.take());
-        let live_part = live.get_or_insert_with(|| self.begin(block.epoch));
-        let added = live_part.stage.add(block, Origin::new(collector, block.epoch, arrived_at));
-        let full = live_part.stage.len() >= STAGE;
+        self.batch.decode(block, Origin::new(collector, block.epoch, arrived_at))?;
+        let live = self.windows.get_mut(&block.epoch).and_then(|window| window.live.take());
+        let live = live.unwrap_or_else(|| self.begin(block.epoch));
         let window = self.windows.entry(block.epoch).or_default();
-        window.live = live;
-        let entries = added?;
+        window.live.insert(live).add(&self.batch);
         window.total += block.total;
         window.floor += block.floor;
         window.newest = window.newest.max(arrived_at);
         window.merged_at = self.now;
-        window.summary = None;
-        self.staged.insert(block.epoch);
-        if full {
-            self.flush();
+        (window.summary, window.handed_out) = (None, false);
+        self.touched.insert(block.epoch);
+        if let Some(next) = block.epoch.checked_add(1)
+            && let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut())
+        {
+            live.add_earlier(&self.batch);
+            self.touched.insert(next);
         }
-        Ok(entries)
+        Ok(self.batch.entries.len())
     }
 
-    fn begin(&mut self, epoch: Epoch) -> Box<Live> {
+    fn begin(&self, epoch: Epoch) -> Box<Live> {
         let plan = self.plans.at(epoch);
-        let spare = self.spare.take().filter(|spare| spare.plan.version == plan.version);
-        let mut live = spare.unwrap_or_else(|| Box::new(Live::new(plan.clone())));
-        let before = epoch.saturating_sub(1);
-        let compacted = self.windows.range(before..=epoch).any(|(_, window)| window.frozen.is_some());
-        let earlier = self.windows.get(&before).and_then(|window| window.live.as_deref());
-        live.begin(if compacted { Earlier::Unknown } else { earlier.map_or(Earlier::Empty, Earlier::Live) });
-        live
+        Box::new(Live::new(plan.clone(), self.earlier(epoch, plan)))
     }
 
-    /// Appends the merged blocks to the logs, which is cheaper the more have gathered. Every method that needs
-    /// it and can, calls it.
-    pub fn flush(&mut self) {
-        for epoch in std::mem::take(&mut self.staged) {
-            let next = epoch.saturating_add(1);
-            let mut lives = self
-                .windows
-                .range_mut(epoch..=next)
-                .filter_map(|(at, window)| Some((*at, window.live.as_deref_mut()?)));
-            if let Some((_, live)) = lives.next().filter(|(at, _)| *at == epoch) {
-                live.flush(lives.next().map(|(_, next)| next));
-                self.touched.extend([epoch, next]);
-            }
+    /// What is known of the second before `epoch`, which is kept under `plan`.
+    fn earlier(&self, epoch: Epoch, plan: &Plan) -> Earlier<'_> {
+        let before = epoch.saturating_sub(1);
+        if self.windows.range(before..=epoch).any(|(_, window)| window.frozen.is_some()) {
+            return Earlier::Unknown;
         }
+        match self.live(before) {
+            Some(live) if live.plan.version == plan.version => Earlier::Live(live),
+            Some(_) => Earlier::Unknown,
+            None => Earlier::Empty,
+        }
+    }
+
+    fn live(&self, epoch: Epoch) -> Option<&Live> {
+        self.windows.get(&epoch)?.live.as_deref()
     }
 
     /// Judges whatever may have crossed a limit. Call it after each batch of merges, and every 25 ms or so.
@@ -164,10 +171,8 @@ impl Traffic {
     pub fn poll_crossings(&mut self, now: Time, seen_through: Time) -> Vec<Crossing> {
         (self.now, self.seen_through) = (now, seen_through);
         let mut due = Vec::new();
-        self.flush();
         for epoch in std::mem::take(&mut self.touched) {
-            let live = self.windows.get_mut(&epoch).and_then(|window| window.live.as_mut());
-            due.extend(live.into_iter().flat_map(|live| live.alarms.drain(..)).map(|unit| (epoch, unit)));
+            due.extend(self.take_alarms(epoch).into_iter().map(|unit| (epoch, unit)));
         }
         // A time over a second ahead was set before a step of the clock.
         let is_due = |at: Time| !(1..=1000).contains(&at.ms_since(now));
@@ -175,10 +180,10 @@ impl Traffic {
             let Some(live) = self.windows.get_mut(&epoch).and_then(|window| window.live.as_mut()) else {
                 continue;
             };
-            if doubted || live.watch_mut(unit).changed {
+            if doubted || live.watch(unit).changed {
                 due.push((epoch, unit));
             } else {
-                unmute(live, unit);
+                live.unmute(unit);
             }
         }
         due.sort_unstable();
@@ -189,34 +194,38 @@ impl Traffic {
         crossings
     }
 
-    fn judge(&mut self, epoch: Epoch, unit: Unit) -> Vec<Crossing> {
-        let Some(live) = self.windows.get(&epoch).and_then(|window| window.live.as_ref()) else {
+    /// The units of a window whose rooms have run out, less those that their quarters give a new one.
+    fn take_alarms(&mut self, epoch: Epoch) -> Vec<Unit> {
+        let Some(mut live) = self.windows.get_mut(&epoch).and_then(|window| window.live.take()) else {
             return Vec::new();
         };
-        let doubted_since = live.doubted_since.get(&unit).copied();
-        let mut rooms = [Room::default(); BUCKETS];
-        let (room, hosts, found) = match unit {
-            Unit::Cell(place) => {
-                let cell = &live.cells[place as usize];
-                let mut judge = self.judge_for(&live.plan, cell.row, epoch, doubted_since);
-                let (room, hosts) = judge.cell(cell.target, &mut rooms);
-                (room, Some((place, hosts)), judge.found)
-            }
-            Unit::Row(place) => {
-                let row = &live.rows[place as usize];
-                let mut judge = self.judge_for(&live.plan, row.row, epoch, doubted_since);
-                (judge.row(), None, judge.found)
-            }
+        let (earlier, mut alarms) = (self.earlier(epoch, &live.plan), std::mem::take(&mut live.alarms));
+        alarms.retain(|unit| {
+            let Some(room) = live.room_by_quarters(*unit, earlier) else { return true };
+            let watch = live.watch_mut(*unit);
+            (watch.room, watch.alarm) = (room, Alarm::Off);
+            false
+        });
+        self.windows.entry(epoch).or_default().live = Some(live);
+        alarms
+    }
+
+    fn judge(&mut self, epoch: Epoch, unit: Unit) -> Vec<Crossing> {
+        let Some(live) = self.live(epoch) else { return Vec::new() };
+        let (row, subnet) = live.subject(unit);
+        let mut judge = self.judge_for(&live.plan, row, epoch, live.doubted_since.get(&unit).copied());
+        let (room, hosts) = match subnet {
+            Some(subnet) => judge.cell(subnet),
+            None => (judge.row(), None),
         };
+        let found = judge.found;
         let Some(window) = self.windows.get_mut(&epoch) else { return Vec::new() };
         let Some(live) = &mut window.live else { return Vec::new() };
-        match hosts {
-            Some((place, Hosts::Shared(room))) => live.cells[place as usize].hosts.share(room),
-            Some((place, Hosts::Each)) => live.cells[place as usize].hosts.set_each(&rooms),
-            None => {}
+        if let Some(hosts) = &hosts {
+            live.set_host_rooms(unit, hosts);
         }
         let watch = live.watch_mut(unit);
-        (watch.room, watch.alarmed, watch.changed) = (room, false, false);
+        (watch.room, watch.alarm, watch.changed) = (room, Alarm::Off, false);
         if found.doubted {
             live.doubted_since.entry(unit).or_insert(self.now);
         }
@@ -239,7 +248,7 @@ impl Traffic {
             let window = self.windows.get(&epoch.saturating_add(place as Epoch - JUDGED as Epoch));
             window.map_or_else(Second::default, |window| Second {
                 live: window.live.as_deref(),
-                frozen: window.frozen.as_ref(),
+                frozen: window.frozen.as_ref().map(Snapshot::frozen),
                 floor: window.floor,
             })
         });
@@ -254,7 +263,7 @@ impl Traffic {
         }
     }
 
-    /// How a target fared in one second, as of the last `flush`. Nothing is seen of one that no row covers.
+    /// How a target fared in one second. Nothing is seen of one that no row covers.
     pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
         let plan = self.plans.at(epoch);
         let row = plan.customers.covering(target);
@@ -266,22 +275,13 @@ impl Traffic {
         self.windows.get(&epoch).map_or(Count::ZERO, |window| window.total)
     }
 
-    /// Whether a window's [`Summary`] is at hand, so that asking for it costs nothing.
-    pub fn has_summary(&self, epoch: Epoch) -> bool {
-        self.windows.get(&epoch).is_none_or(|window| window.live.is_none() || window.summary.is_some())
-    }
-
-    /// A window's encoded [`Summary`], which is empty if nothing was merged.
-    pub fn summary(&mut self, epoch: Epoch) -> Bytes {
-        self.flush();
-        match self.windows.get_mut(&epoch) {
-            Some(Window { live: Some(live), frozen, total, floor, summary, .. }) => {
-                let make = || Frozen::new(&summarise(live, frozen.as_ref(), *total, *floor, 1));
-                summary.get_or_insert_with(make).bytes().clone()
-            }
-            Some(Window { frozen: Some(frozen), .. }) => frozen.bytes().clone(),
-            _ => Summary::default().encode(),
-        }
+    /// A window as it is now, which is empty if nothing was merged.
+    pub fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
+        let snapshot = self.windows.get_mut(&epoch).and_then(|window| {
+            window.summary = window.summary.take().or_else(|| window.snapshot(1));
+            window.summary.clone().or_else(|| window.frozen.clone())
+        });
+        snapshot.unwrap_or_default()
     }
 
     /// Says that nothing more is expected for a window, so it may be compacted. Late blocks still merge.
@@ -293,32 +293,47 @@ impl Traffic {
     pub fn restore(&mut self, epoch: Epoch, summary: Bytes) -> Result<(), MalformedSummary> {
         let frozen = Frozen::new(&Summary::decode(&summary)?);
         let (total, floor) = (frozen.total(), frozen.floor());
-        self.windows.insert(epoch, Window { frozen: Some(frozen), total, floor, ..Window::default() });
+        self.windows.insert(
+            epoch,
+            Window { frozen: Some(Snapshot::ready(frozen)), total, floor, ..Window::default() },
+        );
         self.agenda.retain(|(other, _), _| *other != epoch);
         Ok(())
     }
 
-    /// Compacts a window if one is due. Call it every 100 ms or so: it does one at a time, to keep pauses short.
-    pub fn tidy(&mut self, now: Time) {
-        self.flush();
-        let live = self
-            .windows
-            .iter()
-            .filter_map(|(epoch, window)| Some((*epoch, window, window.live.as_ref()?.size())));
-        let old = live.clone().filter(|(epoch, ..)| now.ms_since(Time::start_of(*epoch)) >= LIVE_MS);
-        let size: usize = live.map(|(.., size)| size).sum();
-        let lingers = |epoch| size <= LINGER_BUDGET && now.ms_since(Time::start_of(epoch)) < LATE_MS;
-        let done =
-            old.clone().filter(|(epoch, window, _)| !lingers(*epoch) && self.is_done(*epoch, window, now));
-        let done: Vec<_> = done.take(2).collect();
-        let my_turn = now.0.rem_euclid(1000) * 3 / 1000 == self.turn;
-        if let Some((epoch, ..)) = done.first().filter(|_| my_turn || done.len() > 1) {
-            self.compact(*epoch, 1);
-        } else if size > ENTRY_BUDGET
-            && let Some((epoch, ..)) = old.max_by_key(|(epoch, _, size)| (*size >> 20, -epoch))
-        {
-            self.compact(epoch, 4);
+    /// Compacts the windows that are due. Call it every 100 ms or so.
+    ///
+    /// A window waits for its summary. The caller has that made, on any thread, for the snapshot that is returned.
+    #[must_use]
+    pub fn tidy(&mut self, now: Time) -> Option<Snapshot> {
+        let sizes =
+            self.windows.iter().filter_map(|(epoch, window)| Some((*epoch, window.live.as_ref()?.size())));
+        let sizes: Vec<_> = sizes.collect();
+        let mut size: usize = sizes.iter().map(|(_, size)| size).sum();
+        let age_ms = |epoch| now.ms_since(Time::start_of(epoch));
+        let mut largest = None;
+        for (epoch, own) in sizes.iter().copied().filter(|(epoch, _)| age_ms(*epoch) >= LIVE_MS) {
+            let lingers = size <= LINGER_BUDGET && age_ms(epoch) < LATE_MS;
+            let window = &self.windows[&epoch];
+            let summary = window.summary.clone().filter(Snapshot::is_ready);
+            if let Some(summary) = summary.filter(|_| !lingers && self.is_done(epoch, window, now)) {
+                self.compact(epoch, summary);
+                size -= own;
+            } else {
+                largest = largest.max(Some((own >> 20, -epoch)));
+            }
         }
+        if let Some((_, epoch)) = largest.filter(|_| size > ENTRY_BUDGET)
+            && let Some(summary) = self.windows[&-epoch].snapshot(4)
+        {
+            self.compact(-epoch, summary);
+        }
+
+        let wants_summary =
+            |window: &Window| window.live.is_some() && window.is_at_rest(now) && !window.handed_out;
+        let (&epoch, window) = self.windows.iter_mut().find(|(_, window)| wants_summary(window))?;
+        window.handed_out = true;
+        Some(self.snapshot(epoch))
     }
 
     /// Whether no span that covers a window is likely to be judged again.
@@ -326,33 +341,18 @@ impl Traffic {
         let next_settled = self.windows.get(&(epoch + 1)).is_none_or(|next| next.settled);
         let doubted =
             self.agenda.range((epoch, Unit::Cell(0))..(epoch + 2, Unit::Cell(0))).any(|(_, due)| due.1);
-        let mended = !(0..MENDED_MS).contains(&now.ms_since(window.merged_at));
-        let idle = window.frozen.is_none() || (mended && now.ms_since(window.newest) >= LATE_MS);
-        window.settled && next_settled && idle && !doubted
+        window.is_at_rest(now) && next_settled && !doubted
     }
 
-    fn compact(&mut self, epoch: Epoch, thrift: u64) {
+    fn compact(&mut self, epoch: Epoch, summary: Snapshot) {
         let Some(window) = self.windows.get_mut(&epoch) else { return };
-        let Some(live) = window.live.take() else { return };
-        let make =
-            || Frozen::new(&summarise(&live, window.frozen.as_ref(), window.total, window.floor, thrift));
-        window.frozen = Some(window.summary.take().filter(|_| thrift == 1).unwrap_or_else(make));
+        summary.frozen();
+        (window.frozen, window.live, window.summary) = (Some(summary), None, None);
         self.agenda.retain(|(other, _), _| *other != epoch);
-        if self.spare.is_none() && live.plan.version == self.plans.newest().version {
-            self.spare = live.recycled();
-        }
     }
 
     pub fn forget_before(&mut self, epoch: Epoch) {
         self.windows = self.windows.split_off(&epoch);
         self.touched = self.touched.split_off(&epoch);
-    }
-}
-
-/// Leaves a unit no room, so that its next entry has it judged.
-fn unmute(live: &mut Live, unit: Unit) {
-    live.watch_mut(unit).room = Room::default();
-    if let Unit::Cell(place) = unit {
-        live.cells[place as usize].hosts.share(Room::default());
     }
 }

@@ -7,9 +7,11 @@ use floodwall_model::{Count, Epoch, Level, Row, RowId, SLICE_MS, SLICES, Time, V
 use floodwall_sketch::{Frozen, Line, Slices};
 use ipnet::IpNet;
 
-use crate::live::{Cell, Live};
-use crate::log::bucket_of;
+use crate::live::Live;
+use crate::log::Trail;
+use crate::packed::bucket_of;
 use crate::profile::{JUDGED, Piece, SECONDS};
+use crate::room::Scale;
 
 pub(crate) const ALL_SECONDS: Range<usize> = 0..SECONDS;
 /// The seconds that the spans being judged cover.
@@ -26,21 +28,21 @@ pub(crate) struct Second<'a> {
 
 /// A subnet's traffic in one second, or the part of it that came before or after the window was compacted.
 pub(crate) enum Part<'a> {
-    Logged(&'a Cell),
+    Logged(Trail<'a>),
     Compacted(floodwall_sketch::Cell),
 }
 
 impl Part<'_> {
     pub(crate) fn subnet(&self) -> IpNet {
         match self {
-            Self::Logged(cell) => cell.target,
+            Self::Logged(trail) => trail.target,
             Self::Compacted(cell) => cell.subnet,
         }
     }
 
     pub(crate) fn len(&self) -> usize {
         match self {
-            Self::Logged(cell) => cell.log.len(),
+            Self::Logged(trail) => trail.len(),
             Self::Compacted(cell) => cell.lines.len(),
         }
     }
@@ -80,9 +82,9 @@ impl<'a> View<'a> {
         (live.plan.customers.row(id).prefix == self.row.prefix).then_some((live, id))
     }
 
-    pub(crate) fn cell(&self, second: usize, subnet: IpNet) -> Option<&'a Cell> {
+    pub(crate) fn trail(&self, second: usize, subnet: IpNet) -> Option<Trail<'a>> {
         let (live, id) = self.live(second)?;
-        live.cell(id, subnet.addr())
+        live.trail(id, subnet.addr())
     }
 
     pub(crate) fn frozen_cells(
@@ -93,21 +95,22 @@ impl<'a> View<'a> {
         self.seconds[second].frozen.into_iter().flat_map(move |frozen| frozen.cells(self.row.prefix, within))
     }
 
-    /// No less than the row's traffic in the seconds that the spans cover.
-    pub(crate) fn row_total(&self) -> Volume {
-        let live =
-            SPAN_SECONDS.filter_map(|second| self.live(second)).filter_map(|(live, id)| live.wide_row(id));
+    /// No less than the row's load over the seconds that the spans cover.
+    pub(crate) fn row_load(&self) -> f32 {
+        let live = SPAN_SECONDS.filter_map(|second| self.live(second)).map(|(live, id)| {
+            // Another plan's loads are parts of other limits.
+            let load = live.row_quarters(id).unwrap_or_default().load();
+            if live.plan.version == self.plan { load } else { f32::INFINITY }
+        });
         let frozen = SPAN_SECONDS.flat_map(|second| self.frozen_cells(second, self.row.prefix));
         let lines = frozen.flat_map(|cell| cell.lines).map(|line| line.tally.count.volume());
-        live.map(|row| row.total).chain(lines).sum()
+        live.sum::<f32>() + Scale::of(self.row.limits.prefix).load(lines.sum())
     }
 
     /// What the row has in one second, subnet by subnet.
     pub(crate) fn row_parts(&self, second: usize) -> impl Iterator<Item = Part<'a>> {
-        let live = self.live(second).into_iter().flat_map(|(live, id)| {
-            live.wide_row(id).into_iter().flat_map(|row| &row.cells).map(|place| &live.cells[*place as usize])
-        });
-        let logged = live.filter(|cell| cell.log.len() > 0).map(Part::Logged);
+        let logged =
+            self.live(second).into_iter().flat_map(|(live, id)| live.row_trails(id)).map(Part::Logged);
         logged.chain(self.frozen_cells(second, self.row.prefix).map(Part::Compacted))
     }
 
@@ -122,7 +125,7 @@ impl<'a> View<'a> {
         mut each: impl FnMut(Piece),
     ) {
         for second in seconds {
-            let logged = self.cell(second, subnet).map(Part::Logged);
+            let logged = self.trail(second, subnet).map(Part::Logged);
             for part in logged.into_iter().chain(self.frozen_cells(second, subnet).map(Part::Compacted)) {
                 self.read(&part, second, &wanted, &mut each);
             }
@@ -149,15 +152,16 @@ impl<'a> View<'a> {
             source,
         };
         match part {
-            Part::Logged(cell) => {
-                let (epoch, neighbour) = (self.first_epoch + second as Epoch, cell.target.addr());
-                for entry in cell.log.iter() {
-                    if wanted(entry.listed().then_some(entry.bucket())) && !entry.kind().trusted() {
-                        let source = (entry.origin().collector(), entry.origin().arrived_at(epoch));
-                        each(piece(entry.line(neighbour), place(entry.slices()), Some(source)));
-                    }
+            Part::Logged(trail) => trail.for_each(|entry| {
+                if wanted(entry.listed().then_some(entry.bucket())) && !entry.kind().trusted() {
+                    let arrived_at = entry.origin().arrived_at(self.first_epoch + second as Epoch);
+                    each(piece(
+                        entry.line(),
+                        place(entry.slices()),
+                        Some((entry.origin().collector(), arrived_at)),
+                    ));
                 }
-            }
+            }),
             Part::Compacted(cell) => {
                 let lines =
                     cell.lines.iter().filter(|line| wanted(line.host.map(bucket_of)) && !line.kind.trusted());

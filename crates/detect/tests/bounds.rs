@@ -60,13 +60,15 @@ fn window(rng: &mut StdRng, limit: u64, records: usize, truth: &mut Truth) -> Su
         traffic.merge(&block, 0, START).unwrap();
         if rng.random_ratio(1, 100) {
             traffic.settle(START.epoch());
-            traffic.tidy(START.plus_ms(60_000));
+            tidy(traffic, START.plus_ms(60_000));
         } else if rng.random_ratio(1, 200) {
-            let copy = traffic.summary(START.epoch());
+            let copy = traffic.snapshot(START.epoch()).summary();
             traffic.restore(START.epoch(), copy).unwrap();
         }
     }
-    Summary::sum(&shards.map(|mut traffic| Summary::decode(&traffic.summary(START.epoch())).unwrap()))
+    Summary::sum(
+        &shards.map(|mut traffic| Summary::decode(&traffic.snapshot(START.epoch()).summary()).unwrap()),
+    )
 }
 
 fn check(summary: &Summary, truth: &Truth) {
@@ -134,7 +136,7 @@ fn a_spray_over_more_subnets_than_are_kept_is_folded_and_its_heavy_host_stays_bo
     for (_, block) in sketcher.take(START.epoch()) {
         traffic.merge(&block, 0, START).unwrap();
     }
-    let encoded = traffic.summary(START.epoch());
+    let encoded = traffic.snapshot(START.epoch()).summary();
     assert!(encoded.len() < 1000);
     let summary = Summary::decode(&encoded).unwrap();
     let records = |target| summary.count(target, None).unwrap().records;
@@ -159,9 +161,7 @@ fn an_old_window_that_resends_keep_coming_to_is_compacted_once_when_they_stop() 
             }
         }
         traffic.settle(START.epoch());
-        let was_live = !traffic.has_summary(START.epoch());
-        traffic.tidy(now);
-        compactions += u32::from(was_live && traffic.has_summary(START.epoch()));
+        compactions += traffic.tidy(now).map(|snapshot| snapshot.summary()).iter().count();
     }
     assert_eq!((compactions, traffic.total(START.epoch()).records), (2, 51));
 }

@@ -9,6 +9,7 @@ use floodwall_model::Class::{Dns, Icmp, Ntp, Syn, Tcp, Udp};
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Limit, Protocol};
 use floodwall_sketch::Sample;
 use ipnet::IpNet;
+use rand::prelude::*;
 
 fn shard() -> Shard {
     Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("2001:db8::/32", [100, 1000, 20_000])])
@@ -228,7 +229,6 @@ fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
 
 #[test]
 fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_lateness() {
-    use rand::prelude::*;
     let (mut over_in_all, mut under_in_all) = (0, 0);
     // With six bursts nearly every host is over its limit, and with three many are not.
     for (seed, bursts) in (0..60).flat_map(|seed| [(seed, 3), (seed, 6)]) {
@@ -259,6 +259,42 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
         }
     }
     assert!(over_in_all > 100 && under_in_all > 100, "{over_in_all} over, {under_in_all} under");
+}
+
+#[test]
+fn a_burst_on_top_of_steady_traffic_is_caught_at_every_level_and_only_if_it_crosses() {
+    const HIGH: u64 = 100_000;
+    // Each target's row, and the hosts that its traffic goes to.
+    let targets_and_rows = [
+        ("10.1.0.9/32", row("10.1.0.0/24", [100, HIGH, HIGH]), &["10.1.0.9"][..]),
+        ("10.2.0.9/32", row("10.2.0.9/32", [100, HIGH, HIGH]), &["10.2.0.9"]),
+        ("2001:db8::9/128", row("2001:db8::/48", [100, HIGH, HIGH]), &["2001:db8::9"]),
+        ("10.3.0.0/24", row("10.3.0.0/16", [HIGH, 100, HIGH]), &["10.3.0.1", "10.3.0.2"]),
+        ("10.4.0.0/16", row("10.4.0.0/16", [HIGH, HIGH, 100]), &["10.4.1.1", "10.4.2.1"]),
+    ];
+    let mut outcomes = [0, 0];
+    for seed in 0..60 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut shard = Shard::new(targets_and_rows.iter().map(|(_, row, _)| row.clone()).collect());
+        shard.lag_ms = 1540;
+        for (_, _, hosts) in &targets_and_rows {
+            let hosts: Vec<IpAddr> = hosts.iter().map(|host| host.parse().unwrap()).collect();
+            shard.send_late(&hosts, Udp, rng.random_range(30..80), 0..7000, rng.random_range(0..2) * 1500);
+            let (from, length) = (rng.random_range(2000..5000), rng.random_range(50..1000));
+            let per_second = rng.random_range(20..70) * 1000 / length;
+            shard.send_late(&hosts, Udp, per_second, from..from + length, rng.random_range(0..1500));
+        }
+        let blocked = targets(&shard.play());
+        for (target, row, _) in &targets_and_rows {
+            let mut slices = [0; 160];
+            let own = shard.samples.iter().filter(|(_, sample)| row.prefix.contains(&sample.dst));
+            own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
+            let over = slices.windows(20).any(|span| span.iter().sum::<u32>() > 100);
+            assert_eq!(blocked.contains(&target.to_string()), over, "seed {seed}, {target}");
+            outcomes[usize::from(over)] += 1;
+        }
+    }
+    assert!(outcomes.iter().all(|count| *count > 100), "{outcomes:?}");
 }
 
 #[test]

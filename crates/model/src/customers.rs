@@ -1,20 +1,17 @@
 //! Who owns an address.
-//!
-//! Nested prefixes are flattened into disjoint ranges, so the longest match is a search in one sorted array.
 
 use std::net::IpAddr;
-use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Level, Limit, Limits};
+use crate::{Action, Level, Limit, Limits, Ranges};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
 
-const NO_ROW: RowId = RowId::MAX;
+/// The owner of an address that no row covers.
+pub const NO_ROW: RowId = RowId::MAX;
 
 /// A row of the customer file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,10 +73,7 @@ pub fn subnet_key(address: IpAddr) -> u64 {
 #[serde(from = "Vec<Row>", into = "Vec<Row>")]
 pub struct Customers {
     rows: Vec<Row>,
-    v4: Ranges<u32>,
-    /// Made at the first lookup, which many nodes never do.
-    v4_index: OnceLock<SubnetIndex>,
-    v6: Ranges<u128>,
+    owners: Ranges<RowId>,
 }
 
 impl Customers {
@@ -95,24 +89,12 @@ impl Customers {
     /// The row that owns an address.
     #[inline]
     pub fn owner(&self, address: IpAddr) -> Option<RowId> {
-        match address {
-            IpAddr::V4(address) => {
-                let candidates =
-                    self.v4_index.get_or_init(|| SubnetIndex::of(&self.v4.starts)).ranges(address.to_bits());
-                self.v4.owner(address.to_bits(), candidates)
-            }
-            IpAddr::V6(address) => self.v6.owner(address.to_bits(), 0..=self.v6.starts.len() - 1),
-        }
+        Some(self.owners.get(address)).filter(|row| *row != NO_ROW)
     }
 
-    /// The first address and the owner of each range of IPv4 addresses, in order from zero.
-    pub fn v4_ranges(&self) -> impl Iterator<Item = (u32, Option<RowId>)> {
-        self.v4.iter()
-    }
-
-    /// The same for IPv6.
-    pub fn v6_ranges(&self) -> impl Iterator<Item = (u128, Option<RowId>)> {
-        self.v6.iter()
+    /// The row that owns each address, or [`NO_ROW`].
+    pub fn owners(&self) -> &Ranges<RowId> {
+        &self.owners
     }
 
     /// The narrowest row that holds the whole of `target`.
@@ -142,116 +124,14 @@ impl From<Vec<Row>> for Customers {
     /// The rows' prefixes must be distinct and have no host bits set.
     fn from(mut rows: Vec<Row>) -> Self {
         rows.sort_by_key(|row| row.prefix);
-        let (mut v4, mut v6) = (Vec::new(), Vec::new());
-        for (id, row) in (0..).zip(&rows) {
-            match row.prefix {
-                IpNet::V4(net) => {
-                    v4.push((net.network().to_bits(), net.broadcast().to_bits().checked_add(1), id))
-                }
-                IpNet::V6(net) => {
-                    v6.push((net.network().to_bits(), net.broadcast().to_bits().checked_add(1), id))
-                }
-            }
-        }
-        Self { rows, v4: Ranges::flatten(v4), v4_index: OnceLock::new(), v6: Ranges::flatten(v6) }
+        let owners = Ranges::longest_match(rows.iter().map(|row| row.prefix).zip(0..), NO_ROW);
+        Self { rows, owners }
     }
 }
 
 impl From<Customers> for Vec<Row> {
     fn from(customers: Customers) -> Self {
         customers.rows
-    }
-}
-
-/// `owners[i]` owns the addresses from `starts[i]` up to the next start. The first start is zero.
-#[derive(Clone, Debug)]
-struct Ranges<K> {
-    starts: Vec<K>,
-    owners: Vec<RowId>,
-}
-
-impl<K: Copy + Default + Ord> Ranges<K> {
-    /// Takes each prefix as its first address and the one after its last, sorted with the widest first.
-    fn flatten(prefixes: Vec<(K, Option<K>, RowId)>) -> Self {
-        let mut ranges = Self { starts: vec![K::default()], owners: vec![NO_ROW] };
-        let mut enclosing: Vec<(Option<K>, RowId)> = Vec::new();
-        for next in prefixes.into_iter().map(Some).chain([None]) {
-            while let Some(&(Some(end), _)) = enclosing.last()
-                && next.is_none_or(|(start, ..)| end <= start)
-            {
-                enclosing.pop();
-                ranges.begin(end, enclosing.last().map_or(NO_ROW, |(_, id)| *id));
-            }
-            if let Some((start, end, id)) = next {
-                ranges.begin(start, id);
-                enclosing.push((end, id));
-            }
-        }
-        ranges
-    }
-
-    fn begin(&mut self, start: K, owner: RowId) {
-        if self.starts.last() == Some(&start) {
-            self.starts.pop();
-            self.owners.pop();
-        }
-        self.starts.push(start);
-        self.owners.push(owner);
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (K, Option<RowId>)> {
-        self.starts
-            .iter()
-            .zip(&self.owners)
-            .map(|(start, owner)| (*start, (*owner != NO_ROW).then_some(*owner)))
-    }
-
-    /// `candidates` are the ranges among which the address is known to be.
-    #[inline]
-    fn owner(&self, address: K, candidates: RangeInclusive<usize>) -> Option<RowId> {
-        let (first, last) = candidates.into_inner();
-        let owner =
-            self.owners[first + self.starts[first + 1..last + 1].partition_point(|start| *start <= address)];
-        (owner != NO_ROW).then_some(owner)
-    }
-}
-
-/// Narrows the search for an IPv4 address to the ranges of its /16, or of its /24 where the /16 has many.
-#[derive(Clone, Debug)]
-struct SubnetIndex {
-    /// For each /16, the range of its first address, and where its /24s start in `subnets`, if they are there.
-    blocks: Vec<(u32, Option<u32>)>,
-    /// The range of the first address of each /24 of a block, and of the next block.
-    subnets: Vec<u32>,
-}
-
-impl SubnetIndex {
-    const MANY_RANGES: u32 = 32;
-
-    fn of(starts: &[u32]) -> Self {
-        let range_of = |address: u64| starts.partition_point(|start| u64::from(*start) <= address) as u32 - 1;
-        let mut subnets = Vec::new();
-        let block = |block: u64| {
-            let (first, next) = (range_of(block << 16), range_of((block + 1) << 16));
-            let place = (next - first > Self::MANY_RANGES).then(|| {
-                subnets.extend((0..=256).map(|subnet| range_of((block << 16) + (subnet << 8))));
-                subnets.len() as u32 - 257
-            });
-            (first, place)
-        };
-        Self { blocks: (0..=1 << 16).map(block).collect(), subnets }
-    }
-
-    #[inline]
-    fn ranges(&self, address: u32) -> RangeInclusive<usize> {
-        let block = (address >> 16) as usize;
-        match self.blocks[block] {
-            (first, None) => first as usize..=self.blocks[block + 1].0 as usize,
-            (_, Some(place)) => {
-                let subnet = (place + (address >> 8 & 0xff)) as usize;
-                self.subnets[subnet] as usize..=self.subnets[subnet + 1] as usize
-            }
-        }
     }
 }
 

@@ -66,6 +66,31 @@ impl Sum for Tally {
     }
 }
 
+/// A sum for each kind, which costs nothing for the kinds that do not occur.
+#[derive(Clone, Debug, Default)]
+pub struct ByKind {
+    tallies: [Tally; Kind::COUNT],
+    present: u32,
+}
+
+impl ByKind {
+    #[inline]
+    pub fn add(&mut self, kind: Kind, tally: Tally) {
+        self.tallies[kind.index()] += tally;
+        self.present |= 1 << kind.index();
+    }
+
+    /// Takes out the sums in order of kind. The iterator must be run to its end.
+    #[inline]
+    pub fn drain<T>(&mut self, each: impl Fn(Kind, Tally) -> T) -> impl Iterator<Item = T> {
+        (0..self.present.count_ones()).map(move |_| {
+            let kind = Kind::from_index(self.present.trailing_zeros() as usize);
+            self.present &= self.present - 1;
+            each(kind, std::mem::take(&mut self.tallies[kind.index()]))
+        })
+    }
+}
+
 /// The slices of a second over which traffic is evenly spread, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slices {

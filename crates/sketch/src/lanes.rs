@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use floodwall_model::{Count, Epoch};
 
 use crate::radix::sort_by_high_half;
-use crate::{Entry, Kind, Sample, Slices, Tally};
+use crate::{ByKind, Entry, Kind, Sample, Slices, Tally};
 
 /// The lanes whose memory is kept for the next batch. Prompt exporters use two or three.
 const SPARE_LANES: usize = 4;
@@ -40,6 +40,13 @@ struct Lane {
 /// tally. In a small piece they are a rate's slot, and one record's packets and bytes before scaling.
 #[derive(Clone, Copy)]
 struct Piece(u32);
+
+impl Piece {
+    #[inline]
+    fn kind(self) -> Kind {
+        Kind::from_index((self.0 >> KIND_SHIFT) as usize)
+    }
+}
 
 const KIND_SHIFT: u32 = 27;
 const LARGE: u32 = 1 << 26;
@@ -140,7 +147,7 @@ impl Lanes {
     /// left before adding again.
     pub(crate) fn pop_window(&mut self, mut each: impl FnMut(&mut [Entry])) {
         let epoch = self.oldest_window();
-        let mut by_kind = [Tally::default(); Kind::COUNT];
+        let mut by_kind = ByKind::default();
         while let Some(next) = self.by_time.first_entry().filter(|next| Some(next.key().0) == epoch) {
             let ((_, slices), lane) = next.remove_entry();
             let Lane { v4, v6 } = &mut self.lanes[lane];
@@ -171,8 +178,8 @@ impl Lanes {
 struct Sums<'a, F> {
     amounts: &'a Amounts,
     slices: Slices,
-    /// All zero between hosts.
-    by_kind: &'a mut [Tally; Kind::COUNT],
+    /// Empty between hosts.
+    by_kind: &'a mut ByKind,
     chunk: &'a mut Vec<Entry>,
     each: F,
 }
@@ -181,22 +188,15 @@ impl<F: FnMut(&mut [Entry])> Sums<'_, F> {
     #[inline(always)]
     fn host<K>(&mut self, address: IpAddr, keys: &[K], piece_of: impl Fn(&K) -> Piece) {
         let slices = self.slices;
-        let entry =
-            |kind, tally| Entry { address, listed: true, kind: Kind::from_index(kind), slices, tally };
+        let entry = |kind, tally| Entry { address, listed: true, kind, slices, tally };
         if let [only] = keys {
             let piece = piece_of(only);
-            self.chunk.push(entry((piece.0 >> KIND_SHIFT) as usize, self.amounts.tally(piece)));
+            self.chunk.push(entry(piece.kind(), self.amounts.tally(piece)));
         } else {
-            let mut kinds = 0u32;
-            for piece in keys.iter().map(piece_of) {
-                self.by_kind[(piece.0 >> KIND_SHIFT) as usize] += self.amounts.tally(piece);
-                kinds |= 1 << (piece.0 >> KIND_SHIFT);
-            }
-            while kinds != 0 {
-                let kind = kinds.trailing_zeros() as usize;
-                self.chunk.push(entry(kind, std::mem::take(&mut self.by_kind[kind])));
-                kinds &= kinds - 1;
-            }
+            keys.iter()
+                .map(piece_of)
+                .for_each(|piece| self.by_kind.add(piece.kind(), self.amounts.tally(piece)));
+            self.chunk.extend(self.by_kind.drain(entry));
         }
         if self.chunk.len() >= CHUNK {
             (self.each)(self.chunk);

@@ -18,10 +18,10 @@ mod summary;
 mod varint;
 
 pub use block::{Block, MalformedBlock};
-pub use entry::{Entry, Kind, Slices, Tally};
+pub use entry::{ByKind, Entry, Kind, Slices, Tally};
 pub use sample::Sample;
 pub use sketcher::Sketcher;
-pub use summary::{By, Cell, Frozen, Line, MalformedSummary, Peak, Scope, Summary};
+pub use summary::{By, Cell, Frozen, Line, MalformedSummary, Peak, Scope, Snapshot, Summary};
 
 /// The promised error is one part in this many of a window's total. Three stages share it.
 const BOUND: u64 = 1000;

@@ -48,7 +48,7 @@ pub(crate) fn run(mut load: Load, sketcher: fn(Plans) -> Sketcher, mut nominatio
         charge(2);
         for shard in &mut shards {
             shard.settle(now.epoch() - 2);
-            shard.tidy(now);
+            shard.tidy(now).map(|snapshot| snapshot.summary());
         }
         charge(3);
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use floodwall_archive::Draft;
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
+use floodwall_sketch::Snapshot;
 use floodwall_wire::delta::{Ack, Delta};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::Exchange;
@@ -32,6 +33,8 @@ pub enum Output {
     Evidence(Evidence),
     Ack(NodeName, Ack),
     Sibling(NodeName, Exchange),
+    /// For another thread: a window cannot be compacted until this summary has been made.
+    Summarise(Snapshot),
     /// For the archive: a minute whose windows have settled, or have changed since.
     Minute(Draft),
     /// For the archive: records came for a minute whose windows are gone. `resent` if they are not new, so
@@ -134,7 +137,6 @@ impl Replica {
         }
         let replicas = self.plans.newest().replicas(self.shard).map(|member| member.name.clone());
         self.siblings.set_members(replicas.filter(|name| *name != self.me));
-        self.windows.live.set_replica(self.siblings.names().filter(|name| **name < self.me).count());
     }
 
     /// Takes the whole committed rule set: each target, and what its rule matches.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwall_model::{Epoch, Missing};
+use floodwall_sketch::Snapshot;
 use floodwall_wire::query::{Reply, Standing, Status};
 
 use super::Replica;
@@ -23,11 +24,9 @@ impl Replica {
         }
     }
 
-    pub fn window(&mut self, epoch: Epoch, now: Now) -> Reply {
-        match self.standing(epoch, now) {
-            Reply::Standing(standing) => Reply::Part(standing.into_part(self.windows.summary(epoch))),
-            excuse => excuse,
-        }
+    /// The counts that go with a window's [`Self::standing`].
+    pub fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
+        self.windows.snapshot(epoch)
     }
 
     pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {

@@ -24,7 +24,6 @@ const REPLAY: Duration = Duration::from_secs(3);
 impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
-        self.windows.live.flush();
         self.judge(Epoch::MIN..=Epoch::MAX, now);
         let repeats = self.unanswered.poll_repeats(now);
         if !repeats.is_empty() {
@@ -48,7 +47,7 @@ impl Replica {
                 .extend(self.readings.poll(&self.windows, &sources).into_iter().map(Output::Evidence));
             self.draft_minutes(now);
         }
-        self.windows.compact(now.time);
+        self.outputs.extend(self.windows.compact(now.time).map(Output::Summarise));
         if now.time.epoch() != self.ticked.time.epoch() {
             self.tidy(now);
         }

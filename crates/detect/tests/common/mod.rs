@@ -44,6 +44,13 @@ pub fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
     Sample { dst, class, trusted: false, start: at, end: at, packets: 1, bytes: 500, rate: RATE }
 }
 
+/// Compacts what is due, making the summaries here.
+pub fn tidy(traffic: &mut Traffic, now: Time) {
+    while let Some(snapshot) = traffic.tidy(now) {
+        snapshot.summary();
+    }
+}
+
 pub struct Shard {
     pub traffic: Traffic,
     sketchers: Vec<Sketcher>,
@@ -108,7 +115,7 @@ impl Shard {
                 }
             }
             self.traffic.settle(now.plus_ms(-self.lag_ms).epoch() - 2);
-            self.traffic.tidy(now);
+            tidy(&mut self.traffic, now);
         }
         answered
     }

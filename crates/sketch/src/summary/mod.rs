@@ -3,6 +3,7 @@
 mod answer;
 mod cell;
 mod frozen;
+mod snapshot;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use floodwall_model::Count;
 pub use answer::{By, Peak, Scope};
 pub use cell::{Cell, Line};
 pub use frozen::{Frozen, MalformedSummary};
+pub use snapshot::Snapshot;
 
 use crate::MINUTE_BOUND;
 
