@@ -48,3 +48,15 @@ controllers' disks stalled, a test waited 10 s for the second filter and got non
 
 What remains is the time to prove the flood again: one delta if the edge exports what it drops, and a detection if
 not. Controllers resend only from 8 s on, or every renewed proof during an election would go to every edge.
+
+## Read against the sources
+
+The encodings were compared with the working draft of RFC 8955 (components, operators, the fragment bits, the order
+of rules, the rate community), GoBGP's `grpc_server.go` and the kernel's `nft_limit.c`, and no byte was wrong. RFC 8956
+and the body of RFC 7999 were not at hand; BIRD's parsing is the only check of those. What the reading did find:
+
+- A GoBGP with no session reported rules as installed. The edge now asks for its peers.
+- A router that follows the validation procedure refuses every FlowSpec route of ours. That is the router's setting,
+  and the docs now say so.
+- `ListPath` returns a whole table. An edge without blackholes read both unicast tables each second all the same,
+  and now reads them only until it has seen that none of its routes is left there.

@@ -24,14 +24,25 @@ Pairs won: just past the budget, which is the likely case, they cover a half to 
 innocent addresses. They are not better everywhere. At over three times the budget, dense floods cost 14% more
 than whole subnets chosen with hindsight, and sparse ones leave more floods unblocked.
 
-Hosts never share a cover wider than their subnet. Going on up to the row would block more of the sparse
-floods, but a customer's whole /16 for two hosts is a worse outage than the attack. Those floods raise alerts.
+In those runs hosts never shared a cover wider than their subnet, since a customer's /16 for two hosts can be a worse
+outage than the attack. But it left floods unblocked while a /23 would have done. Covers now go on up to the row, the
+smallest first, and `widest_v4` is there for those who prefer an alert. The dense rows are unchanged:
+
+| floods among 2 M | within subnets | up to the row |
+| --- | --- | --- |
+| 4,000 | 158; 129,831 | 0; 208,305 |
+| 10,000 | 3,520; 440,776 | 0; 1,537,524 |
+
+A log entry must have the same effect whenever it is applied, so the first release's entries keep their variant
+and their old reach.
 
 ## What a cover needed
 
 - **A limit.** A /29 has none, and its row's prefix limit would call two running host floods quiet. It is held
   to the tightest limit that its floods crossed, on the traffic that it matches only, so that its innocent
   addresses' other traffic does not hold it.
+- **An end.** The addresses' matched traffic is counted as one sum, which can pass a host's limit with no flood at
+  all, and held the cover for ever. That is the same doubt as at an edge that cannot count, and gets the same long hold.
 - **To answer the floods inside it.** Aggregators go on proving each host, and those would get their own
   rules again as soon as a place was free. Such a crossing now only restarts the cover's count, or widens it.
 - **No provisional filters near the budget,** where the outcome depends on the order of the log.

@@ -63,6 +63,12 @@ impl Secrets {
         let authority = Authority::generate().map_err(|error| Error::in_file(&self.0, error))?;
         self.write(AUTHORITY_CERT, &authority.cert_pem())?;
         self.write(AUTHORITY_KEY, &authority.key_pem())?;
+        self.renew_tokens()
+    }
+
+    /// Replaces both tokens. Only the folder that has the authority's key may.
+    pub fn renew_tokens(&self) -> Result<(), Error> {
+        self.read(AUTHORITY_KEY)?;
         self.write(OPERATOR_TOKEN, &certs::new_token())?;
         self.write(READ_ONLY_TOKEN, &certs::new_token())
     }

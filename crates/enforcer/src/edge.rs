@@ -52,6 +52,8 @@ enum EdgeError {
     Listing(#[from] serde_json::Error),
     #[error("GoBGP: {}", .0.message())]
     Gobgp(#[from] tonic::Status),
+    #[error("GoBGP has the routes, but no BGP session with a router")]
+    NoSession,
     #[error("the edge has not answered for {} s", PATIENCE.as_secs())]
     Timeout,
 }

@@ -4,7 +4,8 @@
 //! `floodwall run`. Each child asks the kernel to kill it when this process dies, so none outlives it.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ const POLL: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// How long nodes get to stop before they are killed.
 const GRACE: Duration = Duration::from_secs(3);
+const ROTATE_EVERY: Duration = Duration::from_secs(5);
+/// A log that has grown past this replaces the one before it.
+const LOG_BYTES: u64 = 8 << 20;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -78,7 +82,10 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
         None => println!("ready"),
     }
     loop {
-        child_ended.recv().await;
+        if tokio::time::timeout(ROTATE_EVERY, child_ended.recv()).await.is_err() {
+            let logs: Vec<_> = children.running.iter().map(|(name, _)| children.log(name)).collect();
+            spawn_blocking(move || logs.iter().for_each(|log| rotate(log))).await?;
+        }
         for (name, status) in children.reap() {
             // Whoever read our output may have gone, and that is no reason to stop the other nodes.
             _ = output::line(format!("{name} ended ({status}); `floodwall run` starts it again"));
@@ -136,6 +143,20 @@ async fn poll(
             reminded = Instant::now();
         }
         sleep(POLL).await;
+    }
+}
+
+/// Moves a long log's lines to `NAME.log.1`. The node holds the file open for appending, so it is emptied in place,
+/// even if a full disk has no room for the copy.
+fn rotate(log: &Path) {
+    if fs::metadata(log).is_ok_and(|file| file.len() > LOG_BYTES)
+        && let Ok(mut long) = File::options().read(true).write(true).open(log)
+    {
+        let copied =
+            File::create(log.with_added_extension("1")).and_then(|mut old| io::copy(&mut long, &mut old));
+        if let Err(error) = long.set_len(0).and(copied) {
+            _ = output::line(format!("cannot rotate {}: {error}", log.display()));
+        }
     }
 }
 

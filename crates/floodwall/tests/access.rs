@@ -58,3 +58,17 @@ fn a_replaced_machine_and_a_retired_node_are_refused_even_by_a_node_that_restart
     cluster.start_all();
     assert_stays_at(&cluster, "controller-0", 7);
 }
+
+#[test]
+fn a_renewed_token_replaces_the_old_one_at_each_node_that_restarts() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let renewed = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    let asked = [("controller-0", "/api/v1/status"), ("enforcer-0", "/api/v1/filters")];
+    for (name, path) in asked {
+        cluster.restart(name);
+        cluster.wait_healthy(name);
+        assert_eq!(cluster.get(name, path).0, 401, "{name}");
+    }
+    cluster.token = renewed;
+    assert_eq!(asked.map(|(name, path)| cluster.get(name, path).0), [200; 2]);
+}

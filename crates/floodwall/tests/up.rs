@@ -137,3 +137,19 @@ fn bundles_make_one_cluster_whose_rule_survives_the_replacement_of_a_machine() {
     let rules: Value = serde_json::from_slice(&succeed("rules fleet/hosts/127.0.0.8 --json")).unwrap();
     assert_eq!(rules["rules"][0]["target"], "198.18.0.7/32");
 }
+
+#[test]
+fn a_long_log_is_set_aside_and_its_node_writes_on_at_the_start_of_the_file() {
+    let cluster = Cluster::init(BINARY, Spec::default());
+    let (log, long) = (cluster.dir().join("logs/enforcer-0.log"), "an old line\n".repeat(1 << 20));
+    fs::create_dir_all(log.parent().unwrap()).unwrap();
+    fs::write(&log, &long).unwrap();
+    let mut up = Up::start(cluster.dir());
+    up.wait_for("ready");
+    eventually("the log to be rotated", || (fs::metadata(&log).ok()?.len() < 10_000).then_some(()));
+    assert!(fs::read_to_string(log.with_added_extension("1")).unwrap().starts_with(&long));
+    kill(up.node("enforcer-0"), Signal::SIGTERM).unwrap();
+    up.wait_for("enforcer-0 ended");
+    let new = fs::read_to_string(&log).unwrap();
+    assert!(new.contains("stopping") && new.len() < 10_000, "{new}");
+}

@@ -1,25 +1,45 @@
 //! Making room when the budget is spent.
 //!
 //! Two neighbouring automatic rules of one row are replaced by the narrowest prefix that holds both. Of all
-//! such pairs, the new flood included, the one whose cover has the fewest addresses is taken. A cover goes
-//! up one level at most: hosts share a rule only within their subnet, and subnets within their row.
+//! such pairs, the new flood included, the one whose cover is the smallest is taken. So a cover
+//! grows past a subnet only when no subnet has two rules, and never past its row or the widest rule allowed.
 
 use floodwall_model::{Plan, Time, subnet_of};
 use ipnet::IpNet;
 
 use crate::{Ledger, Origin, Rule, policy};
 
+/// How far a cover for hosts may reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Span {
+    /// As in version 0.1.0, whose log entries must have the same effect whenever they are applied.
+    Subnet,
+    Row,
+}
+
 /// The prefix that frees a place for a rule on `target`, or answers that flood itself. Only the `reach`
 /// rules on each side of the target are looked at.
-pub(crate) fn cover(ledger: &Ledger, plan: &Plan, target: IpNet, reach: usize, now: Time) -> Option<IpNet> {
+pub(crate) fn cover(
+    ledger: &Ledger,
+    plan: &Plan,
+    target: IpNet,
+    reach: usize,
+    span: Span,
+    now: Time,
+) -> Option<IpNet> {
     let automatic = |rule: &Rule| is_automatic(&rule.origin).then_some(rule.target());
     let before: Vec<_> = ledger.rules_in(..target).rev().filter_map(automatic).take(reach).collect();
     let after = ledger.rules_in(target..).filter_map(automatic).take(reach);
     let targets: Vec<_> = before.into_iter().rev().chain([target]).chain(after).collect();
 
     let mut pairs: Vec<_> =
-        targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1])?, pair))).collect();
-    pairs.sort_by_key(|(cover, _)| (cover.max_prefix_len() - cover.prefix_len(), !cover.contains(&target)));
+        targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1], span)?, pair))).collect();
+    // The number of addresses would put any IPv4 row ahead of an IPv6 subnet.
+    let subnets = |cover: &IpNet| subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
+    pairs.sort_by_key(|(cover, _)| {
+        let subnets = if span == Span::Row { subnets(cover) } else { 0 };
+        (subnets, cover.max_prefix_len() - cover.prefix_len(), !cover.contains(&target))
+    });
     pairs.into_iter().find_map(|(cover, pair)| {
         let row = plan.customers.covering(cover);
         let fits = pair.iter().all(|member| plan.customers.covering(*member) == row)
@@ -35,7 +55,7 @@ pub(crate) fn is_automatic(origin: &Origin) -> bool {
 }
 
 /// The narrowest prefix that holds two targets, `left` sorting first, if they may share a rule.
-fn enclosing(left: IpNet, right: IpNet) -> Option<IpNet> {
+fn enclosing(left: IpNet, right: IpNet, span: Span) -> Option<IpNet> {
     let shared_bits = match (left, right) {
         (IpNet::V4(left), IpNet::V4(right)) => {
             (left.addr().to_bits() ^ right.addr().to_bits()).leading_zeros()
@@ -48,5 +68,6 @@ fn enclosing(left: IpNet, right: IpNet) -> Option<IpNet> {
     let length = left.prefix_len().min(shared_bits as u8);
     let subnet = subnet_of(left.addr()).prefix_len();
     let leaves_subnet = length < subnet && left.prefix_len().max(right.prefix_len()) > subnet;
-    (length == left.prefix_len() || !leaves_subnet).then(|| IpNet::new_assert(left.addr(), length).trunc())
+    (span == Span::Row || length == left.prefix_len() || !leaves_subnet)
+        .then(|| IpNet::new_assert(left.addr(), length).trunc())
 }

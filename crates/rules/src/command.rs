@@ -14,8 +14,8 @@ use crate::policy::Forbidden;
 /// Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Starts or widens a rule, or raises an alert, for each.
-    Answer(Vec<Crossing>),
+    /// `Answer` as version 0.1.0 logged it, when hosts shared a cover only within their subnet.
+    AnswerWithinSubnets(Vec<Crossing>),
     /// Every enforcer has had this version of the rule set, and had these rules by these times.
     Installed {
         version: u64,
@@ -36,10 +36,12 @@ pub enum Command {
     /// Raises the rule set's version above this one, which edges still have from controllers that lost
     /// their disks.
     Outrank(u64),
-    /// Ends rules whose floods have not shown for the long hold, while an edge could not count its drops.
+    /// Ends rules whose floods have not shown for the long hold, while the edges could not count them.
     Unseen(Vec<(IpNet, RuleId, u64)>),
     /// These rules were committed at these times, well after they were proposed.
     Acknowledged(Vec<(IpNet, RuleId, Time)>),
+    /// Starts or widens a rule, or raises an alert, for each.
+    Answer(Vec<Crossing>),
 }
 
 /// An operator's own rule.

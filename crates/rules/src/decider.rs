@@ -14,6 +14,7 @@ use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
+use crate::budget::Span;
 use crate::edges::{Edge, Edges};
 use crate::quiet::{REVISABLE_SECONDS, Tally};
 use crate::silence::{Listener, Unheard};
@@ -195,7 +196,7 @@ impl Decider {
         let target = crossing.target;
         if let Some(rule) = context.ledger.answering(target) {
             let loud = crossing.span_end.plus_ms(-1).min(context.now).epoch();
-            self.watch(rule, context).tally.restart_after(loud);
+            self.watch(rule, context).tally.handle_proof(loud);
         }
         if let Some(alert) = context.ledger.alert(target) {
             let watch = self.alert_watch(alert, context.instant);
@@ -242,7 +243,7 @@ impl Decider {
     fn watch(&mut self, rule: &Rule, context: Context<'_>) -> &mut Watch {
         let new = || {
             let mut tally = Tally::default();
-            tally.restart_after(context.now.epoch());
+            tally.start_over(context.now.epoch());
             Watch { id: rule.id().clone(), known_since: context.now, tally, detail: Detail::default() }
         };
         let watch = self.watches.entry(rule.target()).or_insert_with(new);
@@ -388,5 +389,5 @@ impl Decider {
 }
 
 fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
-    context.ledger.judge(crossing, context.plan, context.now)
+    context.ledger.judge(crossing, context.plan, Span::Row, context.now)
 }

@@ -17,6 +17,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::budget::Span;
 use crate::journal::Journal;
 use crate::{
     Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, Unblocked, policy,
@@ -58,7 +59,10 @@ impl Ledger {
     pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
         match command {
             Command::Answer(crossings) => {
-                crossings.iter().for_each(|crossing| self.answer(crossing, at, plan))
+                crossings.iter().for_each(|crossing| self.answer(crossing, Span::Row, at, plan))
+            }
+            Command::AnswerWithinSubnets(crossings) => {
+                crossings.iter().for_each(|crossing| self.answer(crossing, Span::Subnet, at, plan))
             }
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),

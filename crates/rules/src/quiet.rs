@@ -52,6 +52,8 @@ pub enum Held {
     SilentEdges(Vec<NodeName>),
     /// Nothing shows of the flood, but this edge would hide it. The long hold has so many seconds to run.
     Uncounted { edge: NodeName, seconds_left: u32 },
+    /// A cover's traffic is over the limit of one of its floods, but may be the sum of its innocent addresses'.
+    Neighbours { seconds_left: u32 },
 }
 
 impl fmt::Display for Held {
@@ -71,6 +73,11 @@ impl fmt::Display for Held {
             Self::SilentEdges(names) => {
                 write!(f, "no word from edges that may be dropping it: {}", names.join(", "))
             }
+            Self::Neighbours { seconds_left } => write!(
+                f,
+                "the covered addresses' traffic could hide a flood on one of them; held for {} more min",
+                seconds_left.div_ceil(60)
+            ),
             Self::Uncounted { edge, seconds_left } => write!(
                 f,
                 "{edge} cannot count what it drops, so the flood may go on unseen; held for {} more min",
@@ -107,6 +114,8 @@ struct Second {
 pub(crate) struct Tally {
     /// No second before this can be part of the run that ends the rule.
     floor: Epoch,
+    /// The last second in which the flood was proved, or in which the count began.
+    proved_at: Epoch,
     /// The seconds from `floor` up to here were quiet, and have been forgotten.
     banked_until: Epoch,
     /// From `banked_until` on.
@@ -141,6 +150,12 @@ impl Tally {
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
         *self =
             Self { shares: std::mem::take(&mut self.shares), peak_drops: self.peak_drops, ..Self::default() };
+        self.handle_proof(epoch);
+    }
+
+    /// Takes a proof that the flood went on in `epoch`.
+    pub(crate) fn handle_proof(&mut self, epoch: Epoch) {
+        self.proved_at = self.proved_at.max(epoch);
         self.restart_after(epoch);
     }
 
@@ -274,6 +289,26 @@ impl Tally {
         if let Some((_, edge)) = self.uncounted.as_ref().filter(|_| run > 0 && quiet == 0) {
             self.held =
                 Some(Held::Uncounted { edge: edge.clone(), seconds_left: long_hold.saturating_sub(run) });
+        }
+        if rule.origin == Origin::Cover {
+            self.hold_cover(rule, plan, now, long_hold);
+        }
+    }
+
+    /// Edges count a cover as a whole, so its innocent addresses can add up to one host's limit for ever. Unless
+    /// they drop more than the limit for its own width, it gets the long hold from the last proof of a flood.
+    fn hold_cover(&mut self, rule: &Rule, plan: &Plan, now: Epoch, long_hold: u32) {
+        let row = plan.customers.covering(rule.target()).map(|id| plan.customers.row(id));
+        if row.is_some_and(|row| row.limit(rule.target()).load(self.drop_rate(now)) >= 1.0) {
+            self.proved_at = now;
+        }
+        let unproved = u32::try_from(now - self.proved_at).unwrap_or(0);
+        if self.held == Some(Held::Flood) && unproved > DUE_SECONDS as u32 {
+            self.held = Some(Held::Neighbours { seconds_left: long_hold });
+        }
+        if let Some(Held::Neighbours { seconds_left }) = &mut self.held {
+            *seconds_left = long_hold.saturating_sub(unproved);
+            self.is_long_hold_over = *seconds_left == 0;
         }
     }
 

@@ -196,9 +196,7 @@ impl fmt::Display for EndedBy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Quiet => f.write_str("the flood was over"),
-            Self::Unseen => {
-                f.write_str("no sign of the flood for the long hold, but an edge could not count its drops")
-            }
+            Self::Unseen => f.write_str("the long hold ran out, and the edges could not count the flood"),
             Self::Operator { by, .. } => write!(f, "withdrawn by {by}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),

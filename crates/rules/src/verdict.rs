@@ -3,6 +3,7 @@
 use floodwall_model::{Crossing, Plan, Time};
 use ipnet::IpNet;
 
+use crate::budget::Span;
 use crate::policy::{self, Permit};
 use crate::{Ledger, Origin, Unblocked, budget};
 
@@ -28,7 +29,13 @@ pub(crate) enum Verdict<'a> {
 }
 
 impl Ledger {
-    pub(crate) fn judge<'a>(&self, crossing: &Crossing, plan: &'a Plan, now: Time) -> Verdict<'a> {
+    pub(crate) fn judge<'a>(
+        &self,
+        crossing: &Crossing,
+        plan: &'a Plan,
+        span: Span,
+        now: Time,
+    ) -> Verdict<'a> {
         let target = crossing.target;
         if !is_fresh(crossing.arrived_at, now)
             || crossing.classes.is_empty()
@@ -62,7 +69,7 @@ impl Ledger {
         // The ledger has looked everywhere for this one. Only a new neighbour could have changed that.
         let was_tried =
             self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(Unblocked::Budget));
-        if was_tried && budget::cover(self, plan, target, 1, now).is_none() {
+        if was_tried && budget::cover(self, plan, target, 1, span, now).is_none() {
             Verdict::Nothing
         } else {
             Verdict::Crowded

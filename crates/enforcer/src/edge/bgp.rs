@@ -14,7 +14,7 @@ use floodwall_model::Volume;
 use ipnet::IpNet;
 
 use self::gobgp::Gobgp;
-use self::routes::{Key, Route};
+use self::routes::{FLOWSPEC, Key, Route, UNICAST};
 pub(crate) use self::settings::Settings;
 use super::{Edge, EdgeError};
 use crate::wanted::Filters;
@@ -24,11 +24,20 @@ pub(super) struct Speaker {
     gobgp: Gobgp,
     /// Our routes in GoBGP's table. One that this process did not announce has unknown attributes.
     held: BTreeMap<Key, Option<Route>>,
+    /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
+    has_unicast: bool,
+    has_session: bool,
 }
 
 impl Speaker {
     pub(super) fn new(settings: Settings) -> Self {
-        Self { gobgp: Gobgp::new(settings.api()), settings, held: BTreeMap::new() }
+        Self {
+            gobgp: Gobgp::new(settings.api()),
+            settings,
+            held: BTreeMap::new(),
+            has_unicast: true,
+            has_session: false,
+        }
     }
 }
 
@@ -36,9 +45,11 @@ impl Edge for Speaker {
     /// BGP carries no counters.
     async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
         let mut known = std::mem::take(&mut self.held);
-        for key in self.gobgp.list().await? {
+        for key in self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await? {
             self.held.insert(key.clone(), known.remove(&key).flatten());
         }
+        self.has_unicast = self.settings.has_blackhole() || self.held.keys().any(|key| key.safi == UNICAST);
+        self.has_session = self.gobgp.has_session().await?;
         Ok(Vec::new())
     }
 
@@ -55,14 +66,15 @@ impl Edge for Speaker {
             }
         }
         withdraw.extend(self.held.extract_if(.., |key, _| prune && !wanted.contains_key(key)));
+        let is_passed_on = if self.has_session { Ok(()) } else { Err(EdgeError::NoSession) };
         if announce.is_empty() && withdraw.is_empty() {
-            return Ok(());
+            return is_passed_on;
         }
         // A block must never stand without the routes that spare part of it.
         announce.sort_by_key(|(_, route)| !route.spares);
         withdraw.sort_by_key(|(_, route)| route.as_ref().is_some_and(|route| route.spares));
         self.gobgp.update(&announce, withdraw.into_iter().map(|(key, _)| key)).await?;
         self.held.extend(announce.into_iter().map(|(key, route)| (key, Some(route))));
-        Ok(())
+        is_passed_on
     }
 }

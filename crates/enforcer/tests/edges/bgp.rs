@@ -38,7 +38,7 @@ const DISCARD: &str = "ext_community: (generic, 0x80060000, 0x0)";
 
 struct Speakers {
     gobgp: Option<Daemon>,
-    _bird: Daemon,
+    bird: Option<Daemon>,
     folder: TempDir,
 }
 
@@ -53,7 +53,7 @@ impl Speakers {
             shell("ip address add 192.0.2.2/30 dev uplink");
             Daemon::start(&format!("bird -f -c {0}/bird.conf -s {0}/bird.ctl", folder.path().display()))
         });
-        let mut speakers = Self { gobgp: None, _bird: bird, folder };
+        let mut speakers = Self { gobgp: None, bird: Some(bird), folder };
         speakers.start_gobgp();
         speakers
     }
@@ -196,6 +196,23 @@ async fn drops_are_uncounted_unless_counters_are_posted_or_the_routers_export_th
         until(Some(0), uncounted).await;
         until(Some(usize::from(!exports)), uncounted).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_rule_is_not_called_installed_while_gobgp_has_no_session_with_a_router() {
+    let mut speakers = Speakers::start();
+    let rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}").await;
+    rig.install(1, &[]).await;
+    speakers.bird = None;
+    let trouble = Some("GoBGP has the routes, but no BGP session with a router".to_owned());
+    until((Some(1), trouble.clone()), || rig.reported()).await;
+    rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+    let announced =
+        || shell("gobgp --host 127.0.0.1 --port 50051 global rib -a ipv4-flowspec").contains("10.0.0.7");
+    until(true, announced).await;
+    wait_ms(1500).await;
+    assert_eq!((rig.reported(), rig.targets()), ((Some(1), trouble), vec![]));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use floodwall_model::{ClassSet, Crossing, Filter, Plan, RuleId, Time};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 
+use crate::budget::Span;
 use crate::verdict::Verdict;
 use crate::{Change, EndedBy, EventKind, Ledger, Origin, Rule, Step, Unblocked, budget, policy};
 
@@ -17,19 +18,19 @@ const LONGEST_HOLD_SECONDS: u32 = 480;
 const ALERTS: usize = 20_000;
 
 impl Ledger {
-    pub(super) fn answer(&mut self, crossing: &Crossing, at: Time, plan: &Plan) {
-        match self.judge(crossing, plan, at) {
+    pub(super) fn answer(&mut self, crossing: &Crossing, span: Span, at: Time, plan: &Plan) {
+        match self.judge(crossing, plan, span, at) {
             Verdict::Nothing => {}
             Verdict::Start(permit) => {
                 let filter = permit.filter(self.next_id(permit.target), crossing.classes, None);
                 self.start(self.automatic(filter, Origin::Automatic, crossing, plan, at));
             }
             Verdict::Widen(target) => self.widen(target, crossing, at),
-            Verdict::Crowded => match budget::cover(self, plan, crossing.target, usize::MAX, at) {
+            Verdict::Crowded => match budget::cover(self, plan, crossing.target, usize::MAX, span, at) {
                 Some(cover) => {
                     self.cover(cover, crossing, at, plan);
                     // The cover either holds the target or left one rule fewer, so this ends.
-                    self.answer(crossing, at, plan);
+                    self.answer(crossing, span, at, plan);
                 }
                 None => self.raise(crossing, Unblocked::Budget, at, plan),
             },

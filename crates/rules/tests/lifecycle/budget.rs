@@ -38,7 +38,7 @@ fn a_cover_is_held_by_one_hosts_flood_and_not_by_innocent_traffic() {
 
 #[test]
 fn a_flood_with_no_neighbour_raises_an_alert_and_is_blocked_when_room_is_made() {
-    for stranger in ["10.0.1.129/32", "10.0.3.1/32"] {
+    for stranger in ["10.0.1.129/32", "10.0.2.1/32", "2001:db8::1/128"] {
         let mut rig = with_budget(1, &["10.0.1.127/32", stranger]);
         assert_eq!(rig.unblocked(stranger), Some(Origin::Alert(Unblocked::Budget)));
         rig.apply(withdraw(&rig.rule("10.0.1.127/32"), 0)).unwrap();
@@ -59,4 +59,40 @@ fn a_cover_takes_in_neither_an_operators_rule_nor_a_suppressed_target() {
     rig.flood("10.0.0.1/32", Class::Ntp);
     rig.flood("10.0.0.7/32", Class::Ntp);
     assert_eq!(rig.targets(), ["10.0.0.1/32"]);
+}
+
+#[test]
+fn hosts_of_different_subnets_share_a_cover_only_when_no_subnet_has_two_rules() {
+    let mut rig =
+        with_budget(3, &["10.0.4.1/32", "10.0.7.1/32", "2001:db8::1/128", "2001:db8:0:ffff::1/128"]);
+    assert_eq!(rig.targets(), ["10.0.4.1/32", "10.0.7.1/32", "2001:db8::/48"]);
+    rig.flood("10.0.200.1/32", Class::Ntp);
+    assert_eq!(rig.targets(), ["10.0.4.0/22", "10.0.200.1/32", "2001:db8::/48"]);
+
+    rig.replan(|plan| plan.policy.widest_v4 = 22);
+    rig.flood("10.0.100.1/32", Class::Ntp);
+    assert_eq!(rig.unblocked("10.0.100.1/32"), Some(Origin::Alert(Unblocked::Budget)));
+}
+
+#[test]
+fn an_answer_that_the_first_release_logged_still_stops_at_the_subnet() {
+    let mut rig = with_budget(1, &["10.0.4.1/32"]);
+    let crossings = vec![rig.crossing("10.0.7.1/32", Class::Ntp)];
+    let logged = postcard::to_stdvec(&(0_u8, crossings)).unwrap();
+    rig.apply(postcard::from_bytes(&logged).unwrap()).unwrap();
+    assert_eq!(rig.targets(), ["10.0.4.1/32"]);
+}
+
+#[test]
+fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_carpet_for_as_long_as_it_lasts()
+{
+    for (dropped, ends) in [(3 * LIMIT, true), (200 * LIMIT, false)] {
+        let mut rig = with_budget(1, &["10.0.4.1/32", "10.0.7.1/32"]);
+        let second = Second::quiet().dropped([Some(dropped), Some(0)]);
+        rig.pass(1000, &second);
+        rig.flood("10.0.4.1/32", Class::Ntp);
+        rig.pass(1790, &second);
+        assert_eq!(matches!(rig.views()[0].held, Some(Held::Neighbours { seconds_left: 10..=12 })), ends);
+        assert_eq!(rig.lasts(&second).is_some(), ends);
+    }
 }

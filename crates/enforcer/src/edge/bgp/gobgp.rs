@@ -1,4 +1,4 @@
-//! The two calls of GoBGP 3's gRPC API that the edge needs.
+//! The three calls of GoBGP 3's gRPC API that the edge needs.
 //!
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
 //! here by their numbers in `gobgp.proto`.
@@ -12,12 +12,13 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::routes::{self, FLOWSPEC, Key, Route, UNICAST};
+use super::routes::{self, Key, Route};
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
 /// How GoBGP shows the neighbour of a route that it did not learn from one.
 const NO_NEIGHBOUR: &str = "<nil>";
+const ESTABLISHED: i32 = 6;
 /// Keeps a request well under gRPC's limit of 4 MiB.
 const PATHS_A_REQUEST: usize = 1000;
 
@@ -30,10 +31,24 @@ impl Gobgp {
         Self(Grpc::new(endpoint.connect_lazy()))
     }
 
-    /// Our routes in the global table.
-    pub(super) async fn list(&mut self) -> Result<Vec<Key>, Status> {
+    /// Whether a BGP session with any router is established.
+    pub(super) async fn has_session(&mut self) -> Result<bool, Status> {
+        let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPeer");
+        let codec = ProstCodec::<_, ListPeerResponse>::default();
+        let mut stream =
+            self.ready().await?.server_streaming(Request::new(()), method, codec).await?.into_inner();
+        let mut has_session = false;
+        while let Some(response) = stream.message().await? {
+            has_session |=
+                response.peer.and_then(|peer| peer.state).is_some_and(|it| it.session_state == ESTABLISHED);
+        }
+        Ok(has_session)
+    }
+
+    /// Our routes of these kinds in the global table.
+    pub(super) async fn list(&mut self, safis: &[u8]) -> Result<Vec<Key>, Status> {
         let mut keys = Vec::new();
-        for (afi, safi) in [(1, FLOWSPEC), (2, FLOWSPEC), (1, UNICAST), (2, UNICAST)] {
+        for (afi, safi) in safis.iter().flat_map(|safi| [(1, *safi), (2, *safi)]) {
             let request = ListPathRequest { family: Family::new(afi, safi), enable_only_binary: true };
             let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPath");
             let codec = ProstCodec::<_, ListPathResponse>::default();
@@ -150,4 +165,22 @@ struct ListPathResponse {
 struct Destination {
     #[prost(message, repeated, tag = "2")]
     paths: Vec<Path>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct ListPeerResponse {
+    #[prost(message, optional, tag = "1")]
+    peer: Option<Peer>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct Peer {
+    #[prost(message, optional, tag = "5")]
+    state: Option<PeerState>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+struct PeerState {
+    #[prost(int32, tag = "13")]
+    session_state: i32,
 }

@@ -103,6 +103,10 @@ impl Settings {
         self.0.flowspec.as_ref()
     }
 
+    pub(super) fn has_blackhole(&self) -> bool {
+        self.0.blackhole.is_some()
+    }
+
     /// A blackhole drops everything, so it needs the customer's leave and cannot stand for a rate limit.
     pub(super) fn blackhole(&self, filter: &Filter) -> Option<&Blackhole> {
         self.0.blackhole.as_ref().filter(|_| filter.blackhole && filter.action == Action::Drop)
