@@ -299,7 +299,7 @@ impl Nemesis {
 /// When faults begin, the last one first.
 fn moments(script: &Script, rng: &mut StdRng) -> Vec<Time> {
     let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-LAST_FAULT_MS).0;
-    let count = pick(rng, &[0, 1, 3, 6, 12, 24]);
+    let count = if script.is_storm { 24 } else { pick(rng, &[0, 1, 3, 6, 12, 24]) };
     let mut moments: Vec<_> = (0..count).map(|_| Time(rng.random_range(stormy.clone()))).collect();
     for (_, flood) in script.attacks() {
         if rng.random_bool(0.3) {

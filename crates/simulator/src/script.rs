@@ -33,6 +33,7 @@ pub(crate) struct Script {
     pub(crate) routers_start: Time,
     /// Every flood is over by then, and every fault healed.
     pub(crate) calm: Time,
+    pub(crate) is_storm: bool,
 }
 
 impl Script {
@@ -59,6 +60,7 @@ impl Script {
             boot,
             routers_start,
             calm: routers_start.plus_ms(i64::from(stormy_seconds) * 1000),
+            is_storm: false,
         }
     }
 
