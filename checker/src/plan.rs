@@ -69,6 +69,8 @@ pub(crate) struct Router {
     pub every: i64,
     /// It sends nothing in this time, and catches up afterwards.
     pub stall: Range<f64>,
+    /// Whether what it held in a stall is stamped with the time of sending.
+    pub restamps: bool,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
     /// When it sends templates and options, once a second.
@@ -79,6 +81,8 @@ pub(crate) struct Router {
     /// The share of its datagrams that is lost during `lossy`.
     pub loss: f64,
     pub lossy: Range<f64>,
+    /// Whether only the copies for its first collector are lost.
+    pub loses_one_copy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -340,10 +344,12 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         sequence: random.random_range(0..1_000_000),
         lag: 0.0,
         stall: 0.0..0.0,
+        restamps: false,
         timeout: None,
         announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,
         loss: 0.0,
         lossy: 0.0..f64::INFINITY,
+        loses_one_copy: false,
     }
 }

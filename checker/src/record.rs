@@ -198,7 +198,8 @@ pub(crate) struct Rule {
     pub except: Vec<IpNet>,
     pub detected_at: Option<f64>,
     pub installed_at: Option<f64>,
-    /// Only controllers give it.
+    /// Only controllers give these.
+    pub acknowledged_at: Option<f64>,
     pub state: Option<String>,
 }
 

@@ -114,6 +114,10 @@ impl<'a> Exporter<'a> {
         {
             return Ok(());
         }
+        if self.router.restamps {
+            let now_ms = tick(due) * TICK_MS;
+            self.waiting.iter_mut().for_each(|flow| (flow.start_ms, flow.end_ms) = (now_ms, now_ms));
+        }
         let ripe_ms = tick(due - self.router.lag) * TICK_MS;
         let ripe = self.waiting.partition_point(|flow| flow.end_ms <= ripe_ms);
         let capacity = self.encoder.capacity();
@@ -128,6 +132,9 @@ impl<'a> Exporter<'a> {
             sent.records += flows.len() as u64;
             if self.router.lossy.contains(&due) && self.random.random_bool(self.router.loss) {
                 sent.lost.push(due);
+                for collector in self.collectors.iter().skip(1).filter(|_| self.router.loses_one_copy) {
+                    self.socket.send_to(datagram, collector)?;
+                }
                 continue;
             }
             if self.overtaken.is_none() && self.random.random_bool(self.router.reorder) {

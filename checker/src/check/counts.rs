@@ -8,7 +8,7 @@ use ipnet::IpNet;
 
 use super::{Kind, Report};
 use crate::customers::parse_net;
-use crate::plan::Plan;
+use crate::plan::{Plan, TICKS};
 use crate::record::{Answer, Breakdown, By, Period, Query, Record, Status, overlap};
 use crate::truth::{Bounds, Key, Truth, total, truth};
 use crate::watch::SUMMARY;
@@ -29,7 +29,8 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         if body.revised && length == 1 {
             revised.insert(start);
         }
-        if body.audited.is_none() && !during_step(plan, start..start + length) {
+        let misplaced = || body.status != Status::Complete && times_are_wrong(plan, start..start + length);
+        if body.audited.is_none() && !misplaced() {
             groups.entry((start, start + length, answer.query)).or_default().push((answer, body));
         }
     }
@@ -124,13 +125,15 @@ fn placed(answer: &Answer, body: &Breakdown, (promise, text): Finding) -> Findin
     (promise, format!("{period:?} {query:?} from {node} at {:.2}, {:?}: {text}", during.start, body.status))
 }
 
-/// Whether a router's clock stepped just then. It has five seconds to be followed, as after its first datagram.
-fn during_step(plan: &Plan, seconds: Range<i64>) -> bool {
+/// Whether a router's clock stepped just then, or it restamped a backlog. Its records may land in other windows, which
+/// must not be complete. A step has five seconds to be followed, as a first datagram has.
+fn times_are_wrong(plan: &Plan, seconds: Range<i64>) -> bool {
     let seconds = seconds.start as f64..seconds.end as f64;
-    plan.routers
-        .iter()
-        .filter_map(|router| router.clock_step)
-        .any(|(at, _)| overlap(&seconds, &(at - 1.0..at + 5.0)))
+    let held = plan.streams.iter().map(|stream| stream.held).max().unwrap_or(0) as f64 / TICKS as f64;
+    plan.routers.iter().any(|router| {
+        router.clock_step.is_some_and(|(at, _)| overlap(&seconds, &(at - held - 1.0..at + 5.0)))
+            || router.restamps && overlap(&seconds, &router.stall)
+    })
 }
 
 fn within(count: [u64; 3], bounds: &Bounds, slack: [u64; 3], whole: bool) -> Result<(), &'static str> {
@@ -186,7 +189,6 @@ fn exactly_once(plan: &Plan, record: &Record, report: &mut Report) {
     for answer in &record.answers {
         if let (Period::Window(second), Ok(body)) = (answer.period, &answer.body)
             && body.status == Status::Complete
-            && !during_step(plan, second..second + 1)
         {
             totals.insert(second, body.total.units());
         }
@@ -209,7 +211,7 @@ fn once_while_warming(plan: &Plan, record: &Record, report: &mut Report) {
     for answer in &record.answers {
         let (Period::Window(_) | Period::Latest, Ok(body)) = (answer.period, &answer.body) else { continue };
         let (second, total) = (body.epoch - record.origin, body.total.units());
-        if second <= WARM && !during_step(plan, second..second + 1) {
+        if second <= WARM && !times_are_wrong(plan, second..second + 1) {
             let most = most.entry(second).or_default();
             *most = std::array::from_fn(|unit| most[unit].max(total[unit]));
         }

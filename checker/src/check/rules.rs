@@ -20,6 +20,8 @@ const LATEST_WITHDRAWAL: f64 = 66.0;
 const RECONCILING: f64 = 10.0;
 /// How far a node's idea of true time may be from the checker's.
 const CLOCK_DOUBT: f64 = 0.05;
+/// How far `acknowledged_at` may be from the commit.
+const COMMIT_DOUBT: f64 = 0.1;
 /// The longest that a healthy node may leave its client without a listing: one timeout, and the next request.
 const LONGEST_SILENCE: f64 = 5.0;
 /// With so many collectors, no one of them carries enough of a flood to hold its rule.
@@ -179,15 +181,21 @@ impl Judge<'_> {
         self.block.ended.unwrap_or(self.block.during.end + EARLIEST_WITHDRAWAL)
     }
 
-    /// When an edge says that it installed the filter. The listings on either side must bear that out.
-    fn stated(&mut self, edge: &View) -> Option<f64> {
-        let first = edge.sightings.first()?;
-        let stated = Clock { origin: self.record.origin }.at_unix_ms(first.rule.installed_at?);
-        let absent = edge.of.polls[..first.polls.start].last().map_or(0.0, |poll| poll.start);
-        let present = edge.first_seen()?;
-        if !(absent - CLOCK_DOUBT..present + CLOCK_DOUBT).contains(&stated) {
-            let text = format!("{} says {stated:.3}; it came in {absent:.3}..{present:.3}", edge.of.node);
-            self.say(Kind::Late, "a filter is in force from its installed_at", text);
+    /// When an edge says that it installed the filter, or a controller that it acknowledged the rule. The listings
+    /// on either side must bear that out.
+    fn stated(&mut self, view: &View) -> Option<f64> {
+        let Sighting { rule, polls } = view.sightings.first()?;
+        let (unix_ms, doubt, promise) = if view.is_edge {
+            (rule.installed_at?, CLOCK_DOUBT, "a filter is in force from its installed_at")
+        } else {
+            (rule.acknowledged_at?, CLOCK_DOUBT + COMMIT_DOUBT, "a rule is listed from its acknowledged_at")
+        };
+        let stated = Clock { origin: self.record.origin }.at_unix_ms(unix_ms);
+        let absent = view.of.polls[..polls.start].last().map_or(0.0, |poll| poll.start);
+        let present = view.first_seen()?;
+        if !(absent - doubt..present + doubt).contains(&stated) {
+            let text = format!("{} says {stated:.3}; it came in {absent:.3}..{present:.3}", view.of.node);
+            self.say(Kind::Late, promise, text);
         }
         Some(stated.clamp(absent, present))
     }
@@ -203,6 +211,9 @@ impl Judge<'_> {
         if self.acknowledged().is_none() {
             self.say(Kind::Wrong, "P1: no flood is missed", "no controller listed a rule".into());
             return None;
+        }
+        for controller in self.views.iter().filter(|view| !view.is_edge) {
+            self.stated(controller);
         }
         let mut slowest = Blocked { onset, stated: 0.0, seen: 0.0 };
         for edge in self.views.iter().filter(|view| view.is_edge) {

@@ -64,6 +64,7 @@ fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
         except: Vec::new(),
         detected_at: None,
         installed_at: None,
+        acknowledged_at: None,
         state: None,
     };
     let sightings = vec![Sighting { rule, polls }];

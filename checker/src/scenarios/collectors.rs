@@ -1,12 +1,11 @@
 //! Faults of collectors, routers and clocks: F4.
 
 use anyhow::Result;
-use rand::Rng;
 
 use crate::check::Report;
 use crate::cluster::Disk;
 use crate::customers::{HOST_LIMIT, net};
-use crate::plan::{Format, Plan, TICKS, UDP};
+use crate::plan::{Plan, UDP};
 use crate::record::{Breakdown, Status};
 use crate::routers::address;
 use crate::run::{Run, Setting};
@@ -151,28 +150,6 @@ pub(super) fn come_and_go(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// Every router exports to two collectors, and each of those fails in turn. Nothing may count twice.
-pub(super) fn dual_export(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::usual(setting.seed, 62.0);
-    plan.collectors = 2;
-    for router in 0..8 {
-        plan.routers[router].collectors = vec![router / 4, 1 - router / 4];
-        let innocent = plan.victim();
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..62.0).routers = vec![router];
-    }
-    for from in [8.0, 15.0, 30.0, 44.0] {
-        plan.host_flood(from, 62.0);
-    }
-    let mut run = Run::start(setting, plan)?;
-    run.at(15.5).kill("collector-0")?;
-    run.at(19.0).restart("collector-0", Disk::Own)?;
-    run.at(30.5).isolate("collector-1")?;
-    run.at(35.0).heal("collector-1")?;
-    run.at(44.5).pause("collector-0")?;
-    run.at(47.5).resume("collector-0")?;
-    run.finish()
-}
-
 /// Two routers send data for 20 s before their templates and sampling rates.
 pub(super) fn late_templates(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 38.0);
@@ -186,62 +163,5 @@ pub(super) fn late_templates(setting: &Setting) -> Result<Report> {
     run.record.disturbed.push(0.0..25.0);
     let both = |body: &Breakdown| (0..2).all(|router| names(body, &address(router).to_string()));
     run.at(19.0).expect_windows(7..15, "an unknown template names its exporter", both);
-    run.finish()
-}
-
-/// Records of each flow format come 8 s later than their routers have ever been.
-pub(super) fn late_records(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::usual(setting.seed, 44.0);
-    plan.slow_exporters = true;
-    let innocent = plan.victim();
-    let stream = plan.traffic(innocent, UDP, HOST_LIMIT * 0.5, 12.0..13.0);
-    (stream.routers, stream.inner, stream.held) = (vec![0, 1, 2], true, 8 * TICKS);
-    let mut run = Run::start(setting, plan)?;
-    run.at(17.0).expect_windows(12..13, "an undisturbed window is complete", |body| {
-        body.status == Status::Complete && !body.revised
-    });
-    run.at(24.0).expect_windows(12..13, "a late record revises its window", |body| body.revised);
-    run.expect_windows(13..16, "only a late record revises a window", |body| !body.revised);
-    let (_, health) = run.get("controller-0", "/api/v1/exporters");
-    let exporters = health["exporters"].as_array().into_iter().flatten();
-    let late =
-        exporters.filter(|it| it["late_records"].as_u64() > Some(0) && it["wait_ms"].as_u64() >= Some(8000));
-    run.expect(late.count() == 3, "a late exporter's metric rises and its wait grows", &health);
-    run.finish()
-}
-
-/// IPFIX and v9 routers, whose headers have whole seconds, send in bursts 100 to 340 ms apart.
-pub(super) fn bursty_exporters(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::silent(setting.seed, 40.0, 8, 4);
-    for (index, router) in plan.routers.iter_mut().enumerate() {
-        router.format = if index % 2 == 0 { Format::Ipfix } else { Format::V9 };
-        router.every = [10, 17, 25, 34][index / 2];
-        router.clock_error_ms = plan.random.random_range(-2000..2000);
-    }
-    // Over 50 datagrams a second from each, at which the bound on counts is promised.
-    plan.background(20_000.0, 40);
-    plan.host_flood(20.0, 40.0);
-    Run::start(setting, plan)?.finish()
-}
-
-/// Routers export to two collectors. A shard is added while one of those is cut off and misses the new plan.
-pub(super) fn dual_growth(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::usual(setting.seed, 56.0);
-    plan.collectors = 2;
-    for router in 0..8 {
-        plan.routers[router].collectors = vec![router / 4, 1 - router / 4];
-        for _ in 0..4 {
-            let innocent = plan.victim();
-            plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..56.0).routers = vec![router];
-        }
-    }
-    for from in [8.0, 20.0, 26.0, 34.0] {
-        plan.host_flood(from, 56.0);
-    }
-    let mut run = Run::start(setting, plan)?;
-    run.at(12.0).cut("collector-0", Some("controller"), Some("controller"))?;
-    run.add(&["shard"])?;
-    run.at(24.0).isolate("collector-0")?;
-    run.at(32.0).heal("collector-0")?;
     run.finish()
 }

@@ -58,6 +58,25 @@ pub(super) fn dead_collector(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
+/// An edge hides a flood from the export, and its collector dies. When the drops stop, the flood may only have
+/// changed its protocol, so the rule stays.
+pub(super) fn hidden_flood(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 100.0);
+    let victim = plan.victim();
+    plan.flood(victim, HOST_LIMIT * 4.0, 8.0..9.0).during.end = 100.0;
+    plan.last_stream().routers = vec![0, 1];
+    let mut run = Run::start(setting, plan)?;
+    let packets = (HOST_LIMIT * 1000.0) as u64;
+    let drops = json!({ "drops": [{ "target": victim, "packets": packets, "bytes": packets * 400 }] });
+    for quarter in 9 * 4..24 * 4 {
+        run.at(f64::from(quarter) / 4.0).call("enforcer-0", "POST", "/api/v1/drops", Some(drops.clone()));
+        if quarter == 18 * 4 {
+            run.kill("collector-0")?;
+        }
+    }
+    run.finish()
+}
+
 /// Rules go although 0.1% of the datagrams are lost.
 pub(super) fn lossy_withdrawal(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 88.0);

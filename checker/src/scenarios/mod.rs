@@ -7,6 +7,7 @@ mod detection;
 mod fleet;
 mod interface;
 mod lifecycle;
+mod routers;
 mod shards;
 pub(crate) mod soak;
 
@@ -23,6 +24,8 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("full-disks", shards::full_disks),
     ("saved-minutes", shards::saved_minutes),
     ("long-flows", detection::long_flows),
+    ("dual-old-shard", routers::dual_old_shard),
+    ("hidden-flood", lifecycle::hidden_flood),
     ("withdrawal", lifecycle::withdrawal),
     ("dead-collector", lifecycle::dead_collector),
     ("lossy-withdrawal", lifecycle::lossy_withdrawal),
@@ -42,12 +45,15 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("socket-drops", collectors::socket_drops),
     ("unruly-routers", interface::unruly_routers),
     ("one-second-timeouts", interface::one_second_timeouts),
-    ("dual-export", collectors::dual_export),
+    ("dual-export", routers::dual_export),
     ("late-templates", collectors::late_templates),
     ("five-controllers", controllers::five_controllers),
-    ("dual-growth", collectors::dual_growth),
-    ("late-records", collectors::late_records),
-    ("bursty-exporters", collectors::bursty_exporters),
+    ("dual-growth", routers::dual_growth),
+    ("dual-loss", routers::dual_loss),
+    ("unordered-steps", routers::unordered_steps),
+    ("restamped-backlog", routers::restamped_backlog),
+    ("late-records", routers::late_records),
+    ("bursty-exporters", routers::bursty_exporters),
     ("new-limits", lifecycle::new_limits),
     ("growth", commands::growth),
     ("policy", lifecycle::policy),
