@@ -26,7 +26,8 @@ Each soak had 120 s of floods and faults, then 85 calm seconds, and blocked all 
 | 7202 | 58,000 | 17 | 0.69 and 0.94 s | FAIL: H |
 | 7204 | 1,007,000 | 25 | 0.69 and 1.01 s | pass |
 
-No higher load was tried. The three failures are open and untraced, and the routers were within 10 ms in each.
+No higher load was tried. The routers were within 10 ms in each of the three failures. All are
+[fixed](completeness.md#a-replica-that-wakes-called-old-windows-open), and those four runs pass with the same seeds.
 
 | | promise | what happened |
 | --- | --- | --- |

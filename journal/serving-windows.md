@@ -72,3 +72,18 @@ answers, and marks its own part as partial.
 A window that is not cached took 65 to 206 ms at this size, and a first series of 30 seconds took 1.5 to 1.7 s
 (31 ms when asked again), because each point decodes a whole window. A request that lets a replica send only
 the cells of one customer or network would cure that. The controller held about 470 MB during these runs.
+
+## One lagging replica took back "complete"
+
+On an overloaded cluster (`fleet`, seed 8001), a window that one controller had twice called complete was `partial` on the
+other two, 2% lower. Another turned partial at three minutes old. Three paths led there, and each let one replica
+speak for its shard: the two that had the window whole were marked slow and not waited for; or they were slow to
+summarise it, and the third was asked in their place; or they had expired it, and the third had not.
+
+A window is complete on two replicas, so any two include one of them. A lesser answer now stands only if two replicas can
+do no better, and likewise for an unsaved minute. The cost is that a shard with one replica in reach gives a 503 where it
+gave `partial`, except for the newest two seconds, which no controller can have called complete.
+
+One case is left. The second holder shows the window as complete only once it has the first one's beat. Counting its
+answer as doubtful until then would turn every such wait into a 503 while a replica is dead, which is far more common than
+a replica dying within that beat.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Epoch, ShardId};
+use floodwall_model::{Epoch, Missing, ShardId};
 use floodwall_wire::query::{Part, Reply, Request, Status, Subject};
 
 use super::{Aggregators, Approach, Merit, Period, Traffic, View};
@@ -43,14 +43,20 @@ impl<A: Aggregators> Traffic<A> {
         }
     }
 
+    /// What an answer that is not final is worth.
+    fn lesser_merit(&self, period: Period) -> fn(i64) -> Merit {
+        if period.is_too_young_to_be_final(self.now()) { Merit::Fair } else { Merit::Unconfirmed }
+    }
+
     async fn window_part(
         &self,
         shard: ShardId,
         epoch: Epoch,
         held: Option<&View>,
     ) -> Result<Option<Part>, Error> {
+        let lesser = self.lesser_merit(Period::Window(epoch));
         let judge = |reply| match reply {
-            Reply::Standing(standing) => Some((merit(standing.status, standing.missing.len()), standing)),
+            Reply::Standing(standing) => Some((merit(standing.status, &standing.missing, lesser), standing)),
             _ => None,
         };
         let standing =
@@ -68,7 +74,9 @@ impl<A: Aggregators> Traffic<A> {
         }
         let judge = |reply| match reply {
             Reply::Part(part) if part.status == standing.status => Some((Merit::Enough, part)),
-            Reply::Part(part) => Some((merit(part.status, part.missing.len()), part)),
+            Reply::Part(part) if standing.status != Status::Complete => {
+                Some((merit(part.status, &part.missing, Merit::Fair), part))
+            }
             _ => None,
         };
         let approach = Approach::OneFirst { patience: PATIENCE, replica: Some(replica) };
@@ -83,8 +91,9 @@ impl<A: Aggregators> Traffic<A> {
         held: Option<&View>,
     ) -> Result<Option<Part>, Error> {
         let probe = Request::Series { subject: Subject::Carrier, from: epoch, to: epoch.saturating_add(60) };
+        let lesser = self.lesser_merit(Period::Minute(epoch));
         let judge = |reply| match reply {
-            Reply::Series(points) if points.is_empty() => Some((Merit::Fair(0), false)),
+            Reply::Series(points) if points.is_empty() => Some((lesser(0), false)),
             Reply::Series(_) => Some((Merit::Enough, true)),
             _ => None,
         };
@@ -99,7 +108,7 @@ impl<A: Aggregators> Traffic<A> {
         }
         let judge = |reply| match reply {
             Reply::Part(part) if part.saved || saved == Some(false) => Some((Merit::Enough, part)),
-            Reply::Part(part) => Some((Merit::Fair(0), part)),
+            Reply::Part(part) if saved.is_none() => Some((lesser(0), part)),
             _ => None,
         };
         let patience = if saved == Some(false) { DRAFT_PATIENCE } else { PATIENCE };
@@ -109,10 +118,10 @@ impl<A: Aggregators> Traffic<A> {
 }
 
 /// Open beats partial: a replica that calls a window partial while another still waits has lost something.
-fn merit(status: Status, missing: usize) -> Merit {
+fn merit(status: Status, missing: &[Missing], lesser: fn(i64) -> Merit) -> Merit {
     match status {
         Status::Complete => Merit::Enough,
-        Status::Open => Merit::Fair(1),
-        Status::Partial => Merit::Fair(-(missing as i64)),
+        Status::Open => lesser(1),
+        Status::Partial => lesser(-(missing.len() as i64)),
     }
 }

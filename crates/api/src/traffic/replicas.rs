@@ -40,6 +40,9 @@ pub trait Aggregators: Send + Sync + 'static {
 /// How good an answer is. The better of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Merit {
+    /// Less than final. The other two replicas may have given a client the final answer already, so this stands
+    /// only if a majority can do no better.
+    Unconfirmed(i64),
     /// Another replica may do better.
     Fair(i64),
     /// There is no need to hear another.
@@ -79,7 +82,8 @@ impl<A: Aggregators> Replicas<A> {
     ) -> Result<Option<(T, NodeName)>, Error> {
         let mut silent: Vec<_> =
             self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
-        let mut heard = Heard { best: None, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
+        let mut heard =
+            Heard { best: None, answers: 0, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
         let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
         let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
         let ask = |name: NodeName| async {
@@ -114,9 +118,10 @@ impl<A: Aggregators> Replicas<A> {
                 break;
             }
         }
-        match heard.best {
+        let (stands, is_lacking) = (heard.best_stands(), heard.lacking >= heard.majority);
+        match heard.best.filter(|_| stands) {
             Some((_, Reverse(name), answer)) => Ok(Some((answer, name))),
-            None if heard.is_answered() => Ok(None),
+            None if is_lacking => Ok(None),
             None => {
                 Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", heard.excuses.join("; "))))
             }
@@ -146,6 +151,7 @@ impl<A: Aggregators> Replicas<A> {
 struct Heard<T> {
     /// Of equal answers, that of the first replica by name.
     best: Option<(Merit, Reverse<NodeName>, T)>,
+    answers: usize,
     lacking: usize,
     majority: usize,
     excuses: Vec<String>,
@@ -154,19 +160,34 @@ struct Heard<T> {
 impl<T> Heard<T> {
     fn handle(&mut self, from: NodeName, reply: Reply, judge: impl Fn(Reply) -> Option<(Merit, T)>) {
         match reply {
-            Reply::NotFound => self.lacking += 1,
-            Reply::Unavailable(why) => self.excuses.push(format!("{from}: {why}")),
-            reply => {
-                let new = judge(reply).map(|(merit, answer)| (merit, Reverse(from), answer));
-                let better =
-                    new.filter(|new| self.best.as_ref().is_none_or(|old| (new.0, &new.1) > (old.0, &old.1)));
-                self.best = better.or(self.best.take());
+            Reply::NotFound => {
+                self.lacking += 1;
+                self.excuses.push(format!("{from}: does not have it"));
             }
+            Reply::Unavailable(why) => self.excuses.push(format!("{from}: {why}")),
+            reply => match judge(reply) {
+                Some((merit, answer)) => {
+                    self.answers += 1;
+                    let from = Reverse(from);
+                    if self.best.as_ref().is_none_or(|(best, by, _)| (merit, &from) > (*best, by)) {
+                        self.best = Some((merit, from, answer));
+                    }
+                }
+                None => self.excuses.push(format!("{from}: has only a part of it")),
+            },
+        }
+    }
+
+    fn best_stands(&self) -> bool {
+        match self.best {
+            Some((Merit::Unconfirmed(_), ..)) => self.answers >= self.majority,
+            Some(_) => true,
+            None => false,
         }
     }
 
     fn is_answered(&self) -> bool {
-        self.best.is_some() || self.lacking >= self.majority
+        self.best_stands() || self.lacking >= self.majority
     }
 
     fn is_enough(&self) -> bool {

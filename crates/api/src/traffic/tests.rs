@@ -26,6 +26,8 @@ struct Script {
     replies: Arc<Mutex<BTreeMap<String, Reply>>>,
     /// The replicas that were asked for a summary, in order.
     summarised: Arc<Mutex<Vec<String>>>,
+    /// These say at once how a window stands, and take a second to summarise it.
+    busy: &'static [&'static str],
     just_started: bool,
 }
 
@@ -68,7 +70,8 @@ impl Aggregators for Script {
         let is_costly = matches!(request, Request::Window(_) | Request::Minute(_));
         self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
         let reply = self.replies.lock().unwrap().get(replica).cloned();
-        let work = Duration::from_millis(if is_costly { SUMMARY_MS } else { 1 });
+        let summary_ms = if self.busy.contains(&replica) { 1000 } else { SUMMARY_MS };
+        let work = Duration::from_millis(if is_costly { summary_ms } else { 1 });
         sleep(if reply.is_some() { work } else { timeout }).await;
         match (request, reply) {
             (_, None) => down(),
@@ -417,4 +420,37 @@ async fn a_shard_that_missed_a_plan_is_left_out_of_the_sum_only_if_that_plan_mov
         let series = traffic.minutes(Subject::Carrier, None, 6000..6060).await.unwrap();
         assert_eq!(series.points[0].count.unwrap().packets, 6 * packets);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_cannot_say_less_than_the_other_two_may_have_said() {
+    for period in [WINDOW, MINUTE] {
+        let (script, traffic) = healthy();
+        script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
+        script.replies.lock().unwrap().retain(|name, _| name != "0a" && name != "0b");
+        assert!(matches!(report(&traffic, period).await, Err(Error::Unavailable(_))), "{period}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_can_answer_for_a_window_that_is_too_young_to_be_complete() {
+    let (script, traffic) = healthy();
+    script.set("0a 0b", down());
+    script.set("0c", Reply::Part(part(0, Status::Open, 3)));
+    assert_eq!(report(&traffic, Period::Window(NOW - 1)).await.unwrap()["total"]["packets"], 23);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_only_a_lagging_replica_still_holds_is_gone() {
+    let (script, traffic) = healthy();
+    script.set("0a 0b", Reply::NotFound);
+    script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
+    assert!(matches!(report(&traffic, WINDOW).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_replica_does_not_stand_in_for_busy_ones_that_have_the_window_complete() {
+    let script = Script { busy: &["0a", "0b"], ..healthy().0 };
+    script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
+    assert_eq!(report(&Traffic::new(script), WINDOW).await.unwrap()["status"], "complete");
 }
