@@ -1,6 +1,6 @@
 //! What the other replicas of the shard hold, and which of their windows to copy.
 //!
-//! Catching up and repair are one mechanism. Each replica lists its windows four times a second. A replica
+//! Catching up and repair are one mechanism. Each replica lists its windows five times a second. A replica
 //! that has just started copies every window on the first list that a caught-up sibling sends. From then on
 //! it copies a window only if a sibling's has stopped changing and is still the better one.
 

@@ -23,7 +23,7 @@ pub enum Exchange {
     Shares(Vec<FloodShares>),
 }
 
-/// Sent four times a second.
+/// Sent five times a second, and as soon as a window is complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub caught_up: bool,

@@ -57,9 +57,8 @@ impl Replica {
             self.merge_block(Origin::of(collector, &delta), block, now);
         }
         let blocks = parcels.iter().flat_map(|parcel| &parcel.blocks).map(|block| (block.epoch, block.plan));
-        if let Some((epoch, plan)) =
-            blocks.chain(delta.closes.iter().map(|close| (close.epoch, close.plan))).max()
-        {
+        let closes = delta.closes.iter().map(|close| (close.epoch, close.plan));
+        if let Some((epoch, plan)) = blocks.chain(closes).max() {
             self.arbiter.handle_routing(collector, epoch, self.windows.is_stray(epoch, plan));
         }
         for parcel in parcels {

@@ -12,7 +12,7 @@ use crate::readings::Sources;
 use crate::window::Circumstances;
 use crate::windows::Windows;
 
-/// The least time between acknowledgements, and between beats.
+/// The time between acknowledgements, and between beats. A window that becomes complete brings both forward.
 const BEAT: Duration = Duration::from_millis(200);
 /// A longer time between two ticks means that this replica was paused.
 const PAUSE: Duration = Duration::from_secs(1);

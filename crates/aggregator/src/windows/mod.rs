@@ -4,6 +4,8 @@
 //! it. `apart` has the windows whose counts are not that: those taken from a sibling, and those in which
 //! detection has seen a stray. So no copy can ever make detection see a record twice, nor a stray be added up.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -13,11 +15,11 @@ use floodwall_model::{Count, Epoch, Instant, Plans, Time};
 use floodwall_sketch::{Block, Snapshot, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::query::Status;
-use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
+use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
 
 use crate::routes::Routes;
-use crate::streams::{CollectorId, StreamId, Streams};
+use crate::streams::{CollectorId, StreamId};
 use crate::window::{Counts, Window};
 use crate::{Now, minute_of};
 
@@ -193,82 +195,6 @@ impl Windows {
     pub(crate) fn settle(&mut self, epoch: Epoch) {
         self.live.settle(epoch);
         self.apart.settle(epoch);
-    }
-
-    /// The window with the identities of all the deltas that may be in it.
-    pub(crate) fn export(&mut self, epoch: Epoch, streams: &Streams) -> Option<WindowCopy> {
-        let window = self.ledgers.get(&epoch)?;
-        let copy_stream = |(&stream, contribution): (&StreamId, &_)| {
-            let mut included = streams.merged(stream).cloned().unwrap_or_default();
-            if let Some(copied) = window.copied(stream) {
-                included.extend(copied.iter().cloned());
-            }
-            let collector = streams.name(stream.0).clone();
-            StreamCopy {
-                collector,
-                incarnation: stream.1,
-                included,
-                contribution: Clone::clone(contribution),
-            }
-        };
-        Some(WindowCopy {
-            complete: window.status == Status::Complete,
-            revised: window.revised,
-            streams: window.contributions.iter().map(copy_stream).collect(),
-            summary: self.snapshot(epoch).summary(),
-        })
-    }
-
-    /// Replaces a window with a sibling's, then adds those of the `recent` deltas that the sibling lacked.
-    /// Returns false if the copy was not used.
-    pub(crate) fn adopt<'a>(
-        &mut self,
-        epoch: Epoch,
-        copy: WindowCopy,
-        recent: impl Iterator<Item = (CollectorId, &'a Delta)>,
-        streams: &mut Streams,
-        now: Now,
-    ) -> bool {
-        let total: Count = copy.streams.iter().map(|stream| stream.contribution.merged).sum();
-        let strayed = copy.streams.iter().any(|stream| has_strays(&self.routes, epoch, &stream.contribution));
-        if (strayed && !copy.complete) || !self.open(epoch, now) {
-            return false;
-        }
-        let window = self.ledgers.get_mut(&epoch).expect("opened above");
-        let was_complete = window.status == Status::Complete;
-        let has_more = total != window.total && window.total.within(total);
-        if (was_complete && !(copy.complete && has_more)) || self.apart.restore(epoch, copy.summary).is_err()
-        {
-            return false;
-        }
-        let own = std::mem::take(&mut window.contributions);
-        let mut copied = BTreeMap::new();
-        for stream in copy.streams {
-            let id = (streams.id(&stream.collector), stream.incarnation);
-            copied.insert(id, stream.included);
-            window.contributions.insert(id, stream.contribution);
-        }
-        window.counts = Counts::Copied(copied);
-        window.total = total;
-        window.revised = copy.revised || was_complete;
-        if copy.complete {
-            (window.status, window.seconded) = (Status::Complete, true);
-        }
-        if window.status != Status::Open {
-            self.live.settle(epoch);
-            self.apart.settle(epoch);
-        }
-        for (stream, (sequence, close)) in own.into_iter().filter_map(|(id, own)| Some((id, own.close?))) {
-            window.add_close(stream, sequence, close, now.instant);
-        }
-        for (collector, delta) in recent {
-            for block in delta.blocks.iter().filter(|block| block.epoch == epoch) {
-                let stray = self.routes.is_stray(epoch, block.plan);
-                count(window, &mut self.apart, Origin::of(collector, delta), block, stray, now.instant);
-            }
-        }
-        window.touch(now.instant);
-        true
     }
 
     /// Takes the windows that a step back to `time` makes collectors live through again out of detection's
