@@ -32,10 +32,10 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// The carrier's proportions: three collectors to twenty routers, and a shard to 2 million records.
+    /// The carrier's proportions: three collectors to twenty routers, and a shard to 4 million records.
     pub fn fitting(scenario: &Scenario) -> Self {
         let collectors = (scenario.routers.count * 3).div_ceil(20).max(2);
-        let shards = scenario.routers.records_per_second.div_ceil(2_000_000).max(1) as u32;
+        let shards = scenario.routers.records_per_second.div_ceil(4_000_000).max(1) as u32;
         Self { collectors, shards, enforcers: 2 }
     }
 }

@@ -13,11 +13,14 @@ use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
 
-/// Ticks fall at the same true time on every collector, so that an aggregator wakes once for all of them.
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
 pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
 /// How long after a slice ends its tick comes, for the datagrams that are on their way.
 const TICK_DELAY_MS: i64 = 1;
+/// Collectors tick in groups, each at its own true time. An aggregator wakes once for a whole group, and has
+/// merged its deltas before the next group's come.
+const GROUPS: usize = 4;
+const SMALLEST_GROUP: usize = 12;
 /// The longest that reading may keep the node from its connections and timers.
 const LONGEST_READ: Duration = Duration::from_millis(5);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
@@ -42,6 +45,7 @@ pub async fn run(env: Env, socket: impl Socket) {
     uplink.env.monitor.set_ready(true);
 
     let (start, between_ticks) = (now.instant, between_ticks(uplink.plans().newest()));
+    let phase = phase(uplink.plans().newest(), &uplink.env.me.name);
     let (next_tick, next_report, targets_due) = (start, start, Some(start));
     Driver {
         uplink,
@@ -51,6 +55,7 @@ pub async fn run(env: Env, socket: impl Socket) {
         saver,
         metrics,
         between_ticks,
+        phase,
         next_tick,
         next_report,
         targets_due,
@@ -67,6 +72,7 @@ struct Driver<S> {
     saver: Saver,
     metrics: Metrics,
     between_ticks: Duration,
+    phase: f32,
     next_tick: Instant,
     next_report: Instant,
     /// When to tell the collector of rules that have changed.
@@ -80,7 +86,7 @@ impl<S: Socket> Driver<S> {
             let emptied = self.read(&clock);
             let now = moment(&clock);
             if now.instant >= self.next_tick {
-                self.next_tick = tick_after(now, self.between_ticks);
+                self.next_tick = tick_after(now, self.between_ticks, self.phase);
                 self.tick(now);
             }
             self.send_deltas(now.instant);
@@ -104,29 +110,30 @@ impl<S: Socket> Driver<S> {
         });
         loop {
             tokio::select! {
-                biased;
-                input = self.uplink.next() => match input {
-                    Input::Up(peer) => self.outbox.handle_up(&peer.name),
-                    Input::Message(peer, Message::Ack(ack)) => {
-                        self.outbox.handle_ack(&peer.name, &ack, clock.instant());
-                        self.collector.handle_shared(&ack.shared);
-                    }
-                    Input::Plans(plans) => {
-                        self.between_ticks = between_ticks(plans.newest());
-                        self.outbox.set_plans(&plans);
-                        self.collector.set_plans(plans);
-                        self.targets_due = Some(clock.instant());
-                    }
-                    Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
-                    Input::Down(_) | Input::Message(..) => {}
-                },
-                written = self.saver.written() => if let Err(error) = written {
-                    tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
-                    self.metrics.disk_errors.inc();
-                    self.saver.handle_failure(&mut self.outbox, clock.instant());
-                },
-                () = &mut time_to_read => return,
-            }
+                           biased;
+                           input = self.uplink.next() => match input {
+                               Input::Up(peer) => self.outbox.handle_up(&peer.name),
+                               Input::Message(peer, Message::Ack(ack)) => {
+                                   self.outbox.handle_ack(&peer.name, &ack, clock.instant());
+                                   self.collector.handle_shared(&ack.shared);
+                               }
+                               Input::Plans(plans) => {
+                                   self.between_ticks = between_ticks(plans.newest());
+            self.phase = phase(plans.newest(), &self.uplink.env.me.name);
+                                   self.outbox.set_plans(&plans);
+                                   self.collector.set_plans(plans);
+                                   self.targets_due = Some(clock.instant());
+                               }
+                               Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
+                               Input::Down(_) | Input::Message(..) => {}
+                           },
+                           written = self.saver.written() => if let Err(error) = written {
+                               tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
+                               self.metrics.disk_errors.inc();
+                               self.saver.handle_failure(&mut self.outbox, clock.instant());
+                           },
+                           () = &mut time_to_read => return,
+                       }
         }
     }
 
@@ -204,8 +211,16 @@ fn between_ticks(plan: &Plan) -> Duration {
     }
 }
 
-fn tick_after(now: Moment, period: Duration) -> Instant {
-    let past_ms = (now.time.0 - TICK_DELAY_MS).rem_euclid(period.as_millis() as i64);
+/// How far into each period a collector's group ticks, from 0 to 1.
+fn phase(plan: &Plan, me: &str) -> f32 {
+    let groups = (plan.with_role(Role::Collector).count() / SMALLEST_GROUP).clamp(1, GROUPS);
+    let place = plan.with_role(Role::Collector).position(|member| *member.name == *me).unwrap_or(0);
+    (place % groups) as f32 / groups as f32
+}
+
+fn tick_after(now: Moment, period: Duration, phase: f32) -> Instant {
+    let delay_ms = TICK_DELAY_MS + period.mul_f32(phase).as_millis() as i64;
+    let past_ms = (now.time.0 - delay_ms).rem_euclid(period.as_millis() as i64);
     now.instant + (period - Duration::from_millis(past_ms as u64))
 }
 

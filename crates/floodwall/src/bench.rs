@@ -21,7 +21,7 @@ pub(crate) struct Args {
     /// How many collectors [default: three to twenty routers]
     #[arg(long, value_name = "N")]
     collectors: Option<u32>,
-    /// How many shards [default: one to 2 million records a second]
+    /// How many shards [default: one to 4 million records a second]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
     /// How many enforcers [default: 2]
