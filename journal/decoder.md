@@ -56,3 +56,36 @@ and any depth of VLAN tags. The same parser finds UDP in captures.
 
 All 39 captures from real routers passed on the first run. The decoder was written from the formats' rules
 and the known faults of exporters, with each fault tested on a datagram built for it.
+
+## Reading it against the specifications
+
+Read in full text: RFC 3954 sections 3.2 to 9, RFC 7011 sections 3 to 10.2 but for 3.4.1 and 6.2, and the XDR
+definitions of sFlow v5's datagram and flow records. Of RFC 5477 and RFC 7133 only excerpts and others' summaries
+could be had, and RFC 7012 was not read. Each fix below has a test on a datagram built for it.
+
+| text | what the code did | now |
+| --- | --- | --- |
+| 7011, 3.4.2.1: a domain or a line card may be the scope | Took both for the system, so the last rate announced applied to all: 1 in 4,000 for a card at 1 in 100. | A domain keeps its rate. Line cards must agree. |
+| 7011, 3.4.2.1 and 3954, 6.1: scopes combine | An interface hid the template beside it. | Both are kept. |
+| 3954, 7: templates do not outlive a restart | Counted a set that plainly did not fit its template. | That set is left out. |
+| 7133: a section starts `sectionOffset` into the packet | Read it as the start. | Skipped, in a partial window. |
+| 7133: layer 2 byte counters | Zero bytes, in a complete window. | Used if there are no IP bytes. |
+| sFlow: header protocol 10 is IP, and POS may be HDLC | Not IP, in a complete window. | Read. |
+
+Reading the callers found worse than the texts did:
+
+- **A long flow with no usable clock was a burst.** Uptimes without a boot time, as MikroTik sends them, fell back
+  on the time of sending and lost their length. So did a lone duration, and a fine end beside a coarse pair.
+- **Swapped bytes passed the check for absurd rates** when the rate was 256 to 4,096 and a power of two, which are
+  the usual ones. 1 in 256 read as 1 in 65,536.
+- A router that announced a 30-minute timeout had `complete` windows after 150 s.
+
+Where the code still differs, on purpose:
+
+| text | why not |
+| --- | --- |
+| 3954, 9: templates expire | After a restart they would be needed most, and rates can take minutes to come again. A stale template whose records happen to fit the set is still misread. |
+| 7011, 9.1: discard a malformed message whole | One bad set would hide the others' traffic. |
+| 7011, 9: any padding is allowed | Eight bytes or more that are not zeros are the only sign of a wrong template. |
+| 7011, 3.4.2.2: IDs come in no order | Past 256 templates in a session the lowest goes. A wrong guess only makes windows partial. |
+| 7011, 4.2 and 4.3: an exporter may report what it failed to meter or send | Not read. Counts are of what is exported. |

@@ -165,3 +165,15 @@ windows 20 to 34 are then complete, and every complete one is within 50 ms.
 Bursts on a timer never converge. Calling all their windows partial would have hit every router that exports once a
 second. So their estimate is believed if it is also true time, which takes a clock error equal to the lag to fool.
 The gap weighs nothing in a rule's allowance, since no traffic is missing.
+
+## A delay that became the clock
+
+The limits said that a level delay is taken for a step after 20 s, and nothing about its end. A 3 s delay that
+ended gave a span of **4.00** in v5, v9 and sFlow, and 2.11 in IPFIX. The offset fell by 20 ms a datagram, each fall
+was too small to be a step, and the whole backlog landed on one moment.
+
+Slewing cannot help, because the records would have to be placed in the future. Never adopting the delay would
+leave a router that was suspended in doubt for good. So placed time may now run at most a twelfth slower than the
+router's own, and datagrams beyond that are left out. With a leeway of 150 ms the fullest span was 1.27, and with
+100 ms it is 1.22. For whole-second clocks the check waits for a fall of 190 ms: armed by every step, it dropped
+flows that were merely out of order.

@@ -152,7 +152,7 @@ fn print(record: &Record, sequence: u32) -> u32 {
         FlowTimes::Uptime { start_ms, end_ms } => (start_ms.into(), end_ms.into()),
         FlowTimes::Unix { start_ms, end_ms } => (start_ms as u64, end_ms as u64),
         // The packets of a flood can be alike in all else.
-        FlowTimes::AtExport | FlowTimes::Unknown => (0, sequence.into()),
+        FlowTimes::AtExport | FlowTimes::Unknown | FlowTimes::Lasting { .. } => (0, sequence.into()),
     };
     let pair = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
     let ports =

@@ -129,7 +129,7 @@ impl Exporter {
 
         let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
         let sent = stream.observe(datagram, arrived, &mut cx);
-        let sifted = self.rates.sift(&mut datagram.records, &self.router, arrived);
+        let sifted = self.rates.sift(datagram, &self.router, arrived);
         cx.counters.filtered_records += sifted.filtered as u64;
         cx.counters.sampling_rate_changes += sifted.new_rates;
         stream.pass_on(datagram, arrived, &mut cx);
@@ -192,7 +192,7 @@ impl Exporter {
         outlet: &mut Outlet<'_, F>,
     ) {
         let decoded = decoder.decode_again(unfinished.stream.source, &unfinished.payload, datagram).is_ok();
-        self.rates.sift(&mut datagram.records, &self.router, unfinished.arrived);
+        self.rates.sift(datagram, &self.router, unfinished.arrived);
         let news = unfinished.news(&mut datagram.records).filter(|_| decoded);
         let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.stream)) else {
             return self.give_up(&unfinished);

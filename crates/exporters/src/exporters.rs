@@ -194,6 +194,7 @@ impl Exporters {
             }
             // Its stream still needs to see its number.
             datagram.records.clear();
+            datagram.misfits.clear();
             datagram.skips = Default::default();
         }
         let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use floodwall_flow::{Direction, Record};
+use floodwall_flow::{Datagram, Direction};
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 use floodwall_model::routers::{MAX_SAMPLING_RATE, Router};
@@ -34,7 +34,13 @@ impl Rates {
 
     /// Removes the records that must not count, and leaves each of the others with the rate to apply, or
     /// with none.
-    pub(crate) fn sift(&mut self, records: &mut Vec<Record>, router: &Router, now: Ms) -> Sifted {
+    pub(crate) fn sift(&mut self, datagram: &mut Datagram, router: &Router, now: Ms) -> Sifted {
+        let may_be_swapped = datagram.rate_in_field_34 && router.sampling_rate.is_none();
+        let records = &mut datagram.records;
+        // Their template is probably not the one that they were written by, so any counter may be wild.
+        for misfit in datagram.misfits.drain(..).rev() {
+            records.drain(misfit);
+        }
         let unwanted = if router.count_egress { Direction::Ingress } else { Direction::Egress };
         let external = &router.external_interfaces[..];
         let (before, mut sifted, mut last) = (records.len(), Sifted::default(), None);
@@ -45,7 +51,7 @@ impl Rates {
             record.sampling_rate = router.sampling_rate.or(record.sampling_rate);
             if record.sampling_rate != last || last.is_none() {
                 record.sampling_rate =
-                    record.sampling_rate.filter(|rate| self.admit(*rate, now, &mut sifted));
+                    record.sampling_rate.filter(|rate| self.admit(*rate, may_be_swapped, now, &mut sifted));
                 last = record.sampling_rate;
                 sifted.unrated += usize::from(last.is_none());
             }
@@ -57,8 +63,9 @@ impl Rates {
         Sifted { filtered: before - records.len(), ..sifted }
     }
 
-    fn admit(&mut self, rate: NonZeroU32, now: Ms, sifted: &mut Sifted) -> bool {
-        if rate.get() > MAX_SAMPLING_RATE {
+    fn admit(&mut self, rate: NonZeroU32, may_be_swapped: bool, now: Ms, sifted: &mut Sifted) -> bool {
+        // With its bytes swapped, 1 in 256 reads as 1 in 65,536, and 1 in 4,096 as 1 in 1,048,576.
+        if rate.get() > MAX_SAMPLING_RATE || (may_be_swapped && rate.trailing_zeros() >= 16) {
             self.absurd = (rate.get(), now);
             return false;
         }

@@ -59,9 +59,6 @@ impl Step {
         let before = |moment| moment <= self.when.to + TOLERANCE;
         let after = |moment| moment + grain >= self.when.from - TOLERANCE;
         let believable = |moment: Ms| BELIEVABLE.contains(moment - sent.to);
-        if !believable(flow.to) && !believable(old.to) {
-            return Some(flow);
-        }
         // The front would have been ahead if an old flow had been younger than usual.
         let aged = sent.to - old.to >= self.lags.end.from - SLIGHT;
         let readings = [
@@ -74,7 +71,8 @@ impl Step {
             possible.then(|| (self.lags.misfit(span, sent), span))
         });
         fits.sort_by_key(|fit| fit.map_or(Ms::MAX, |(misfit, _)| misfit));
-        let (misfit, best) = fits[0]?;
+        // A flow with no believable time is no worse for the step.
+        let Some((misfit, best)) = fits[0] else { return (!believable(flow.to)).then_some(flow) };
         let is_clear = fits[1].is_none_or(|(next, _)| next > 2 * misfit + TOLERANCE);
         // The seconds on either side of the step may be short, or start less than a second apart.
         let is_cut = self.whole_seconds

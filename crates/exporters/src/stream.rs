@@ -19,8 +19,6 @@ use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
 /// Windows stop waiting for an exporter that has been silent this long.
 pub(crate) const GONE: Ms = 600 * SECOND;
-/// The cap on a flow's span when no active timeout is known.
-const DEFAULT_SPAN: Ms = 120 * SECOND;
 /// How much longer than its exporter's lag a window waits.
 const SLACK: Ms = SECOND;
 /// A window that a prompt exporter has not moved past closes as partial this long after its end.
@@ -218,8 +216,13 @@ impl Stream {
     }
 
     fn place<F: FnMut(&Flow<'_>)>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) {
-        let longest_span = self.active_timeout(cx.router).unwrap_or(DEFAULT_SPAN);
-        let mut placer = self.timeline.placer(datagram, arrived, longest_span, self.lag(cx.router));
+        let (timeout, lag) = (self.active_timeout(cx.router), self.lag(cx.router));
+        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag);
+        if self.timeline.is_squeezed(datagram, &placer, self.pace.usual_pause()) {
+            self.marks.add(Reason::ClockStep, placer.sent, 1.0);
+            cx.counters.unusable += datagram.records.len() as u64;
+            return;
+        }
         let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
         let sending = Sending {
             source: self.source,
@@ -251,8 +254,8 @@ impl Stream {
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
         let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
         let lag = if unforeseen { arrived - earliest } else { placer.sent.to - earliest };
-        // Windows wait for a backlog while it lasts, and need not wait longer ever after.
-        if placer.untimed == placer.sent {
+        // What a backlog or a step makes of flows' ages is no reason to wait longer for minutes afterwards.
+        if placer.untimed == placer.sent && !placer.follows_a_step() {
             self.pace.observe_lag(lag, arrived);
         }
     }
@@ -315,6 +318,9 @@ impl Stream {
         let warm_up = Span { from: self.pace.first_heard, to: self.pace.first_heard + WARM_UP - SECOND };
         if warm_up.overlaps(Span { from: window.from, ..self.carrying(window, router) }) {
             lack.add(Reason::WarmingUp, 1.0);
+        }
+        if self.lag(router) >= LONGEST_LAG && window.from < self.expected_until {
+            lack.add(Reason::TooSlow, 0.0);
         }
         if !self.has_passed(window, router) {
             lack.add(if self.is_silent(now) { Reason::Silent } else { Reason::Delayed }, 1.0);

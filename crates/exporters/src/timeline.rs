@@ -5,16 +5,17 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
-use crate::clock::{Clock, EXACT, Reading};
-use crate::front::Stamps;
+use crate::clock::{Clock, EXACT, Reading, Stamps};
+use crate::placer::{Placer, Scale, TOLERANCE, unix_times, uptimes};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::squeeze::Squeeze;
 use crate::step::{BELIEVABLE, Lags, Step};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
-/// What the error of an offset may amount to.
-const TOLERANCE: Ms = 25;
+/// The cap on a flow's span when no active timeout is known.
+const DEFAULT_SPAN: Ms = 120 * SECOND;
 
 pub(crate) struct Timeline {
     uptime: Option<Clock>,
@@ -26,6 +27,7 @@ pub(crate) struct Timeline {
     fine_stamps: bool,
     on_time_through: Ms,
     delayed_at: Ms,
+    squeeze: Squeeze,
 }
 
 impl Timeline {
@@ -38,6 +40,7 @@ impl Timeline {
             fine_stamps: false,
             on_time_through: LONG_AGO,
             delayed_at: LONG_AGO,
+            squeeze: Squeeze::new(),
         }
     }
 
@@ -121,10 +124,8 @@ impl Timeline {
     pub(crate) fn handle_time(&mut self, now: Ms) -> Option<Span> {
         let (uses_uptime, uses_wall) = self.in_use();
         let step = |clock: &mut Option<Clock>, used| clock.as_mut()?.handle_time(now).filter(|_| used);
-        [step(&mut self.uptime, uses_uptime), step(&mut self.wall, uses_wall)]
-            .into_iter()
-            .flatten()
-            .reduce(Span::cover)
+        let steps = [step(&mut self.uptime, uses_uptime), step(&mut self.wall, uses_wall)];
+        self.after_steps(steps)
     }
 
     /// Learns how the records of a datagram are stamped.
@@ -135,14 +136,14 @@ impl Timeline {
                 FlowTimes::Uptime { .. } if self.uptime.is_some() => self.stamps_uptime = true,
                 FlowTimes::Uptime { .. } => self.stamps_wall |= datagram.boot_unix_ms.is_some(),
                 FlowTimes::Unix { .. } => self.stamps_wall = true,
-                FlowTimes::Unknown | FlowTimes::AtExport => {}
+                FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => {}
             }
         }
         self.fine_stamps = self.fine_stamps
             || datagram.records.iter().any(|record| match record.times {
                 FlowTimes::Uptime { end_ms, .. } => end_ms % 1000 != 0,
                 FlowTimes::Unix { end_ms, .. } => end_ms % SECOND != 0,
-                FlowTimes::Unknown | FlowTimes::AtExport => false,
+                FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => false,
             });
     }
 
@@ -175,7 +176,11 @@ impl Timeline {
             let step = clock.observe(&Reading { header, stamps, arrived, order });
             steps[1] = step.filter(|_| uses_wall);
         }
-        steps.into_iter().flatten().reduce(Span::cover)
+        self.after_steps(steps)
+    }
+
+    fn after_steps(&mut self, steps: [Option<Span>; 2]) -> Option<Span> {
+        steps.into_iter().flatten().reduce(Span::cover).inspect(|_| self.squeeze.forget_stamp())
     }
 
     /// When a datagram was sent: a moment, unless its header has whole seconds and it was delayed.
@@ -194,8 +199,33 @@ impl Timeline {
         }
     }
 
+    /// Whether a datagram must be left out, lest it land on traffic that has been placed already.
+    pub(crate) fn is_squeezed(&mut self, datagram: &Datagram, placer: &Placer, usual_pause: Ms) -> bool {
+        let longest_stride = 2 * usual_pause + BACKLOG / 2;
+        let Some((clock, header)) = self.main_reading(&datagram.header) else { return false };
+        if clock.grain() == 0 {
+            return self.squeeze.sheds(header, placer.sent.to, longest_stride);
+        }
+        // Whole seconds say too little, and flows may end in the future, so this waits for the offset to fall.
+        let has_stepped = clock.is_falling(placer.sent.to);
+        let Some((since_header, placed)) = datagram.records.first().and_then(|first| placer.end_of(first))
+        else {
+            return false;
+        };
+        if !has_stepped {
+            self.squeeze.restart(header + since_header, placed);
+        }
+        self.squeeze.sheds(header + since_header, placed, longest_stride)
+    }
+
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
-    pub(crate) fn placer(&mut self, datagram: &Datagram, arrived: Ms, longest_span: Ms, lag: Ms) -> Placer {
+    pub(crate) fn placer(
+        &mut self,
+        datagram: &Datagram,
+        arrived: Ms,
+        timeout: Option<Ms>,
+        lag: Ms,
+    ) -> Placer {
         let header = &datagram.header;
         let sent = self.sent(header, arrived);
         if sent.to < arrived {
@@ -219,7 +249,15 @@ impl Timeline {
             Some(uptime) => self.uptime_reading(header).map(|reading| (scale(reading), uptime)),
             None => wall.zip(datagram.boot_unix_ms).map(|((wall, unix), boot)| (wall, uptime_at(unix, boot))),
         };
-        Placer { uptime, wall, sent, untimed: sent, longest_span, fine_stamps: self.fine_stamps }
+        Placer {
+            uptime,
+            wall,
+            sent,
+            untimed: sent,
+            longest_span: timeout.unwrap_or(DEFAULT_SPAN),
+            unknown_span: timeout.unwrap_or(0),
+            fine_stamps: self.fine_stamps,
+        }
     }
 }
 
@@ -241,84 +279,6 @@ fn stamps(
     Some(Stamps { latest_end: header + latest_end, first, records: datagram.records.len() })
 }
 
-/// A flow's start and end relative to a header's uptime, across a wrap.
-#[inline(always)]
-fn uptimes(start: u32, end: u32, header: u32) -> Span {
-    let since = |uptime: u32| Ms::from(uptime.wrapping_sub(header) as i32);
-    Span { from: since(start), to: since(end) }
-}
-
-/// The same for times of day. They are cut where they are long past belief, so that no sum overflows.
-#[inline(always)]
-fn unix_times(start: i64, end: i64, header: i64) -> Span {
-    let since = |stamp: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
-    Span { from: since(start), to: since(end) }
-}
-
 fn uptime_at(unix_ms: i64, boot_unix_ms: i64) -> u32 {
     unix_ms.wrapping_sub(boot_unix_ms) as u32
-}
-
-/// One clock, as it stood for one datagram.
-#[derive(Clone, Copy)]
-struct Scale {
-    /// The header's reading in monotonic time.
-    header: Ms,
-    grain: Ms,
-    step: Option<Step>,
-}
-
-/// Places the records of one datagram.
-pub(crate) struct Placer {
-    uptime: Option<(Scale, u32)>,
-    wall: Option<(Scale, i64)>,
-    pub(crate) sent: Span,
-    /// Where a record with no time of its own goes.
-    pub(crate) untimed: Span,
-    longest_span: Ms,
-    fine_stamps: bool,
-}
-
-impl Placer {
-    /// When a record's traffic passed, and whether the record said so believably. `None` if a step of its
-    /// clock leaves that in doubt.
-    #[inline(always)]
-    pub(crate) fn place(&self, times: FlowTimes) -> Option<(Span, bool)> {
-        let (scale, stamped) = match (times, &self.uptime, &self.wall) {
-            (FlowTimes::AtExport, ..) => return Some((self.untimed, true)),
-            (FlowTimes::Uptime { start_ms, end_ms }, Some((scale, header)), _) => {
-                (scale, uptimes(start_ms, end_ms, *header))
-            }
-            (FlowTimes::Unix { start_ms, end_ms }, _, Some((scale, header))) => {
-                (scale, unix_times(start_ms, end_ms, *header))
-            }
-            _ => return Some((self.untimed, false)),
-        };
-        let mut flow = Span { from: scale.header + stamped.from, to: scale.header + stamped.to };
-        if let Some(step) = &scale.step {
-            flow = step.read(flow, self.sent)?;
-        }
-        let length = (flow.to - flow.from).clamp(0, self.longest_span);
-        if !BELIEVABLE.contains(flow.to - self.sent.to) {
-            return Some((
-                Span {
-                    from: (self.sent.from - length).max(self.sent.to - self.longest_span),
-                    to: self.sent.to,
-                },
-                false,
-            ));
-        }
-        let to = if stamped.to <= scale.grain { flow.to.min(self.sent.to) } else { flow.to };
-        if length == 0 && !self.fine_stamps {
-            return Some((self.within_second(to), true));
-        }
-        Some((Span { from: to - length, to }, true))
-    }
-
-    /// A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds'
-    /// traffic could fall into one span.
-    fn within_second(&self, start: Ms) -> Span {
-        let to = (start + SECOND - 1 - TOLERANCE).min(self.sent.to).max(start);
-        Span { from: (start + TOLERANCE).min(to), to }
-    }
 }

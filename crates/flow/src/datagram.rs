@@ -1,6 +1,7 @@
 //! What one datagram held.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,10 @@ pub struct Datagram {
     pub header: Header,
     /// The records that describe IP traffic.
     pub records: Vec<Record>,
+    /// The records of each set that had bytes left over which are no padding.
+    pub misfits: Vec<Range<usize>>,
+    /// Some records have their rate in this field, whose bytes some routers swap.
+    pub rate_in_field_34: bool,
     /// Every flow record or flow sample in the datagram, skipped ones too.
     pub flow_records: u32,
     pub options_records: u32,
@@ -70,6 +75,8 @@ impl Datagram {
     pub(crate) fn begin(&mut self, header: Header) {
         self.header = header;
         self.records.clear();
+        self.misfits.clear();
+        self.rate_in_field_34 = false;
         self.sample_sources.clear();
         (self.flow_records, self.options_records, self.template_records) = (0, 0, 0);
         self.skips = Skips::default();
@@ -98,6 +105,8 @@ impl Default for Datagram {
         Self {
             header: Header { stream, sequence: 0, unix_ms: None, uptime_ms: None },
             records: Vec::new(),
+            misfits: Vec::new(),
+            rate_in_field_34: false,
             flow_records: 0,
             options_records: 0,
             template_records: 0,
@@ -116,14 +125,12 @@ pub struct Timeouts {
     pub idle_s: Option<u32>,
 }
 
-/// The counters of the data source that took an sFlow sample. Both wrap.
+/// The data source that took an sFlow sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SampleSource {
     /// The source's type in the high half and its index in the low.
     pub id: u64,
-    /// Rises by one with each of the source's flow samples.
-    pub sequence: u32,
-    /// Samples that the agent has lost since it started.
+    /// Samples that the agent has lost since it started. It wraps.
     pub drops: u32,
 }
 
@@ -138,7 +145,8 @@ pub enum Skip {
     RefusedTemplate,
     /// A record or sample with no IP destination, such as ARP or a layer 2 flow.
     NotIp,
-    /// A record with only running totals (fields 85 and 86), which cannot be summed. It is kept, with zero counters.
+    /// A record with only running totals (fields 85 and 86), or only a firewall's counters for each side of a
+    /// connection (231 and 298). Neither can be summed. It is kept, with zero counters.
     TotalsOnly,
     /// A record with no counters at all, such as a NAT or firewall event. It is kept too.
     NoCounters,

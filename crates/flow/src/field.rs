@@ -27,7 +27,9 @@ pub(crate) mod id {
     pub(crate) const FRAGMENT_OFFSET: u16 = 88;
     pub(crate) const LAYER2_SECTION: u16 = 104;
     pub(crate) const END_REASON: u16 = 136;
+    pub(crate) const LINE_CARD: u16 = 141;
     pub(crate) const TEMPLATE: u16 = 145;
+    pub(crate) const DOMAIN: u16 = 149;
     pub(crate) const START_SECONDS: u16 = 150;
     pub(crate) const END_SECONDS: u16 = 151;
     pub(crate) const START_MILLISECONDS: u16 = 152;
@@ -45,6 +47,8 @@ pub(crate) mod id {
     pub(crate) const UDP_DST_PORT: u16 = 181;
     pub(crate) const TCP_SRC_PORT: u16 = 182;
     pub(crate) const TCP_DST_PORT: u16 = 183;
+    pub(crate) const INITIATOR_BYTES: u16 = 231;
+    pub(crate) const INITIATOR_PACKETS: u16 = 298;
     pub(crate) const SELECTOR: u16 = 302;
     pub(crate) const PACKET_INTERVAL: u16 = 305;
     pub(crate) const PACKET_SPACE: u16 = 306;
@@ -60,6 +64,8 @@ pub(crate) mod id {
     pub(crate) const OBSERVED_MILLISECONDS: u16 = 323;
     pub(crate) const OBSERVED_MICROSECONDS: u16 = 324;
     pub(crate) const OBSERVED_NANOSECONDS: u16 = 325;
+    pub(crate) const LAYER2_BYTES: u16 = 352;
+    pub(crate) const SECTION_OFFSET: u16 = 409;
     /// Reserved in the registry. It stands here for every enterprise field and v9 scope that is not read.
     pub(crate) const IGNORED: u16 = 0;
 }

@@ -65,6 +65,8 @@ pub(crate) struct FlowLayout {
     output: Number,
     times: Option<TimeFields>,
     rate: Option<RateFields>,
+    section_offset: Number,
+    pub(crate) has_field_34: bool,
     pub(crate) sampler: Number,
     pub(crate) boot_time: Number,
     /// Why this template's records have no counters, if they have none.
@@ -95,7 +97,7 @@ impl FlowLayout {
     pub(crate) fn new(format: Format, offsets: &Offsets, section: Option<Link>) -> Self {
         let number = |element| offsets.number(element);
         let has = |elements: &[u16]| elements.iter().any(|element| number(*element).is_present());
-        let has_counters = has(&[id::PACKETS, id::BYTES]);
+        let has_counters = has(&[id::PACKETS, id::BYTES, id::LAYER2_BYTES]);
 
         let mut pairs: Vec<_> =
             [Pair::find(offsets, id::SRC_V4, id::DST_V4, 4), Pair::find(offsets, id::SRC_V6, id::DST_V6, 16)]
@@ -112,7 +114,7 @@ impl FlowLayout {
         };
 
         let single_packet = !has(&[id::PACKETS]) && (section.is_some() || has(&[id::FRAME_SIZE]));
-        let totals = has(&[id::TOTAL_PACKETS, id::TOTAL_BYTES]);
+        let totals = has(&[id::TOTAL_PACKETS, id::TOTAL_BYTES, id::INITIATOR_PACKETS, id::INITIATOR_BYTES]);
         let by_protocol = [id::UDP_SRC_PORT, id::UDP_DST_PORT, id::TCP_SRC_PORT, id::TCP_DST_PORT];
         Self {
             headers,
@@ -126,7 +128,7 @@ impl FlowLayout {
             packets: number(id::PACKETS),
             bytes: match single_packet {
                 true => number(id::FRAME_SIZE).or(number(id::BYTES)),
-                false => number(id::BYTES).or(number(id::FRAME_SIZE)),
+                false => number(id::BYTES).or(number(id::LAYER2_BYTES)).or(number(id::FRAME_SIZE)),
             },
             single_packet,
             direction: if is_softflowd(offsets) { Number::default() } else { number(id::DIRECTION) },
@@ -134,6 +136,8 @@ impl FlowLayout {
             output: number(id::OUTPUT),
             times: TimeFields::new(format, offsets),
             rate: RateFields::new(offsets),
+            section_offset: number(id::SECTION_OFFSET),
+            has_field_34: offsets.exact(id::SAMPLING_INTERVAL, 4).is_some(),
             sampler: number(id::SELECTOR).or(number(id::SAMPLER)),
             boot_time: number(id::BOOT_TIME),
             uncounted: (!has_counters && !single_packet).then_some(if totals {
@@ -204,6 +208,10 @@ impl FlowLayout {
     }
 
     fn packet_report(&self, link: Link, fields: &[u8], section: &[u8]) -> Result<Record, Skip> {
+        if self.section_offset.read(fields) != 0 {
+            // It starts somewhere inside the packet, so what looks like an address is not.
+            return Err(Skip::Malformed);
+        }
         let record = Packet::parse(link, section)?.record();
         Ok(Record { bytes: self.bytes.get(fields).unwrap_or(record.bytes), ..record })
     }

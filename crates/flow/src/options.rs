@@ -8,6 +8,8 @@ use crate::sessions::{Announced, Pass};
 pub(crate) struct OptionsLayout {
     interface: Number,
     template: Number,
+    domain: Number,
+    line_card: Number,
     sampler: Number,
     rate: Option<RateFields>,
     active_timeout: Number,
@@ -22,6 +24,8 @@ impl OptionsLayout {
             // Some exporters give a system scope, and name the interface among the other fields.
             interface: all.number(id::INPUT).or(scopes.number(id::OUTPUT)),
             template: scopes.number(id::TEMPLATE),
+            domain: scopes.number(id::DOMAIN),
+            line_card: scopes.number(id::LINE_CARD),
             sampler: all.number(id::SELECTOR).or(all.number(id::SAMPLER)),
             rate: RateFields::new(all),
             active_timeout: all.number(id::ACTIVE_TIMEOUT),
@@ -31,14 +35,14 @@ impl OptionsLayout {
     }
 
     /// Notes what a record announces. Returns whether any of it is news.
-    pub(crate) fn apply(&self, record: &[u8], announced: &mut Announced, pass: Pass) -> bool {
+    pub(crate) fn apply(&self, record: &[u8], domain: u32, announced: &mut Announced, pass: Pass) -> bool {
         let before = (announced.timeouts, announced.boot_unix_ms);
         let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
         update(&mut announced.timeouts.active_s, seconds(self.active_timeout), pass);
         update(&mut announced.timeouts.idle_s, seconds(self.idle_timeout), pass);
         update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record), pass);
 
-        let (sampler, scope) = (self.sampler.get(record), self.scope(record));
+        let (sampler, scope) = (self.sampler.get(record), self.scope(record, domain));
         let new_rate = self.rate.is_some_and(|rate| {
             (pass == Pass::First || !announced.rates.has(sampler, scope))
                 && announced.rates.announce(sampler, scope, rate.read(record))
@@ -46,12 +50,15 @@ impl OptionsLayout {
         new_rate || before != (announced.timeouts, announced.boot_unix_ms)
     }
 
-    /// No interface or template has the number zero, so that value speaks for all of them.
-    fn scope(&self, record: &[u8]) -> Scope {
+    /// No interface, template or domain has the number zero, so that value speaks for all of them.
+    fn scope(&self, record: &[u8], own_domain: u32) -> Scope {
+        let domain = self.domain.read(record) as u32;
         match (self.interface.read(record) as u32, self.template.read(record) as u16) {
-            (0, 0) => Scope::System,
+            (0, 0) if domain != 0 && domain != own_domain => Scope::Domain(domain),
+            (0, 0) => self.line_card.get(record).map_or(Scope::System, |card| Scope::LineCard(card as u32)),
             (0, template) => Scope::Template(template),
-            (interface, _) => Scope::Interface(interface),
+            (interface, 0) => Scope::Interface(interface),
+            (interface, template) => Scope::TemplateOnInterface(template, interface),
         }
     }
 }

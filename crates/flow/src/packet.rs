@@ -119,6 +119,8 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
             Link::EtherType(_) => return Some(false),
             Link::Ppp => match cursor.u16()? {
                 0xff03 => Link::Ppp,
+                // Cisco's HDLC, which a POS link may carry in its place.
+                0x0f00 => Link::EtherType(cursor.u16()?),
                 0x0021 | 0x0057 => Link::Ip,
                 0x0281 | 0x0283 => Link::Mpls,
                 _ => return Some(false),

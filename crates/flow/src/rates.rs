@@ -68,13 +68,17 @@ impl RateFields {
     }
 }
 
-/// What an options record speaks for.
+/// What an options record speaks for. It is saved, so a new kind goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Scope {
     /// The whole observation domain.
     System,
     Template(u16),
     Interface(u32),
+    TemplateOnInterface(u16, u32),
+    /// Another domain than the one that announced it.
+    Domain(u32),
+    LineCard(u32),
 }
 
 /// What a flow record offers for finding its rate.
@@ -84,6 +88,7 @@ pub(crate) struct Selection {
     /// Where it was sampled, or zero.
     pub(crate) interface: u32,
     pub(crate) template: u16,
+    pub(crate) domain: u32,
 }
 
 /// The rates that one session's options have announced, by sampler and scope.
@@ -114,26 +119,38 @@ impl Rates {
         if self.announced.len() >= MAX_RATES && !self.announced.contains_key(&key) {
             return false;
         }
-        self.by_interface |= matches!(scope, Scope::Interface(_));
+        self.by_interface |= matches!(scope, Scope::Interface(_) | Scope::TemplateOnInterface(..));
         self.announced.insert(key, rate) != Some(rate)
     }
 
     /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
     pub(crate) fn find(&self, selection: Selection) -> Option<NonZeroU32> {
-        let scopes =
-            [Scope::Interface(selection.interface), Scope::Template(selection.template), Scope::System];
-        let narrowest =
-            |sampler| scopes.iter().find_map(|scope| self.announced.get(&(sampler, *scope)).copied());
+        let Selection { interface, template, domain, .. } = selection;
+        let scopes = [
+            Scope::TemplateOnInterface(template, interface),
+            Scope::Interface(interface),
+            Scope::Template(template),
+            Scope::Domain(domain),
+        ];
+        let all =
+            |sampler| self.announced.range((sampler, Scope::System)..=(sampler, Scope::LineCard(u32::MAX)));
+        let narrowest = |sampler| {
+            let named = scopes.iter().find_map(|scope| self.announced.get(&(sampler, *scope)).copied());
+            // A record does not say which line card it is from.
+            let is_wide = |scope: &Scope| matches!(scope, Scope::System | Scope::LineCard(_));
+            named.or_else(|| unanimous(all(sampler).filter(|((_, scope), _)| is_wide(scope))))
+        };
         if let sampler @ Some(_) = selection.sampler {
             // A sampler that is described for one interface is the same sampler on another.
-            let described =
-                self.announced.range((sampler, Scope::System)..=(sampler, Scope::Interface(u32::MAX)));
-            return narrowest(sampler).or_else(|| unanimous(described)).or_else(|| narrowest(None));
+            return narrowest(sampler).or_else(|| unanimous(all(sampler))).or_else(|| narrowest(None));
         }
         // The record does not name its sampler, or its interface. That is no matter if all that it could
-        // have come from agree.
-        let could_apply = |scope| {
-            scopes.contains(scope) || selection.interface == 0 && matches!(scope, Scope::Interface(_))
+        // have come from agree. Some exporters scope their rate by a domain that is not the header's.
+        let could_apply = |scope: &Scope| match *scope {
+            Scope::System | Scope::LineCard(_) | Scope::Domain(_) => true,
+            Scope::Interface(_) if interface == 0 => true,
+            Scope::TemplateOnInterface(id, _) if interface == 0 => id == template,
+            _ => scopes.contains(scope),
         };
         narrowest(None)
             .or_else(|| unanimous(self.announced.iter().filter(|((_, scope), _)| could_apply(scope))))

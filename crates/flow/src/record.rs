@@ -63,6 +63,8 @@ pub(crate) fn looks_like_fragment(protocol: u8, src_port: u16, dst_port: u16) ->
 pub enum FlowTimes {
     /// A flow record that carries no time.
     Unknown,
+    /// A flow record that says only how long it lasted.
+    Lasting { ms: u32 },
     /// A packet sample with no time of its own. It was taken as its datagram was sent.
     AtExport,
     /// Milliseconds of uptime, which wrap. IPFIX headers have no uptime: see [`Datagram::boot_unix_ms`].

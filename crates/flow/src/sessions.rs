@@ -26,7 +26,7 @@ const MAX_RATES: usize = 65_536;
 pub(crate) struct Key {
     address: IpAddr,
     format: Format,
-    domain: u32,
+    pub(crate) domain: u32,
     port: u16,
 }
 

@@ -153,7 +153,9 @@ impl Reader<'_> {
                 let (template, layout) = (template.clone(), layout.clone());
                 template.for_each_record(body, self.scratch, |record, _| {
                     self.out.options_records += 1;
-                    self.sessions.announce(self.key, |announced| layout.apply(record, announced, self.pass));
+                    self.sessions.announce(self.key, |announced| {
+                        layout.apply(record, self.key.domain, announced, self.pass)
+                    });
                 })
             }
         }
@@ -190,6 +192,10 @@ fn flows(
     if let Some(reason) = layout.uncounted {
         out.skips.add(reason, (out.records.len() - before) as u32);
     }
+    if result.is_err() {
+        out.misfits.push(before..out.records.len());
+    }
+    out.rate_in_field_34 |= layout.has_field_34;
     result
 }
 
@@ -211,7 +217,7 @@ impl<'a> RateFinder<'a> {
     #[inline(always)]
     fn find(&mut self, sampler: Option<u64>, interface: u32) -> Option<NonZeroU32> {
         let interface = if self.by_interface { interface } else { 0 };
-        let selection = Selection { sampler, interface, template: self.template };
+        let selection = Selection { sampler, interface, template: self.template, domain: self.key.domain };
         let slot = (sampler.unwrap_or(0) as usize ^ interface as usize) % self.found.len();
         match self.found[slot] {
             Some((known, rate)) if known == selection => rate,

@@ -83,15 +83,11 @@ fn flow_sample(
     expanded: bool,
     sources: &mut Vec<SampleSource>,
 ) -> Option<Result<Record, Skip>> {
-    let sequence = cursor.u32()?;
+    let _sequence = cursor.u32()?;
     let (source_type, source_index) = typed(&mut cursor, expanded, 24)?;
     let (rate, _pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
     let (input, output) = (interface(&mut cursor, expanded)?, interface(&mut cursor, expanded)?);
-    sources.push(SampleSource {
-        id: u64::from(source_type) << 32 | u64::from(source_index),
-        sequence,
-        drops,
-    });
+    sources.push(SampleSource { id: u64::from(source_type) << 32 | u64::from(source_index), drops });
 
     let source_is = |interface| source_type == 0 && source_index != 0 && source_index == interface;
     let direction = match (source_is(input), source_is(output)) {
@@ -133,7 +129,7 @@ fn link(header_protocol: u32) -> Result<Link, Skip> {
     match header_protocol {
         1 => Ok(Link::Ethernet),
         7 | 14 => Ok(Link::Ppp),
-        11 | 12 => Ok(Link::Ip),
+        10..=12 => Ok(Link::Ip),
         13 => Ok(Link::Mpls),
         _ => Err(Skip::NotIp),
     }

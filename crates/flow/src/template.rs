@@ -62,6 +62,7 @@ impl Definition {
 fn v9_scope(scope: u16) -> u16 {
     match scope {
         2 => id::INPUT,
+        3 => id::LINE_CARD,
         5 => id::TEMPLATE,
         _ => id::IGNORED,
     }

@@ -13,6 +13,8 @@ enum Unit {
     Ntp,
     MicrosecondsBeforeExport,
     Seconds,
+    /// The record has a duration and nothing else.
+    Absent,
 }
 
 /// Start and end elements, the most exact first.
@@ -28,6 +30,8 @@ const CHOICES: [(Unit, u16, u16); 10] = [
     (Unit::Ntp, id::OBSERVED_NANOSECONDS, id::OBSERVED_NANOSECONDS),
     (Unit::Seconds, id::OBSERVED_SECONDS, id::OBSERVED_SECONDS),
 ];
+/// The rest give the moment of a single packet.
+const FLOW_CHOICES: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimeFields {
@@ -50,9 +54,14 @@ impl TimeFields {
         // A v9 header has its uptime to the millisecond and its clock only to the second.
         let preferred =
             (format == Format::NetflowV9).then_some((Unit::Uptime, id::START_UPTIME, id::END_UPTIME));
-        let (unit, start, end) = (preferred.into_iter().chain(CHOICES))
-            .map(|(unit, start, end)| (unit, offsets.number(start), offsets.number(end)))
-            .find(|(_, start, end)| start.is_present() || end.is_present())?;
+        let choices = (preferred.into_iter().chain(CHOICES))
+            .map(|(unit, start, end)| (unit, offsets.number(start), offsets.number(end)));
+        // A coarse start and end say more than a fine end alone, which would make a long flow a burst.
+        let is_pair = |(_, start, end): &(Unit, Number, Number)| start.is_present() && end.is_present();
+        let pair = choices.clone().take(usize::from(preferred.is_some()) + FLOW_CHOICES).find(is_pair);
+        let (unit, start, end) = pair
+            .or_else(|| choices.clone().find(|(_, start, end)| start.is_present() || end.is_present()))
+            .unwrap_or((Unit::Absent, Number::default(), Number::default()));
         let duration = [(id::DURATION_MILLISECONDS, 1), (id::DURATION_MICROSECONDS, 1000)]
             .map(|(element, units_per_ms)| Duration {
                 field: offsets.number(element),
@@ -60,8 +69,13 @@ impl TimeFields {
                 from_start: start.is_present(),
             })
             .into_iter()
-            .find(|duration| duration.field.is_present() && start.is_present() != end.is_present());
-        Some(Self { unit, start: start.or(end), end: end.or(start), duration })
+            .find(|duration| duration.field.is_present() && !is_pair(&(unit, start, end)));
+        (unit != Unit::Absent || duration.is_some()).then_some(Self {
+            unit,
+            start: start.or(end),
+            end: end.or(start),
+            duration,
+        })
     }
 
     #[inline(always)]
@@ -70,10 +84,10 @@ impl TimeFields {
         // Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
         let signed = |value: u64| value.min(1 << 48) as i64;
         let [mut start_ms, mut end_ms] = match self.unit {
-            Unit::Uptime => raw.map(signed),
+            Unit::Absent => [0, 0],
             Unit::MicrosecondsBeforeExport => raw.map(|ago| header_unix_ms - signed(ago) / 1000),
             _ if raw == [0, 0] => return FlowTimes::Unknown,
-            Unit::Milliseconds => raw.map(signed),
+            Unit::Uptime | Unit::Milliseconds => raw.map(signed),
             Unit::Seconds => raw.map(|seconds| signed(seconds.saturating_mul(1000))),
             Unit::Ntp => raw.map(ntp_to_unix_ms),
         };
@@ -83,6 +97,7 @@ impl TimeFields {
         }
         match self.unit {
             Unit::Uptime => FlowTimes::Uptime { start_ms: start_ms as u32, end_ms: end_ms as u32 },
+            Unit::Absent => FlowTimes::Lasting { ms: u32::try_from(-start_ms).unwrap_or(u32::MAX) },
             _ => FlowTimes::Unix { start_ms, end_ms },
         }
     }

@@ -335,3 +335,22 @@ fn bursts_on_a_timer_never_pin_a_clock_so_their_windows_are_complete_only_if_it_
         }
     }
 }
+
+#[test]
+fn a_delay_so_long_that_it_became_the_clock_is_no_burst_when_it_ends() {
+    for format in FORMATS {
+        for (from, delay) in [(0, 3_000), (10_300, 3_000), (10_300, 500)] {
+            for speed in [3_000, 200, 125] {
+                println!("{delay} ms from {from}, drained at {speed}%");
+                let mut rig = Rig::with(format, |_| ());
+                rig.network(move |sent| {
+                    let drained = (sent - 45_000).max(0) * (speed - 100) / speed;
+                    vec![1 + if sent < from { 0 } else { (delay - drained).max(0) }]
+                });
+                let (fullest, at) = rig.run_to(80_000).fullest_span();
+                assert!(fullest * 0.8 < 1.0, "{format:?}: {fullest:.2} times at {at}");
+                rig.assert_complete(70..76);
+            }
+        }
+    }
+}

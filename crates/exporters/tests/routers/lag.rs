@@ -86,3 +86,23 @@ fn seen_through_trails_the_slowest_router_that_is_sending() {
     rig.router().sending = false;
     assert!((0..40).contains(&behind(rig.run_to(11_001))));
 }
+
+#[test]
+fn a_long_flow_whose_times_cannot_be_placed_is_still_spread_over_its_length() {
+    // Uptimes with no boot time; then no times at all, in two elements that are not read, but a timeout.
+    for (times, timeout) in [((22, 21, 4), 0), ((16, 17, 4), 60)] {
+        let mut rig = Rig::with(Format::Ipfix, |router| {
+            (router.flow_ms, router.head.times, router.head.options) =
+                (60_000, Some(times), Some((1000, timeout)));
+        });
+        assert!(!rig.run_to(8_000).counted.is_empty());
+        assert!(rig.counted.iter().all(|counted| counted.end - counted.start >= 60_000));
+        assert_eq!(rig.health().counters.untimed_records, rig.counted.len() as u64);
+    }
+}
+
+#[test]
+fn a_window_that_cannot_wait_for_a_timeout_is_not_called_complete() {
+    let mut rig = Rig::with(Format::NetflowV9, |router| router.head.options = Some((1000, 1_800)));
+    rig.run_to(170_000).assert_partial(5..15, "longer than");
+}

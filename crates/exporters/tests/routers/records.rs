@@ -152,3 +152,34 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_rate_in_field_34_that_may_have_its_bytes_swapped_is_not_applied() {
+    for meant in [256u32, 1024, 4096] {
+        let mut rig = Rig::with(Format::NetflowV9, |router| router.head.rate = meant.swap_bytes());
+        rig.run_to(10_000).assert_partial(5..7, "unknown sampling rate");
+        assert!(rig.counted.is_empty() && rig.health().warnings[0].contains("no believable sampling rate"));
+    }
+    let mut sflow = Rig::with(Format::Sflow, |router| router.head.rate = 65_536);
+    let mut announced = Rig::with(Format::Ipfix, |router| {
+        (router.head.rate, router.head.options) = (0, Some((65_535, 0)));
+    });
+    let mut configured = Rig::with(Format::NetflowV9, |_| ());
+    configured.configure(|router| router.sampling_rate = NonZeroU32::new(65_536));
+    for rig in [&mut sflow, &mut announced, &mut configured] {
+        rig.run_to(10_000).assert_undisturbed(5..7);
+    }
+}
+
+#[test]
+fn a_set_that_does_not_fit_its_template_is_not_counted() {
+    for (format, longer) in [(Format::NetflowV9, (22, 21, 6)), (Format::Ipfix, (152, 153, 4))] {
+        let mut rig = Rig::with(format, |_| ());
+        // The router changes its records, and the datagrams with the new template are lost.
+        let head = &mut rig.run_to(8_000).router().head;
+        (head.template, head.times) = (false, Some(longer));
+        let before = rig.counted.len();
+        rig.run_to(14_000).assert_partial(8..11, "malformed");
+        assert_eq!(rig.counted.len(), before, "{format:?}");
+    }
+}

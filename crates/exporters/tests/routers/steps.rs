@@ -6,8 +6,8 @@ use floodwall_flow::Format;
 
 use crate::rig::{Rig, Router};
 
-const STEPS: [i64; 14] =
-    [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 800, 1_000, 3_000];
+const STEPS: [i64; 15] =
+    [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 500, 800, 1_000, 3_000];
 
 /// Steps the clock at ten phases of its second, and checks each run.
 fn stepped(step: i64, change: impl Fn(&mut Router), check: impl Fn(&Rig)) {

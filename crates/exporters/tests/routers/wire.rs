@@ -14,6 +14,8 @@ pub(crate) struct Head {
     pub(crate) template: bool,
     pub(crate) options: Option<(u32, u16)>,
     pub(crate) agent_drops: u32,
+    /// Start and end elements, with their width, in place of the format's usual ones.
+    pub(crate) times: Option<(u64, u64, u64)>,
     /// sFlow: added to the usual destination.
     pub(crate) victim: u64,
 }
@@ -76,7 +78,7 @@ fn v5(head: &Head, items: &[Item]) -> Bytes {
 }
 
 fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
-    let (start, end, time) = if ipfix { (152, 153, 8) } else { (22, 21, 4) };
+    let (start, end, time) = head.times.unwrap_or(if ipfix { (152, 153, 8) } else { (22, 21, 4) });
     let mut sets = Bytes::default();
     if head.template {
         let fields = [8, 4, 12, 4, 4, 1, 2, 4, 1, 4, start, time, end, time, 10, 2, 61, 1, 34, 4];

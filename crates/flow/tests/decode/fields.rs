@@ -94,6 +94,7 @@ fn every_kind_of_time_field_gives_the_same_span() {
 fn absent_or_zero_times_are_unknown() {
     assert_eq!(record(Ipfix, &flow(&[])).times, FlowTimes::Unknown);
     assert_eq!(record(Ipfix, &flow(&[number(152, 8, 0), number(153, 8, 0)])).times, FlowTimes::Unknown);
+    assert_eq!(record(V9, &flow(&[number(22, 4, 0), number(21, 4, 0)])).times, FlowTimes::Unknown);
 }
 
 #[test]
@@ -165,5 +166,36 @@ fn softflowds_direction_is_not_believed_and_that_of_a_template_nearly_like_it_is
     for version in Version::BOTH {
         assert_eq!(record(version, &fields).direction, Direction::Unknown);
         assert_eq!(record(version, &fields[..9]).direction, Direction::Egress);
+    }
+}
+
+#[test]
+fn a_flows_length_is_kept_wherever_the_record_gives_it() {
+    assert_eq!(record(Ipfix, &flow(&[number(161, 4, 60_000)])).times, FlowTimes::Lasting { ms: 60_000 });
+    let fields = flow(&[number(153, 8, 61_500), number(150, 4, 1), number(151, 4, 61)]);
+    assert_eq!(record(Ipfix, &fields).times, FlowTimes::Unix { start_ms: 1_000, end_ms: 61_000 });
+}
+
+#[test]
+fn layer_2_bytes_serve_where_there_are_no_ip_bytes() {
+    assert_eq!(record(Ipfix, &flow(&[number(352, 8, 354)])).bytes, 354);
+    assert_eq!(record(Ipfix, &flow(&[number(352, 8, 354), number(1, 4, 300)])).bytes, 300);
+}
+
+#[test]
+fn a_firewalls_counters_for_each_side_of_a_connection_are_not_passed_over_in_silence() {
+    let datagram = Link::new(V9).send(&[V9.described(256, &[address(12, "10.0.0.1"), number(231, 4, 500)])]);
+    assert_eq!(skips(&datagram), [(Skip::TotalsOnly, 1)]);
+}
+
+#[test]
+fn a_section_from_inside_a_packet_is_not_read_as_its_start() {
+    for (offset, records) in [(0, 1), (20, 0)] {
+        let fields = [number(409, 2, offset), (313, ipv4(17, 0, &[1]))];
+        let datagram = Link::new(Ipfix).send(&[Ipfix.described(256, &fields)]);
+        assert_eq!(
+            (datagram.records.len(), datagram.skips.get(Skip::Malformed)),
+            (records, 1 - records as u32)
+        );
     }
 }

@@ -22,6 +22,8 @@ fn the_packet_is_found_under_tags_labels_and_pppoe() {
         (1, ethernet(&[0x8100, 1, 0x8847, 1, 0x0040, 2, 0x0140], &packet)),
         (1, ethernet(&[0x8864, 0x1100, 1, 102, 0x0021], &packet)),
         (1, ethernet(&[108, 0xaaaa, 0x0300, 0, 0x0800], &packet)),
+        (10, packet.clone()),
+        (14, [shorts(&[0x0f00, 0x0800]), packet.clone()].concat()),
         (7, [shorts(&[0xff03, 0x0021]), packet.clone()].concat()),
         (13, [shorts(&[2, 0x0140]), packet.clone()].concat()),
     ];

@@ -119,3 +119,37 @@ fn a_held_datagram_read_again_gets_the_new_rate_and_undoes_nothing() {
     link.decoder.decode_again(link.source, &held, &mut datagram).unwrap();
     assert_eq!(datagram.records[0].sampling_rate.map(u32::from), Some(100));
 }
+
+#[test]
+fn a_rate_scoped_by_another_domain_is_for_that_domain() {
+    let mut link = Link::new(Ipfix);
+    link.domain = 0;
+    for (domain, rate) in [(1, 100), (2, 4000)] {
+        link.send(&[Ipfix.options(number(149, 4, domain), &[number(34, 4, rate)])]);
+    }
+    for (domain, expected) in [(1, Some(100)), (2, Some(4000)), (3, None)] {
+        link.domain = domain;
+        assert_eq!(rate(&mut link, 256, &[]), expected);
+    }
+}
+
+#[test]
+fn line_cards_that_share_a_domain_give_a_rate_only_while_they_agree() {
+    for (version, line_card) in [(V9, 3), (Ipfix, 141)] {
+        let mut link = Link::new(version);
+        for (card, announced, expected) in [(0, 100, Some(100)), (1, 100, Some(100)), (1, 4000, None)] {
+            link.send(&[version.options(number(line_card, 4, card), &[number(34, 4, announced)])]);
+            assert_eq!(rate(&mut link, 256, &[]), expected);
+        }
+    }
+}
+
+#[test]
+fn two_templates_on_one_interface_keep_their_own_rates() {
+    let mut link = Link::new(Ipfix);
+    for (template, announced) in [(256, 100), (257, 4000)] {
+        link.send(&[Ipfix.options(number(145, 2, template), &[number(10, 4, 7), number(34, 4, announced)])]);
+    }
+    assert_eq!(rate(&mut link, 256, &[number(10, 4, 7)]), Some(100));
+    assert_eq!(rate(&mut link, 257, &[number(10, 4, 7)]), Some(4000));
+}

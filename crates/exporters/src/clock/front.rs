@@ -51,7 +51,7 @@ struct Sure {
     records_since: usize,
 }
 
-pub(crate) struct Front {
+pub(super) struct Front {
     end: i64,
     moved_at: Ms,
     arrived: Ms,
@@ -70,7 +70,7 @@ pub(crate) struct Front {
 }
 
 impl Front {
-    pub(crate) fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             end: LONG_AGO,
             moved_at: LONG_AGO,
@@ -86,7 +86,7 @@ impl Front {
         }
     }
 
-    pub(crate) fn observe(&mut self, stamps: Stamps, arrived: Ms) {
+    pub(super) fn observe(&mut self, stamps: Stamps, arrived: Ms) {
         let lags = Lags {
             end: Span::between(arrived - stamps.latest_end, arrived - stamps.first.to),
             longest_start: arrived - stamps.first.from,
@@ -111,26 +111,26 @@ impl Front {
         }
     }
 
-    pub(crate) fn is_out_of_place(&self) -> bool {
+    pub(super) fn is_out_of_place(&self) -> bool {
         self.was_ahead || self.is_behind()
     }
 
-    pub(crate) fn is_behind(&self) -> bool {
+    pub(super) fn is_behind(&self) -> bool {
         self.behind > LEEWAY
     }
 
     /// How much later than usual the last datagram with flows may have come.
-    pub(crate) fn delay(&self) -> Ms {
+    pub(super) fn delay(&self) -> Ms {
         self.behind.max(0)
     }
 
     /// Whether it has leapt past the time of arrival, as it does just after a step ahead.
-    pub(crate) fn is_in_the_future(&self, offset: Ms) -> bool {
+    pub(super) fn is_in_the_future(&self, offset: Ms) -> bool {
         self.behind < -LEEWAY && self.end + offset > self.arrived + LEEWAY / 2
     }
 
     /// A tick has shown no step.
-    pub(crate) fn vouch(&mut self) {
+    pub(super) fn vouch(&mut self) {
         self.was_ahead = false;
         self.seconds.extend(self.second.take());
         if self.seconds.len() > REMEMBERED {
@@ -145,7 +145,7 @@ impl Front {
 
     /// Whether a step back of at most `step` explains it better than delay or lag. Unless a late tick bears
     /// that out, traffic must have been steady and the surplus plain.
-    pub(crate) fn shows_step_back(&self, step: Ms, tick_is_late: bool) -> bool {
+    pub(super) fn shows_step_back(&self, step: Ms, tick_is_late: bool) -> bool {
         let Some(sure) = self.sure.filter(|_| self.records_per_ms > 0.0) else { return false };
         let records = sure.records_since as f32;
         let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
@@ -160,17 +160,17 @@ impl Front {
     }
 
     /// Up to when the clock is known to have run with this offset.
-    pub(crate) fn sure_until(&self, offset: Ms) -> Option<Ms> {
+    pub(super) fn sure_until(&self, offset: Ms) -> Option<Ms> {
         self.sure.map(|sure| (sure.end + offset).min(sure.arrived) - LEEWAY)
     }
 
     /// When a step back stopped it, given the latest that this can have been.
-    pub(crate) fn stopped(&self, offset: Ms, latest: Ms) -> Span {
+    pub(super) fn stopped(&self, offset: Ms, latest: Ms) -> Span {
         let from = self.sure_until(offset).unwrap_or(latest - SECOND);
         Span::between(from, if self.is_fine { latest.min(self.end + offset + 2 * LEEWAY) } else { latest })
     }
 
-    pub(crate) fn lags(&self, offset: Ms) -> Option<Lags> {
+    pub(super) fn lags(&self, offset: Ms) -> Option<Lags> {
         self.seconds.iter().map(|second| second.lags).reduce(Lags::cover).map(|lags| lags.less(offset))
     }
 }

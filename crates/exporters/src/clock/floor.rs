@@ -24,19 +24,19 @@ struct Second {
     at: Ms,
 }
 
-pub(crate) struct Floor {
+pub(super) struct Floor {
     seconds: VecDeque<Second>,
     /// The highest bound of the seconds that have ended.
     highest: Ms,
 }
 
 impl Floor {
-    pub(crate) fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { seconds: VecDeque::new(), highest: LONG_AGO }
     }
 
     /// `delay` is how much later than the quickest this datagram is thought to be.
-    pub(crate) fn observe(&mut self, header: i64, arrived: Ms, ticks: bool, delay: Ms, offset: Ms) {
+    pub(super) fn observe(&mut self, header: i64, arrived: Ms, ticks: bool, delay: Ms, offset: Ms) {
         // A bound above the estimate came from a datagram that was not prompt, or the clock has drifted.
         let is_sound = |bound: &Ms| *bound <= offset + JITTER;
         if ticks {
@@ -53,11 +53,11 @@ impl Floor {
         }
     }
 
-    pub(crate) fn depth(&self, offset: Ms) -> Ms {
+    pub(super) fn depth(&self, offset: Ms) -> Ms {
         (offset - self.highest).clamp(0, SECOND)
     }
 
-    pub(crate) fn is_on_a_timer(&self) -> bool {
+    pub(super) fn is_on_a_timer(&self) -> bool {
         let firsts = || self.seconds.iter().rev().take(TICKS).map(|second| second.first);
         self.seconds.len() >= TICKS && firsts().max() <= firsts().min().map(|least| least + JITTER)
     }

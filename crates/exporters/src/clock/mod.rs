@@ -1,0 +1,348 @@
+//! Where one of a router's clocks stands against ours.
+//!
+//! Each datagram gives a *residual*: its arrival less the reading in its header. That is the clock's offset
+//! plus the datagram's delay, plus up to a second if the header has whole seconds. Neither extra is ever
+//! negative, so the offset is the least recent residual.
+//!
+//! The hard part is a residual that jumps. A clock set back by 3 s and an exporter that stalls for 3 s both
+//! raise it by 3 s, and taking the stall for a step would squeeze its backlog into a burst. So:
+//!
+//! - A *fall* is believed at once, since nothing arrives before it is sent.
+//! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
+//!   Delay cannot do that.
+//!   Whole seconds hide a step back of under a second, but then the flows' [`Front`] falls behind
+//!   while they keep coming.
+//! - Any other rise is weighed over several [`Rounds`].
+//!
+//! The stream holds its records back while the clock is [`Settling`], or its front is out of place. The
+//! [`Floor`] says how exact the estimate is.
+
+mod dial;
+mod floor;
+mod front;
+mod rounds;
+mod settling;
+
+use self::dial::{Dial, Residual};
+use self::floor::Floor;
+use self::front::Front;
+pub(crate) use self::front::Stamps;
+use self::rounds::{Rise, Rounds};
+use self::settling::Settling;
+use crate::sequence::Order;
+use crate::span::{Ms, SECOND, Span};
+use crate::step::Lags;
+
+/// A smaller change of offset is drift or jitter.
+const STEP: Ms = 80;
+/// Records are promised to land within this of their true time.
+pub(crate) const EXACT: Ms = 50;
+/// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
+const CREEP: Ms = 30;
+const CALM: Ms = 200;
+/// A whole-second clock ticks within this time, or is not going to.
+const LONGEST_TICK: Ms = 1_200;
+/// Records wait no longer than this for a tick, or for the estimate to settle.
+const LONGEST_WAIT: Ms = 2_000;
+/// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
+const LONGEST_REORDERING: Ms = 5_000;
+/// Records stamped before a step can be exported this long after it.
+const STEP_MEMORY: Ms = 180_000;
+/// Steps this close together are looked at as one.
+const AFTERMATH: Ms = 6_000;
+/// Time already given to records is taken back at a twelfth of real time, so traffic at 0.9 times a limit
+/// stays under it.
+const SLEW_RATIO: Ms = 12;
+
+/// What one datagram says of a clock.
+pub(crate) struct Reading {
+    pub(crate) header: i64,
+    /// Only for a whole-second header. Its latest flow end shows how far into the second it was written.
+    pub(crate) stamps: Option<Stamps>,
+    pub(crate) arrived: Ms,
+    pub(crate) order: Order,
+}
+
+/// A tick that came while the front was behind. A prompt datagram can still show that the clock is right.
+#[derive(Clone, Copy)]
+struct Trial {
+    at: Ms,
+    /// The least residual since.
+    low: Residual,
+}
+
+/// The offset that held until a step.
+#[derive(Clone, Copy)]
+pub(crate) struct Era {
+    pub(crate) offset: Ms,
+    /// The highest offset of this era and those just before it.
+    highest: Ms,
+    /// It ended at some moment in here.
+    pub(crate) ended: Span,
+    /// How old its flows were when they left, if that was measured.
+    pub(crate) lags: Option<Lags>,
+    /// It ended in a restart, which no flow outlives.
+    pub(crate) restarted: bool,
+}
+
+pub(crate) struct Clock {
+    offset: Ms,
+    slack: Ms,
+    dial: Dial,
+    rounds: Rounds,
+    settling: Option<Settling>,
+    previous: Option<Era>,
+    /// While it lasts, the offset in use is above the estimate: see [`SLEW_RATIO`].
+    slewing: Span,
+    has_seen_flows: bool,
+    front: Front,
+    floor: Floor,
+    /// Since when records have waited for the front to return, or for a tick.
+    unsure_since: Option<Ms>,
+    trial: Option<Trial>,
+}
+
+impl Clock {
+    pub(crate) fn new(header: i64, arrived: Ms) -> Self {
+        let offset = arrived - header;
+        Self {
+            offset,
+            slack: SECOND,
+            dial: Dial::new(header, arrived),
+            rounds: Rounds::new(arrived),
+            settling: Some(Settling::new(arrived, offset)),
+            previous: None,
+            slewing: Span::at(arrived),
+            has_seen_flows: false,
+            front: Front::new(),
+            floor: Floor::new(),
+            unsure_since: None,
+            trial: None,
+        }
+    }
+
+    /// A 32-bit uptime as the nearest reading that does not wrap.
+    pub(crate) fn unwrap(&self, uptime: u32) -> i64 {
+        self.dial.newest + i64::from(uptime.wrapping_sub(self.dial.newest as u32) as i32)
+    }
+
+    /// How far behind the newest reading this one is.
+    pub(crate) fn age(&self, header: i64) -> Ms {
+        self.dial.newest - header
+    }
+
+    /// How long after its reading a header may have been written.
+    pub(crate) fn grain(&self) -> Ms {
+        if self.dial.whole_seconds && self.dial.runs { SECOND - 1 } else { 0 }
+    }
+
+    pub(crate) fn has_whole_seconds(&self) -> bool {
+        self.dial.whole_seconds
+    }
+
+    /// Monotonic time less this clock's reading.
+    pub(crate) fn offset(&self) -> Ms {
+        self.offset
+    }
+
+    /// By how much the offset may be wrong, the path's own delay aside.
+    pub(crate) fn precision(&self) -> Ms {
+        if self.dial.runs && self.dial.whole_seconds { self.floor.depth(self.offset) } else { 0 }
+    }
+
+    pub(crate) fn is_on_a_timer(&self) -> bool {
+        self.floor.is_on_a_timer()
+    }
+
+    /// Whether records are being placed well after where the estimate says.
+    pub(crate) fn is_slewing(&self) -> bool {
+        self.slewing.to - self.dial.newest_arrived > (EXACT - self.precision()).max(CREEP / 3) * SLEW_RATIO
+    }
+
+    /// Whether records placed now could land on others.
+    pub(crate) fn is_settling(&self) -> bool {
+        self.settling.is_some() || self.unsure_since.is_some() || self.trial.is_some()
+    }
+
+    /// Since when its datagrams have been late for a reason not yet known.
+    pub(crate) fn doubted_since(&self) -> Option<Ms> {
+        self.rounds.doubted_since()
+    }
+
+    pub(crate) fn previous_era(&self, now: Ms) -> Option<Era> {
+        self.previous.filter(|era| !era.restarted && now - era.ended.to < STEP_MEMORY)
+    }
+
+    /// Whether steps ahead have lately added up to so much that they may be a delay draining away.
+    pub(crate) fn is_falling(&self, now: Ms) -> bool {
+        self.previous
+            .is_some_and(|era| now - era.ended.to < AFTERMATH && era.highest - self.offset > 2 * STEP + CREEP)
+    }
+
+    /// Whether this in-order reading shows that the clock was set back.
+    pub(crate) fn steps_back(&self, header: i64, arrived: Ms, order: Order) -> bool {
+        let ran_back = match order {
+            Order::Next => header < self.dial.newest,
+            Order::Restart => true,
+            Order::Unknown => self.age(header) > LONGEST_REORDERING,
+            Order::Late => false,
+        };
+        self.dial.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
+    }
+
+    /// The offset by which to place the records of a datagram that was observed earlier.
+    pub(crate) fn offset_for(&self, header: i64, arrived: Ms) -> Ms {
+        let residual = arrived - header;
+        if !self.dial.runs {
+            return residual;
+        }
+        match self.previous {
+            // Sent before a step, and overtaken.
+            Some(era)
+                if arrived - era.ended.to < LONGEST_REORDERING
+                    && (-STEP..=self.grain() + LONGEST_REORDERING).contains(&(residual - era.offset))
+                    && !(-STEP..=self.grain() + STEP).contains(&(residual - self.offset))
+                    && (residual - era.offset).abs() < (residual - self.offset).abs() =>
+            {
+                era.offset
+            }
+            _ if self.slewing.contains(arrived) => self.offset + (self.slewing.to - arrived) / SLEW_RATIO,
+            _ => self.offset,
+        }
+    }
+
+    /// Takes in a datagram. If that reveals a step, returns when the datagrams it affects were sent.
+    pub(crate) fn observe(&mut self, reading: &Reading) -> Option<Span> {
+        let &Reading { header, arrived, order, .. } = reading;
+        let stepped_back = self.steps_back(header, arrived, order);
+        if order == Order::Late || (header < self.dial.newest && !stepped_back) {
+            return None;
+        }
+        let (pause, ticks) = (arrived - self.dial.newest_arrived, header > self.dial.newest);
+        if let Some(settling) = self.settling.as_mut().filter(|_| header != self.dial.newest) {
+            settling.handle_tick(arrived, pause > STEP && !self.has_seen_flows);
+        }
+        self.dial.advance(header, arrived);
+        let stamps =
+            reading.stamps.filter(|stamps| !stepped_back && !self.may_be_old(stamps.latest_end, arrived));
+        let residual = self.dial.residual(stamps.map(|stamps| stamps.latest_end));
+
+        let stepped = stepped_back || (residual.value < self.offset && self.fall(residual, arrived));
+        let step = stepped.then(|| Span::between(arrived - pause - self.grain(), arrived));
+        if let Some(when) = step {
+            self.begin_era(residual, when, stepped_back && order == Order::Restart);
+            self.settling = Some(Settling::new(arrived, self.offset));
+        }
+        self.watch_front(stamps, ticks, residual, arrived);
+        self.rounds.observe(residual, pause, self.offset);
+        if self.dial.whole_seconds {
+            // Flows in no order leave the front behind too, but a delay needs a pause before it.
+            let delay =
+                stamps.map_or(0, |_| self.front.delay().min((self.rounds.longest_pause() - CREEP).max(0)));
+            self.floor.observe(header, arrived, ticks, delay, self.offset);
+        }
+        step.or(self.handle_time(arrived)).or_else(|| self.rise(arrived))
+    }
+
+    /// Ends any wait whose time has come. Returns the same as [`Self::observe`].
+    pub(crate) fn handle_time(&mut self, now: Ms) -> Option<Span> {
+        let is_silent = now - self.dial.newest_arrived >= LONGEST_TICK;
+        self.unsure_since.take_if(|since| is_silent || now - *since >= LONGEST_WAIT);
+        self.settling.take_if(|settling| settling.is_over(&self.dial, now));
+        self.end_trial(now)
+    }
+
+    /// Whether a flow may have been stamped before the last step, and so says nothing of the clock now.
+    fn may_be_old(&self, end: i64, arrived: Ms) -> bool {
+        self.previous_era(arrived).is_some_and(|era| {
+            let longest_lag = era.lags.map_or(SECOND, |lags| lags.end.to);
+            (arrived - longest_lag - STEP..=era.ended.to + STEP).contains(&(end + era.offset))
+        })
+    }
+
+    /// Follows a residual below the offset, unless it shows a step ahead. Returns whether it does.
+    fn fall(&mut self, residual: Residual, arrived: Ms) -> bool {
+        let fall = self.offset - residual.value;
+        if let Some(settling) = &mut self.settling {
+            settling.handle_fall(residual.value, arrived);
+        } else if fall > STEP && self.dial.runs {
+            let is_step = fall > CREEP + self.slack;
+            // A coarse estimate has been placing records too late.
+            if self.dial.whole_seconds && (!is_step || self.slack > STEP) {
+                let owed = (self.slewing.to - arrived).max(0) + fall.min(self.slack + STEP) * SLEW_RATIO;
+                self.slewing = Span { from: arrived, to: arrived + owed.min(SECOND * SLEW_RATIO) };
+            }
+            if is_step {
+                return true;
+            }
+        }
+        (self.offset, self.slack) = (residual.value, residual.slack);
+        false
+    }
+
+    fn rise(&mut self, now: Ms) -> Option<Span> {
+        match self.rounds.handle_time(now, &self.dial, self.offset)? {
+            Rise::Drift(to) => {
+                (self.offset, self.slack) = (to.value, to.slack);
+                None
+            }
+            Rise::Step { to, when } => {
+                self.begin_era(to, when, false);
+                Some(when)
+            }
+        }
+    }
+
+    /// Holds records while the front is out of place, and lets the next tick say whether the clock stepped.
+    fn watch_front(&mut self, stamps: Option<Stamps>, ticks: bool, residual: Residual, arrived: Ms) {
+        if let Some(stamps) = stamps {
+            self.has_seen_flows = true;
+            self.front.observe(stamps, arrived);
+        }
+        self.unsure_since = self.front.is_out_of_place().then(|| self.unsure_since.unwrap_or(arrived));
+        // A step ahead just before a tick hardly moves that tick. The next one shows it.
+        let too_soon = self.front.is_in_the_future(self.offset)
+            && self.unsure_since.is_some_and(|since| arrived - since < SECOND);
+        if ticks && !too_soon && self.trial.is_none() {
+            self.trial = Some(Trial { at: arrived, low: residual });
+        }
+        let Some(trial) = &mut self.trial else { return };
+        trial.low = trial.low.lower(residual);
+        if !self.front.is_behind() || trial.low.value - self.offset <= EXACT {
+            self.acquit();
+        }
+    }
+
+    fn acquit(&mut self) {
+        self.front.vouch();
+        (self.trial, self.unsure_since) = (None, None);
+    }
+
+    /// Decides whether the clock was set back, once the datagrams after a tick have had time to come.
+    fn end_trial(&mut self, now: Ms) -> Option<Span> {
+        let trial = self.trial.take_if(|trial| now - trial.at >= CALM)?;
+        let step = trial.low.value - self.offset;
+        let is_late = step - trial.low.slack > CREEP;
+        if !self.front.shows_step_back(step, is_late) {
+            self.acquit();
+            return None;
+        }
+        let when =
+            self.front.stopped(self.offset, if trial.low.slack <= STEP { trial.at - step } else { trial.at });
+        self.begin_era(trial.low, when, false);
+        Some(Span { to: now, ..when })
+    }
+
+    fn begin_era(&mut self, to: Residual, when: Span, restarted: bool) {
+        let from =
+            self.front.sure_until(self.offset).map_or(when.from, |sure| sure.clamp(when.from, when.to));
+        let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
+        let recent = self.previous.filter(|era| when.to - era.ended.to < AFTERMATH);
+        let highest = recent.map_or(self.offset, |era| era.highest.max(self.offset));
+        self.previous =
+            Some(Era { offset: self.offset, highest, ended: Span { from, ..when }, lags, restarted });
+        (self.offset, self.slack) = (to.value, to.slack);
+        (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
+        (self.unsure_since, self.trial) = (None, None);
+    }
+}

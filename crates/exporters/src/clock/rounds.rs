@@ -1,0 +1,115 @@
+//! Lets an offset rise: a little for drift, or a lot if datagrams stay late for no other reason.
+//!
+//! A rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the doubt. A step
+//! shows as a rise that holds level, with no pause in arrivals to explain it.
+
+use std::collections::VecDeque;
+
+use super::dial::{Dial, Residual};
+use super::{EXACT, STEP};
+use crate::span::{Ms, SECOND, Span};
+
+/// The offset is the least residual of this many rounds, each a second or longer.
+const ROUNDS: usize = 3;
+const LONGEST_ROUND: Ms = 15_000;
+/// A delay that has not begun to drain by now is taken for a step after all.
+const LONGEST_DOUBT: Ms = 20_000;
+/// On coarse evidence the offset rises by a millisecond in this many, which is five times a poor crystal's drift.
+const DRIFT_RATIO: Ms = 1_000;
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Ms,
+    datagrams: u32,
+    low: Residual,
+    longest_pause: Ms,
+}
+
+impl Round {
+    fn new(began: Ms) -> Self {
+        Self { began, datagrams: 0, low: Residual { value: Ms::MAX, slack: 0 }, longest_pause: 0 }
+    }
+}
+
+struct Doubt {
+    since: Ms,
+    /// Arrivals paused for long enough to explain it.
+    after_pause: bool,
+}
+
+/// A new estimate of the offset.
+pub(super) enum Rise {
+    Drift(Residual),
+    Step { to: Residual, when: Span },
+}
+
+pub(super) struct Rounds {
+    current: Round,
+    ended: VecDeque<Round>,
+    doubt: Option<Doubt>,
+}
+
+impl Rounds {
+    pub(super) fn new(now: Ms) -> Self {
+        Self { current: Round::new(now), ended: VecDeque::new(), doubt: None }
+    }
+
+    pub(super) fn doubted_since(&self) -> Option<Ms> {
+        self.doubt.as_ref().map(|doubt| doubt.since)
+    }
+
+    /// In the last second or two.
+    pub(super) fn longest_pause(&self) -> Ms {
+        self.current.longest_pause.max(self.ended.back().map_or(0, |round| round.longest_pause))
+    }
+
+    pub(super) fn observe(&mut self, residual: Residual, pause: Ms, offset: Ms) {
+        if residual.least() - offset <= STEP {
+            self.doubt = None;
+        }
+        let round = &mut self.current;
+        round.datagrams += 1;
+        (round.low, round.longest_pause) = (round.low.lower(residual), round.longest_pause.max(pause));
+    }
+
+    /// Ends the round if it has had its time.
+    pub(super) fn handle_time(&mut self, now: Ms, dial: &Dial, offset: Ms) -> Option<Rise> {
+        let round = self.current;
+        let enough = if dial.whole_seconds { 40 } else { 4 };
+        if now - round.began < if round.datagrams >= enough { SECOND } else { LONGEST_ROUND } {
+            return None;
+        }
+        self.current = Round::new(now);
+        if self.ended.len() == ROUNDS {
+            self.ended.pop_front();
+        }
+        self.ended.push_back(round);
+
+        let best = self.ended.iter().map(|round| round.low).reduce(Residual::lower)?;
+        let excess = round.low.least() - offset;
+        if !dial.runs {
+            return Some(Rise::Drift(best));
+        }
+        if excess > STEP {
+            return self.weigh_doubt(round, best, offset, now);
+        }
+        // A coarse sample is an upper bound, and no reason to give up an estimate that it allows.
+        let drifted = (offset + (now - round.began) / DRIFT_RATIO).clamp(best.least(), best.value);
+        let value = if best.slack > EXACT { drifted } else { best.value };
+        // Slack can make up most of a rise, and then it says nothing about the clock.
+        (best.value - offset <= STEP).then_some(Rise::Drift(Residual { value, ..best }))
+    }
+
+    fn weigh_doubt(&mut self, last: Round, best: Residual, offset: Ms, now: Ms) -> Option<Rise> {
+        let pauses = || self.ended.iter().map(|round| round.longest_pause);
+        let usual_pause = if self.ended.len() > 1 { pauses().min()? } else { 0 };
+        let after_pause = pauses().max()? - usual_pause >= (last.low.least() - offset) / 2;
+        let doubt = self.doubt.get_or_insert(Doubt { since: last.began - SECOND, after_pause });
+        let level = self.ended.len() == ROUNDS
+            && self.ended.iter().all(|round| round.low.least() - best.value <= STEP * 3 / 4);
+        let draining = self.ended[0].low.value - last.low.value > STEP / 2;
+        let is_step = (level && !doubt.after_pause) || (now - doubt.since > LONGEST_DOUBT && !draining);
+        let when = Span::between(doubt.since - (best.value - offset).min(SECOND), now);
+        is_step.then_some(Rise::Step { to: best, when })
+    }
+}
