@@ -39,7 +39,7 @@ struct Process {
     monitor: Monitor,
     clock: Clock,
     /// How far its idea of true time was off when that was last logged.
-    clock_error_ms: i64,
+    clock_error_ms: Option<i64>,
     port: Arc<OnceLock<Port>>,
     exited_at: Arc<OnceLock<Time>>,
     /// The role, and the requests that it is serving. They end when this is dropped.
@@ -92,7 +92,7 @@ impl Cluster {
         let mut process = Process {
             monitor: env.monitor.clone(),
             clock: env.clock.clone(),
-            clock_error_ms: 0,
+            clock_error_ms: None,
             port,
             exited_at,
             tasks,
@@ -147,9 +147,9 @@ impl Cluster {
         let now = self.world.now();
         for (name, process) in self.running.iter_mut().filter(|(_, process)| process.clock.is_synced()) {
             let error_ms = process.clock.now().ms_since(now);
-            if error_ms.abs_diff(process.clock_error_ms) > 15 {
+            if process.clock_error_ms.is_none_or(|logged| error_ms.abs_diff(logged) > 15) {
                 tracing::info!("{name} has true time wrong by {error_ms} ms");
-                process.clock_error_ms = error_ms;
+                process.clock_error_ms = Some(error_ms);
                 self.log.lock().clock_errors.push((now, name.clone(), error_ms));
             }
         }

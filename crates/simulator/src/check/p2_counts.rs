@@ -17,6 +17,8 @@ use crate::script::Script;
 
 /// No count is above the truth by more than the total divided by this.
 const BOUND: u64 = 1000;
+/// A record this near a window's edge may count next door.
+const MARGIN_MS: i64 = 50;
 const SETTLE_MS: i64 = 4000;
 /// A collector that has lost its templates waits five seconds for them, and five more to trust a clock.
 const LEARNING_MS: i64 = 11_000;
@@ -48,7 +50,10 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 about(wrong.unwrap_or_default())
             });
             complete_at.entry(*epoch).or_insert(call.span.to);
-        } else if !shown.missing.iter().any(doubts_times) && is_placed(script, record, *epoch) {
+        } else if !shown.missing.iter().any(doubts_times)
+            && is_placed(script, record, *epoch)
+            && !(shown.status == Status::Open && had_wrong_time(record, *epoch))
+        {
             outcome.require(
                 "P2: no other window counts anything twice",
                 shown.total.within(truth.high),
@@ -137,6 +142,20 @@ fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
             && record.with_role(Role::Collector).any(|m| fault.disables(&m.name))
     };
     span.from > script.routers_start && !record.faults_in(span).any(restarts)
+}
+
+/// Whether a collector's true time was off by more than the margin. It says so only when it closes the window.
+fn had_wrong_time(record: &Record, epoch: Epoch) -> bool {
+    let span = Span::at(Time::start_of(epoch)).widened(1000, 2000);
+    record.with_role(Role::Collector).any(|collector| {
+        let errors =
+            record.clock_errors.iter().filter(|(at, name, _)| *name == collector.name && *at <= span.to);
+        let before = errors.clone().rfind(|(at, ..)| *at < span.from);
+        errors
+            .filter(|(at, ..)| *at >= span.from)
+            .chain(before)
+            .any(|(.., error_ms)| error_ms.abs() > MARGIN_MS)
+    })
 }
 
 /// Whether all of a window reached running collectors, and every shard has had a majority ever since.

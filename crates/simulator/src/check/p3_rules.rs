@@ -164,8 +164,12 @@ fn edges_match_listings(record: &Record, outcome: &mut Outcome) {
                     .flat_map(BTreeMap::values)
                     .collect::<Vec<_>>()
             };
-            let (before, held) = (held_at(span.to.plus_ms(-RECONCILE_MS)), held_at(last.from.plus_ms(-1)));
-            let orphan = held.iter().find(|id| before.contains(id) && times_listed(id) == 0);
+            // A provisional filter that lapses may be installed again, and then has another ten seconds.
+            let (since, until) = (span.to.plus_ms(-RECONCILE_MS), last.from.plus_ms(-1));
+            let moments = changes.iter().map(|(at, _)| *at).filter(|at| (since..until).contains(at));
+            let stayed = |id| moments.clone().chain([since]).all(|time| held_at(time).contains(id));
+            let held = held_at(until);
+            let orphan = held.iter().find(|id| times_listed(id) == 0 && stayed(id));
             outcome.require("P3: orphans go within 10 s", orphan.is_none(), || {
                 format!("{enforcer} held {orphan:?} from {span}")
             });
