@@ -177,3 +177,20 @@ leave a router that was suspended in doubt for good. So placed time may now run 
 router's own, and datagrams beyond that are left out. With a leeway of 150 ms the fullest span was 1.27, and with
 100 ms it is 1.22. For whole-second clocks the check waits for a fall of 190 ms: armed by every step, it dropped
 flows that were merely out of order.
+
+That passed every test, and then a running cluster blocked IPFIX traffic at 0.8 times its limit. The test had
+ended the delay at one phase of the second, with flows in order. Twenty phases and some disorder gave 1.96:
+
+| cause | fullest span once it was fixed |
+| --- | --- |
+| Held datagrams from before the tick were read by the old offset alone, and all landed on their arrival. | 1.37 |
+| The check followed each datagram's first flow, and three margins added up. | 1.27 |
+| A second fall forgot how far the first had filled. | 1.245 |
+
+The same trace showed records held for 3.8 s, as one wait followed another. No record now waits over 2.2 s.
+
+## On a running cluster
+
+A script played 116 routers, one for each known fault and format, at three local clusters for 32 s. Most sent 0.8
+times the limit. It found the false block above and no other fault. A flood that began with its router's first
+datagram was blocked in 521 to 537 ms, or 1,013 ms for IPFIX, and one with a clock step in it in 1,532 ms.

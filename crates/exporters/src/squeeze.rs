@@ -9,7 +9,7 @@ use crate::span::{LONG_AGO, Ms};
 /// Placed time may run slower than the router's by one part in this many, and fall `LEEWAY` behind that.
 /// Together they keep traffic at 0.8 times a limit under it.
 const RATIO: Ms = 12;
-const LEEWAY: Ms = 100;
+pub(crate) const LEEWAY: Ms = 100;
 
 pub(crate) struct Squeeze {
     /// The latest moment so far, by the router's clock.
@@ -26,12 +26,12 @@ impl Squeeze {
 
     /// Takes a datagram's moment by the router's clock and as placed. Returns whether to leave it out.
     /// A stamp further than `longest_stride` from the last has skipped time, and brought no traffic for it.
-    pub(crate) fn sheds(&mut self, stamp: i64, placed: Ms, longest_stride: Ms) -> bool {
+    pub(crate) fn sheds(&mut self, stamp: i64, placed: Ms, longest_stride: Ms, leeway: Ms) -> bool {
         let stride = stamp - self.stamp;
         if stride > 0 {
             self.stamp = stamp;
             let filled = self.filled + if stride <= longest_stride { stride * (RATIO - 1) } else { 0 };
-            self.is_shedding = filled > (placed + LEEWAY) * RATIO;
+            self.is_shedding = filled > (placed + leeway) * RATIO;
             if !self.is_shedding {
                 self.filled = filled.max(placed * RATIO);
             }
@@ -39,9 +39,11 @@ impl Squeeze {
         self.is_shedding
     }
 
-    /// Starts afresh from a datagram that is known to be in its place.
-    pub(crate) fn restart(&mut self, stamp: i64, placed: Ms) {
-        *self = Self { stamp, filled: placed * RATIO, is_shedding: false };
+    /// Takes a datagram that is known to be in its place.
+    pub(crate) fn follow(&mut self, stamp: i64, placed: Ms) {
+        if placed * RATIO > self.filled || self.is_shedding {
+            *self = Self { stamp, filled: placed * RATIO, is_shedding: false };
+        }
     }
 
     /// The router's clock has stepped, so its stamps may run back.

@@ -27,6 +27,8 @@ const PATIENCE: Ms = 3_500;
 const MARGIN: Ms = 50;
 /// From this many datagrams a second, a complete window is exact even if headers have whole seconds.
 const BUSY: f32 = 45.0;
+/// One wait for a clock can follow another, but a flood must still be blocked within three seconds.
+const LONGEST_HOLD: Ms = 2_200;
 /// Records that a collector holds while clocks settle, about 10 MiB. Beyond that they are placed as they come.
 const MAX_HELD_RECORDS: usize = 100_000;
 /// sFlow data sources whose drop counters are watched, in one stream.
@@ -190,7 +192,8 @@ impl Stream {
         if let Some(affected) = self.timeline.handle_time(now) {
             self.note_step(affected, now, cx.counters);
         }
-        if !self.timeline.is_settling() {
+        let overdue = self.awaiting_clock.front().is_some_and(|(_, arrived)| now - arrived >= LONGEST_HOLD);
+        if overdue || !self.timeline.is_settling() {
             self.release(cx);
         }
     }

@@ -9,7 +9,7 @@ use crate::clock::{Clock, EXACT, Reading, Stamps};
 use crate::placer::{Placer, Scale, TOLERANCE, unix_times, uptimes};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::squeeze::Squeeze;
+use crate::squeeze::{LEEWAY, Squeeze};
 use crate::step::{BELIEVABLE, Lags, Step};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
@@ -204,18 +204,20 @@ impl Timeline {
         let longest_stride = 2 * usual_pause + BACKLOG / 2;
         let Some((clock, header)) = self.main_reading(&datagram.header) else { return false };
         if clock.grain() == 0 {
-            return self.squeeze.sheds(header, placer.sent.to, longest_stride);
+            return self.squeeze.sheds(header, placer.sent.to, longest_stride, LEEWAY);
         }
         // Whole seconds say too little, and flows may end in the future, so this waits for the offset to fall.
-        let has_stepped = clock.is_falling(placer.sent.to);
-        let Some((since_header, placed)) = datagram.records.first().and_then(|first| placer.end_of(first))
-        else {
+        let is_falling = clock.is_falling(placer.sent.to);
+        let watched = datagram.records.iter().take(if is_falling { usize::MAX } else { 1 });
+        let Some((since_header, placed)) = watched.filter_map(|record| placer.end_of(record)).max() else {
             return false;
         };
-        if !has_stepped {
-            self.squeeze.restart(header + since_header, placed);
+        if is_falling {
+            // The fall had to grow large to be seen, and has used up half the leeway.
+            return self.squeeze.sheds(header + since_header, placed, 2 * longest_stride, LEEWAY / 2);
         }
-        self.squeeze.sheds(header + since_header, placed, longest_stride)
+        self.squeeze.follow(header + since_header, placed);
+        false
     }
 
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
@@ -234,8 +236,14 @@ impl Timeline {
             self.on_time_through = self.on_time_through.max(arrived);
         }
         let scale = |(clock, reading): (&Clock, i64)| {
-            let offset = clock.offset_for(reading, arrived);
-            let step = clock.previous_era(arrived).map(|era| Step {
+            let era = clock.previous_era(arrived);
+            // After a step each flow is read on its own, whichever side of it the header seems to be from.
+            let offset = if era.is_some() && clock.grain() > 0 {
+                clock.offset_in_use(arrived)
+            } else {
+                clock.offset_for(reading, arrived)
+            };
+            let step = era.map(|era| Step {
                 size: era.offset - offset,
                 when: era.ended,
                 whole_seconds: !self.fine_stamps,

@@ -206,9 +206,14 @@ impl Clock {
             {
                 era.offset
             }
-            _ if self.slewing.contains(arrived) => self.offset + (self.slewing.to - arrived) / SLEW_RATIO,
-            _ => self.offset,
+            _ => self.offset_in_use(arrived),
         }
+    }
+
+    /// The present era's offset, with what is still being slewed.
+    pub(crate) fn offset_in_use(&self, arrived: Ms) -> Ms {
+        self.offset
+            + if self.slewing.contains(arrived) { (self.slewing.to - arrived) / SLEW_RATIO } else { 0 }
     }
 
     /// Takes in a datagram. If that reveals a step, returns when the datagrams it affects were sent.
@@ -334,13 +339,21 @@ impl Clock {
     }
 
     fn begin_era(&mut self, to: Residual, when: Span, restarted: bool) {
-        let from =
-            self.front.sure_until(self.offset).map_or(when.from, |sure| sure.clamp(when.from, when.to));
+        // After a fall, nothing may go where flows have been placed already: it may be a delay that ended.
+        let margin = if to.value < self.offset { STEP * 3 / 2 } else { 0 };
+        let sure = self.front.sure_until(self.offset);
+        let from = sure.map_or(when.from, |sure| (sure + margin).clamp(when.from, when.to + margin));
+        let from = self.previous.map_or(from, |era| from.max(era.ended.from));
         let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
         let recent = self.previous.filter(|era| when.to - era.ended.to < AFTERMATH);
         let highest = recent.map_or(self.offset, |era| era.highest.max(self.offset));
-        self.previous =
-            Some(Era { offset: self.offset, highest, ended: Span { from, ..when }, lags, restarted });
+        self.previous = Some(Era {
+            offset: self.offset,
+            highest,
+            ended: Span { from, to: when.to.max(from) },
+            lags,
+            restarted,
+        });
         (self.offset, self.slack) = (to.value, to.slack);
         (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
         (self.unsure_since, self.trial) = (None, None);

@@ -1,7 +1,7 @@
 use floodwall_flow::Format;
 use floodwall_model::ExporterState;
 
-use crate::rig::{FLOW_FORMATS, FORMATS, Rig, noise};
+use crate::rig::{Counted, FLOW_FORMATS, FORMATS, Rig, noise};
 
 const DAY: i64 = 86_400_000;
 
@@ -350,6 +350,28 @@ fn a_delay_so_long_that_it_became_the_clock_is_no_burst_when_it_ends() {
                 let (fullest, at) = rig.run_to(80_000).fullest_span();
                 assert!(fullest * 0.8 < 1.0, "{format:?}: {fullest:.2} times at {at}");
                 rig.assert_complete(70..76);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_whole_second_clock_is_no_burst_at_whatever_moment_its_delay_ends() {
+    for (delay, speed) in [(300, 3_000), (700, 3_000), (2_000, 100_000), (2_000, 200), (1_200, 125)] {
+        for (lag, disorder) in [(0, 0), (700, 0), (0, 300)] {
+            for phase in (0..1_000).step_by(50) {
+                let mut rig =
+                    Rig::with(Format::Ipfix, |router| (router.lag, router.disorder) = (lag, disorder));
+                rig.network(move |sent| {
+                    let drained = (sent - 15_000 - phase).max(0) * (speed - 100) / speed;
+                    vec![1 + (delay - drained).max(0)]
+                });
+                let (fullest, at) = rig.run_to(35_000).fullest_span();
+                println!("{fullest:.3}: {delay} ms, {speed}%, lag {lag}, disorder {disorder}, phase {phase}");
+                assert!(fullest * 0.8 < 1.0, "{fullest:.2} times at {at}");
+                let in_time =
+                    |flow: &Counted| flow.at - rig.truth[flow.number] <= delay + lag + disorder + 2_250;
+                assert!(rig.counted.iter().all(in_time));
             }
         }
     }
