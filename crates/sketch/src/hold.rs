@@ -9,12 +9,13 @@
 //! release after release could move one router's traffic onto another's, until the heap crossed a limit. So
 //! once a subnet has released anything, only entries at its newest slice are held.
 
-use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::net::IpAddr;
 
 use floodwall_model::{Count, Level, Limit, Row, RowId, ShardId, Volume, subnet_key};
 use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 
 use crate::{Entry, Kind, LIMIT_SHARE, Slices, Tally};
 
@@ -59,7 +60,7 @@ impl Leeway {
 /// What is held for one window, by row and subnet.
 #[derive(Default)]
 pub(crate) struct Hold {
-    places: HashMap<(RowId, u64), Place, FixedState>,
+    places: HashTable<Place>,
     subnets: Vec<Subnet>,
 }
 
@@ -67,10 +68,24 @@ pub(crate) struct Hold {
 #[derive(Clone, Copy)]
 pub(crate) struct Place(u32);
 
+/// A row and one of its subnets.
+type Key = (RowId, u64);
+
+#[inline]
+fn hash(key: Key) -> u64 {
+    FixedState::default().hash_one(key)
+}
+
+#[repr(align(64))]
 struct Subnet {
+    subnet: u64,
+    row: RowId,
     shard: ShardId,
     newest_slice: u8,
     has_released: bool,
+    /// The sum of the crumbs.
+    held: Volume,
+    /// The unlisted ones come first, since most entries are looking for one of those.
     crumbs: Vec<Crumb>,
 }
 
@@ -108,23 +123,43 @@ impl Crumb {
 }
 
 impl Hold {
-    /// `None` if the hold is full.
+    /// The place that a row's subnet most likely has. It reads only the index.
     #[inline]
-    pub(crate) fn place(&mut self, row: RowId, shard: ShardId, address: IpAddr) -> Option<Place> {
-        let key = (row, subnet_key(address));
-        self.places.get(&key).copied().or_else(|| {
-            let place = (self.subnets.len() < SUBNETS).then_some(Place(self.subnets.len() as u32))?;
-            self.subnets.push(Subnet { shard, newest_slice: 0, has_released: false, crumbs: Vec::new() });
-            self.places.insert(key, place);
-            Some(place)
-        })
+    pub(crate) fn guess(&self, row: RowId, address: IpAddr) -> Option<Place> {
+        self.places.find(hash((row, subnet_key(address))), |_| true).copied()
     }
 
     /// Reads from each place, so that their cache misses overlap.
     #[inline]
-    pub(crate) fn touch(&self, places: impl Iterator<Item = Place>) {
-        let firsts = places.filter_map(|place| self.subnets[place.0 as usize].crumbs.first());
-        black_box(firsts.fold(0, |sum, crumb| sum ^ crumb.bytes));
+    pub(crate) fn touch(&self, places: impl Iterator<Item = Place> + Clone) {
+        let subnets = places.map(|place| &self.subnets[place.0 as usize]);
+        black_box(subnets.clone().fold(0, |sum, subnet| sum ^ subnet.row));
+        // An empty list reads as a crumb that is at hand, which takes no branch.
+        let crumbs = subnets.map(|subnet| subnet.crumbs.first().map_or(&subnet.row, |crumb| &crumb.bytes));
+        black_box(crumbs.fold(0, |sum, word| sum ^ word));
+    }
+
+    /// The place that it really has, or `None` if the hold is full.
+    #[inline]
+    pub(crate) fn place(
+        &mut self,
+        guess: Option<Place>,
+        row: RowId,
+        shard: ShardId,
+        address: IpAddr,
+    ) -> Option<Place> {
+        let (key, subnets) = ((row, subnet_key(address)), &mut self.subnets);
+        let key_of = |subnets: &[Subnet], place: &Place| {
+            (subnets[place.0 as usize].row, subnets[place.0 as usize].subnet)
+        };
+        let is_it = |place: &Place| key_of(subnets, place) == key;
+        guess.filter(is_it).or_else(|| self.places.find(hash(key), is_it).copied()).or_else(|| {
+            let place = (subnets.len() < SUBNETS).then_some(Place(subnets.len() as u32))?;
+            let (subnet, held, crumbs) = (key.1, Volume::ZERO, Vec::new());
+            subnets.push(Subnet { subnet, row, shard, newest_slice: 0, has_released: false, held, crumbs });
+            self.places.insert_unique(hash(key), place, |place| hash(key_of(subnets, place)));
+            Some(place)
+        })
     }
 
     /// Holds an entry, and releases whatever then exceeds a leeway, dated like this entry.
@@ -136,37 +171,41 @@ impl Hold {
         leeway: Leeway,
         mut release: impl FnMut(&Entry),
     ) {
-        let Subnet { newest_slice, has_released, crumbs, .. } = &mut self.subnets[place.0 as usize];
+        let Subnet { newest_slice, has_released, held, crumbs, .. } = &mut self.subnets[place.0 as usize];
         *newest_slice = entry.slices.last.max(*newest_slice);
         if *has_released && entry.slices.first < *newest_slice {
             return release(entry);
         }
+        *held += entry.tally.count.volume();
         let same_place =
             |other: &Crumb| other.listed == entry.listed && (!entry.listed || other.address == entry.address);
-        let (mut host, mut subnet) = (entry.tally.count.volume(), entry.tally.count.volume());
-        let (mut sum, mut twin) = (*entry, None);
-        for (at, other) in crumbs.iter().enumerate() {
-            subnet += other.tally().count.volume();
-            if same_place(other) {
+        let (mut host, mut twin) = (entry.tally.count.volume(), None);
+        if entry.listed {
+            for (at, other) in crumbs.iter().enumerate().filter(|(_, other)| same_place(other)) {
                 host += other.tally().count.volume();
-                if other.kind == entry.kind {
-                    sum.tally += other.tally();
-                    twin = Some(at);
-                }
+                twin = if other.kind == entry.kind { Some(at) } else { twin };
             }
+        } else {
+            twin = crumbs.iter().take_while(|other| !other.listed).position(|other| other.kind == entry.kind);
         }
-        let all = (twin.is_none() && crumbs.len() == SUBNET_ENTRIES) || !subnet.within(leeway.subnet());
+        let mut sum = *entry;
+        twin.inspect(|at| sum.tally += crumbs[*at].tally());
+        let all = (twin.is_none() && crumbs.len() == SUBNET_ENTRIES) || !held.within(leeway.subnet());
         let stays = !all && (!entry.listed || host.within(leeway.host()));
         match (Crumb::of(&sum).filter(|_| stays), twin) {
             (Some(crumb), Some(at)) => crumbs[at] = crumb,
-            (Some(crumb), None) => crumbs.push(crumb),
+            (Some(crumb), None) if crumb.listed => crumbs.push(crumb),
+            (Some(crumb), None) => {
+                crumbs.insert(crumbs.iter().take_while(|other| !other.listed).count(), crumb)
+            }
             (None, _) => {
-                twin.map(|at| crumbs.swap_remove(at));
+                twin.map(|at| crumbs.remove(at));
                 *has_released = true;
                 release(&sum);
                 for other in crumbs.extract_if(.., |other| all || same_place(other)) {
                     release(&other.entry(entry.slices));
                 }
+                *held = crumbs.iter().map(|crumb| crumb.tally().count.volume()).sum();
             }
         }
     }
@@ -174,16 +213,22 @@ impl Hold {
     /// Releases everything that is still held, spread over its second, in order of subnet. The subnets'
     /// memory stays for a later window, unless the table is full.
     pub(crate) fn drain(&mut self, mut release: impl FnMut(ShardId, &Entry)) {
-        let holding =
-            self.places.iter().filter(|(_, place)| !self.subnets[place.0 as usize].crumbs.is_empty());
-        let mut order: Vec<_> = holding.map(|((_, subnet), place)| (*subnet, place.0)).collect();
-        order.sort_unstable();
-        for (_, place) in order {
-            let Subnet { shard, crumbs, .. } = &mut self.subnets[place as usize];
+        // In order, the next window's entries walk through them from one end to the other.
+        if !self.subnets.is_sorted_by_key(|subnet| subnet.subnet) {
+            self.subnets.sort_by_key(|subnet| subnet.subnet);
+            self.places.clear();
+            let hash_of = |place: &Place| {
+                hash((self.subnets[place.0 as usize].row, self.subnets[place.0 as usize].subnet))
+            };
+            for place in (0..self.subnets.len() as u32).map(Place) {
+                self.places.insert_unique(hash_of(&place), place, hash_of);
+            }
+        }
+        for Subnet { shard, newest_slice, has_released, held, crumbs, .. } in &mut self.subnets {
+            (*newest_slice, *has_released, *held) = (0, false, Volume::ZERO);
             crumbs.sort_unstable_by_key(|crumb| crumb.address);
             crumbs.drain(..).for_each(|crumb| release(*shard, &crumb.entry(Slices::WHOLE)));
         }
-        self.subnets.iter_mut().for_each(|subnet| (subnet.newest_slice, subnet.has_released) = (0, false));
         if self.subnets.len() == SUBNETS {
             *self = Self::default();
         }

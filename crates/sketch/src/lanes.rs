@@ -14,7 +14,7 @@ use crate::{ByKind, Entry, Kind, Sample, Slices, Tally};
 /// The lanes whose memory is kept for the next batch. Prompt exporters use two or three.
 const SPARE_LANES: usize = 4;
 /// Sums are handed on about this many at a time, so that they never leave the nearest cache.
-const CHUNK: usize = 64;
+const CHUNK: usize = 128;
 
 /// Pieces grouped by their place in time.
 #[derive(Default)]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use floodwall_model::{Count, Epoch, Plan, Plans, ShardId};
 
 use crate::block::BlockWriter;
-use crate::gate::Gate;
+use crate::gate::{Gate, Hashed};
 use crate::hold::{Hold, Place};
 use crate::lanes::Lanes;
 use crate::routes::{Owner, Route, Routes};
@@ -49,6 +49,7 @@ struct Chunk {
 struct Light {
     index: usize,
     owner: Owner,
+    host: Hashed,
     place: Option<Place>,
 }
 
@@ -185,27 +186,40 @@ impl Held {
         let Chunk { routes: found, lights } = chunk;
         for (index, (entry, &(route, _))) in entries.iter().zip(&*found).enumerate() {
             if route.may_be_light(entry.tally.count.packets) && route != Route::NO_CUSTOMER {
-                lights.push(Light { index, owner: Owner::default(), place: None });
+                lights.push(Light {
+                    index,
+                    owner: Owner::default(),
+                    host: Hashed::of(entry.address),
+                    place: None,
+                });
             }
         }
         lights.iter_mut().for_each(|light| light.owner = routes.owner(found[light.index].1));
         lights.retain(|light| entries[light.index].tally.count.volume().within(light.owner.leeway.host()));
 
-        let floor = self.floor();
-        for light in lights.iter().filter(|light| light.owner.many_hosts) {
+        for Light { index, owner, place, .. } in lights.iter_mut() {
+            *place = self.hold.guess(owner.row, entries[*index].address);
+        }
+        self.hold.touch(lights.iter().filter_map(|light| light.place));
+        for Light { index, owner, place, .. } in lights.iter_mut() {
+            *place = self.hold.place(*place, owner.row, found[*index].0.shard, entries[*index].address);
+        }
+
+        let (floor, gated) = (self.floor(), lights.iter().filter(|light| light.owner.many_hosts));
+        if gated.clone().next().is_none() {
+            return;
+        }
+        let gate = self.gate.get_or_insert_with(Gate::new);
+        gate.touch(gated.clone().map(|light| light.host));
+        for light in gated {
             let (entry, host) = (&mut entries[light.index], light.owner.leeway.host());
             let (packets, bytes) = (floor.packets.min(host.packets), floor.bytes.min(host.bytes));
-            let gate = self.gate.get_or_insert_with(Gate::new);
-            if gate.absorb(entry.address, entry.tally.count, Count { packets, bytes, ..floor }) {
+            if gate.absorb(light.host, entry.tally.count, Count { packets, bytes, ..floor }) {
                 entry.listed = false;
                 entry.address =
                     routes.start_of_subnet(entry.address, found[light.index].1).unwrap_or(entry.address);
             }
         }
-        for Light { index, owner, place } in lights.iter_mut() {
-            *place = self.hold.place(owner.row, found[*index].0.shard, entries[*index].address);
-        }
-        self.hold.touch(lights.iter().filter_map(|light| light.place));
     }
 
     fn floor(&self) -> Count {
