@@ -38,7 +38,10 @@ pub(crate) fn summarise(
         let same = cells[first..earlier].iter().take_while(|other| other.subnet == from.target);
         let spent: Count = same.map(|other| other.floor).sum();
         let allowed = allowance(row, bound).zip(spent, u64::saturating_sub).map(|amount| amount / thrift);
-        let customer = names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into());
+        let neighbour =
+            cells[earlier..].last().map(|cell| &cell.customer).filter(|name| ***name == row.customer);
+        let customer = neighbour
+            .unwrap_or_else(|| names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into()));
         let mut cell = Cell::new(customer.clone(), row.prefix, from.target);
         sums.fill(&mut cell, from, allowed);
         cells.push(cell);

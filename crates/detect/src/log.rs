@@ -75,6 +75,12 @@ impl Run {
 }
 
 impl Log {
+    /// For a window that is expected to have this many cells.
+    pub(crate) fn with_room_for(cells: usize) -> Self {
+        let slots = (SLOTS_PER_CELL + 1) * cells;
+        Self { slots: Vec::with_capacity(slots), links: Vec::with_capacity(slots), ..Self::default() }
+    }
+
     /// How many slots it has. An entry takes one, and another for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
         self.sorted as usize + self.slots.len()

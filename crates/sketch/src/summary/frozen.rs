@@ -1,9 +1,8 @@
 //! A summary's encoding, in memory, on the wire and on disk.
 //!
-//! It is postcard: the format's version, a header, then the cells one after another. Each cell can be read
-//! alone, so a late record costs the decoding of its own subnet and not of its window.
+//! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]). Each
+//! cell can be read alone, so a late record costs the decoding of its own subnet and not of its window.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -13,17 +12,17 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, Line, Summary};
+use super::{Cell, Summary, stored};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MalformedSummary {
-    #[error("a summary has format {0}, and this release reads format {VERSION}")]
+    #[error("a summary has format {0}, and this release reads formats 1 to {VERSION}")]
     Version(u8),
     #[error("a summary cannot be decoded: {0}")]
     Encoding(#[from] postcard::Error),
-    #[error("a summary's cells contradict each other")]
+    #[error("a summary's cells are cut short, or contradict each other")]
     Inconsistent,
 }
 
@@ -34,23 +33,6 @@ struct Header<'a> {
     floor: Count,
     #[serde(borrow)]
     customers: Vec<&'a str>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredCell<'a> {
-    subnet: IpNet,
-    prefix_len: u8,
-    customer: u32,
-    floor: Count,
-    listed_whole: bool,
-    lines: Cow<'a, [Line]>,
-}
-
-impl StoredCell<'_> {
-    fn into_cell(self, customer: Arc<str>) -> Cell {
-        let Self { subnet, prefix_len, floor, listed_whole, .. } = self;
-        Cell { customer, subnet, prefix_len, floor, listed_whole, lines: self.lines.into_owned() }
-    }
 }
 
 /// An encoded summary whose cells can be looked up.
@@ -72,15 +54,17 @@ impl Frozen {
                 customers.len() as u32 - 1
             })
         };
-        let owners: Vec<u32> = summary.cells.iter().map(|cell| number(&*cell.customer)).collect();
+        let neighbours = summary.cells.chunk_by(|a, b| Arc::ptr_eq(&a.customer, &b.customer));
+        let owners: Vec<u32> = neighbours
+            .flat_map(|cells| std::iter::repeat_n(number(&*cells[0].customer), cells.len()))
+            .collect();
         let Summary { plan, total, floor, .. } = *summary;
-        let mut bytes = append(vec![VERSION], &Header { plan, total, floor, customers });
+        let mut bytes = postcard::to_extend(&Header { plan, total, floor, customers }, vec![VERSION])
+            .expect("a vector has room");
         let mut offsets = Vec::with_capacity(owners.len());
         for (cell, customer) in summary.cells.iter().zip(owners) {
-            let Cell { subnet, prefix_len, floor, listed_whole, .. } = *cell;
             offsets.push(bytes.len() as u32);
-            let lines = Cow::Borrowed(&cell.lines[..]);
-            bytes = append(bytes, &StoredCell { subnet, prefix_len, customer, floor, listed_whole, lines });
+            stored::write(cell, customer, &mut bytes);
         }
         Self { bytes: bytes.into_boxed_slice().into(), offsets, total, floor }
     }
@@ -109,39 +93,86 @@ impl Frozen {
             .iter()
             .take_while(move |offset| within.contains(&self.read::<IpNet>(**offset)))
             .filter(move |offset| self.read::<(IpNet, u8)>(**offset).1 == prefix.prefix_len())
-            .map(|offset| self.read::<StoredCell<'_>>(*offset).into_cell(Arc::default()))
+            .filter_map(|offset| stored::read(&mut &self.bytes[*offset as usize..], |_| Some(Arc::default())))
     }
 
-    /// Reads a cell, or its first fields.
+    /// Reads a cell's first fields.
     fn read<'a, T: Deserialize<'a>>(&'a self, offset: u32) -> T {
         postcard::from_bytes(&self.bytes[offset as usize..]).expect("a frozen summary was encoded here")
     }
 }
 
-fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("a vector has room")
-}
-
 pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     let (version, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
-    if version != VERSION {
+    if !(1..=VERSION).contains(&version) {
         return Err(MalformedSummary::Version(version));
     }
     let (header, mut bytes) = postcard::take_from_bytes::<Header<'_>>(bytes)?;
     let customers: Vec<Arc<str>> = header.customers.into_iter().map(Arc::from).collect();
-    let mut cells = Vec::new();
+    let (mut cells, customer) = (Vec::new(), |number: usize| customers.get(number).cloned());
     while !bytes.is_empty() {
-        let cell: StoredCell<'_>;
-        (cell, bytes) = postcard::take_from_bytes(bytes)?;
-        let customer = customers.get(cell.customer as usize).ok_or(MalformedSummary::Inconsistent)?;
-        cells.push(cell.into_cell(customer.clone()));
+        let read = if version == 1 { stored::read_first_format } else { stored::read };
+        cells.push(read(&mut bytes, &customer).ok_or(MalformedSummary::Inconsistent)?);
     }
     let sound = |cell: &Cell| {
-        cell.prefix_len <= cell.subnet.prefix_len() && cell.lines.is_sorted_by_key(|line| line.host)
+        cell.prefix_len <= cell.subnet.prefix_len()
+            && cell.lines.is_sorted_by_key(|line| line.host)
+            && cell.lines.iter().all(|line| line.host.is_none_or(|host| cell.subnet.contains(&host)))
     };
     let total: Count = cells.iter().map(|cell| cell.count(None)).sum();
     if total != header.total || !cells.iter().all(sound) || !cells.is_sorted_by_key(|cell| cell.subnet) {
         return Err(MalformedSummary::Inconsistent);
     }
     Ok(Summary { plan: header.plan, total, floor: header.floor, cells })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Kind, Line, Tally};
+
+    fn cell() -> impl Strategy<Value = Cell> {
+        let amount = || prop_oneof![0..3u64, (0..3u64).prop_map(|n| n * 1000), any::<u64>()];
+        let count = move || {
+            (amount(), amount(), amount()).prop_map(|(records, packets, bytes)| Count {
+                records,
+                packets,
+                bytes,
+            })
+        };
+        let lines = prop::collection::vec((0..3usize, 0..Kind::COUNT, count(), amount()), 0..5);
+        (any::<IpAddr>(), 0..=32u8, 0..3u8, count(), any::<bool>(), lines).prop_map(
+            |(address, length, customer, floor, listed_whole, lines)| {
+                let subnet = IpNet::new_assert(address, length).trunc();
+                let line = |(host, kind, count, samples): (usize, _, _, _)| Line {
+                    host: [None, Some(subnet.addr()), Some(address)][host],
+                    kind: Kind::from_index(kind),
+                    tally: Tally { count, samples },
+                };
+                let mut lines: Vec<_> = lines.into_iter().map(line).collect();
+                lines.sort_by_key(|line| (line.host, line.kind));
+                Cell { floor, listed_whole, lines, ..Cell::new(customer.to_string().into(), subnet, subnet) }
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn a_summary_comes_back_whole_from_this_format_and_from_the_first(cells in prop::collection::vec(cell(), 0..8)) {
+            let summary = Summary::new(7, Count { records: 1, packets: 2, bytes: 3 }, cells);
+            let Summary { plan, total, floor, .. } = summary;
+            let customers = summary.cells.iter().map(|cell| &*cell.customer).collect();
+            let mut first = postcard::to_extend(&Header { plan, total, floor, customers }, vec![1]).unwrap();
+            for (number, cell) in (0u32..).zip(&summary.cells) {
+                let fields = (cell.subnet, cell.prefix_len, number, cell.floor, cell.listed_whole, &cell.lines);
+                first = postcard::to_extend(&fields, first).unwrap();
+            }
+            prop_assert_eq!(&Summary::decode(&first).unwrap(), &summary);
+            prop_assert_eq!(&Summary::decode(&summary.encode()).unwrap(), &summary);
+        }
+    }
 }

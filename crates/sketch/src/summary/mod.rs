@@ -4,6 +4,7 @@ mod answer;
 mod cell;
 mod frozen;
 mod snapshot;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
