@@ -23,6 +23,8 @@ use super::middles;
 
 /// How long a starting controller waits for every vote before it makes do with fewer.
 const PATIENCE: Duration = Duration::from_millis(1000);
+/// A first ping may have waited for seconds, so true time is taken from a node only after one this much later.
+const SECOND_WORD_AFTER: Duration = Duration::from_millis(250);
 /// A controller measured within this time is not silent, and two readings this close are equally old.
 const RECENT_US: i64 = 1_500_000;
 /// The nodes' belief is off by a path's delay. Controllers must agree, so it chooses between no closer votes.
@@ -40,6 +42,7 @@ pub(crate) struct Council {
 struct Belief {
     offset: i64,
     ground: Ground,
+    is_usable: bool,
     heard_at: Instant,
     /// The node has not disconnected since.
     current: bool,
@@ -87,15 +90,29 @@ impl Council {
     }
 
     fn note_belief(&mut self, from: &NodeName, time: i64, ground: Ground, now: Instant) {
-        if self.beliefs.get(from).is_none_or(|old| !old.current && ground >= old.ground) {
-            let offset = time.saturating_sub(now.0);
-            self.beliefs.insert(from.clone(), Belief { offset, ground, heard_at: now, current: true });
+        let offset = time.saturating_sub(now.0);
+        match self.beliefs.get_mut(from) {
+            // No guess sways true time, so every ping counts. The least delayed one is the highest.
+            Some(old) if (old.ground, ground) == (Ground::TrueTime, Ground::TrueTime) => {
+                old.offset = old.offset.max(offset);
+                old.is_usable |= now - old.heard_at >= SECOND_WORD_AFTER;
+            }
+            Some(old) if ground < old.ground || (ground == old.ground && old.current) => {}
+            _ => {
+                let is_usable = ground != Ground::TrueTime;
+                self.beliefs
+                    .insert(from.clone(), Belief { offset, ground, is_usable, heard_at: now, current: true });
+            }
         }
+    }
+
+    fn usable_beliefs(&self) -> impl Iterator<Item = &Belief> {
+        self.beliefs.values().filter(|belief| belief.is_usable)
     }
 
     /// The median of the beliefs that rest on this.
     fn belief(&self, ground: Ground) -> Option<i64> {
-        let beliefs = self.beliefs.values().filter(|belief| belief.ground == ground);
+        let beliefs = self.usable_beliefs().filter(|belief| belief.ground == ground);
         middles(beliefs.map(|belief| belief.offset).collect()).map(|(low, _)| low)
     }
 
@@ -160,8 +177,8 @@ impl Council {
             return Some(low);
         }
         // The first node to connect may have only a wrong clock, and better word be a moment behind.
-        let has_waited = self.beliefs.values().any(|belief| now - belief.heard_at >= PATIENCE);
-        let best = self.beliefs.values().map(|belief| belief.ground).max();
+        let has_waited = self.usable_beliefs().any(|belief| now - belief.heard_at >= PATIENCE);
+        let best = self.usable_beliefs().map(|belief| belief.ground).max();
         let belief = self.belief(best.filter(|best| *best > Ground::Clock || has_waited)?)?;
         Some(if belief.abs_diff(high) < belief.abs_diff(low) { high } else { low })
     }
@@ -187,6 +204,19 @@ mod tests {
             council.handle_pong(name, &pong, Instant(0));
         }
         council.is_settled(0)
+    }
+
+    #[test]
+    fn pings_that_waited_two_seconds_do_not_set_a_lone_controller_back() {
+        let mut council = Council::new("a".into(), Instant(0));
+        council.set_controllers(["b", "c"].map(NodeName::from).into_iter());
+        let mut offset_after = |sent_ms: i64, read_ms: i64| {
+            let ping = Ping { sent: 0, wall: 0, believed: sent_ms * 1000, synced: true };
+            council.handle_ping(&"node".into(), &ping, Instant(read_ms * 1000));
+            council.offset(0, Instant(read_ms * 1000))
+        };
+        assert_eq!([0, 40, 500].map(|sent_ms| offset_after(sent_ms, 2000)), [None; 3]);
+        assert_eq!(offset_after(2499, 2500), Some(-1000));
     }
 
     #[test]
