@@ -122,6 +122,8 @@ impl Decider {
         edge.handle_report(report, context.instant);
         let index = edge.index;
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
+        let targets = drops.filters.iter().map(|dropped| dropped.target);
+        edge.dropped_ahead = targets.filter(|target| context.ledger.rule(*target).is_none()).collect();
         for dropped in &drops.filters {
             if let Some(rule) = context.ledger.rule(dropped.target) {
                 self.watch(rule, context).tally.handle_drops(index, drops.epoch, dropped);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Plan, Role, Time};
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
+use ipnet::IpNet;
 
 use crate::quiet::REVISABLE_SECONDS;
 
@@ -19,6 +20,8 @@ pub(crate) struct Edge {
     heard: Option<Instant>,
     /// The recent seconds for which it reported its drops.
     reported: BTreeSet<Epoch>,
+    /// The targets for which its last report had drops although they had no rule yet.
+    pub(crate) dropped_ahead: BTreeSet<IpNet>,
     pub(crate) trouble: Option<String>,
 }
 

@@ -61,9 +61,11 @@ impl Listener<'_> {
         let Some(last_report) = last_report else {
             return is_known_to_have_had_it || (self.is_inherited && rule.installed_at.is_some());
         };
-        let began = rule.acknowledged_at.epoch();
-        // A controller that learned of the rule late was cut off itself, so the silence may have been its own.
-        let was_gone_before = last_report < began - SLACK && self.known_since <= began + SLACK;
+        // An edge may have had the filter from the moment of detection, however late the commit. And a
+        // controller that learned of the rule late was cut off itself, so the silence may have been its own.
+        let was_gone_before = last_report < rule.detected_at.epoch() - SLACK
+            && !edge.dropped_ahead.contains(&rule.target())
+            && self.known_since <= rule.acknowledged_at.epoch() + SLACK;
         let has_shown_share = installed.is_some_and(|at| last_report >= at + SLACK);
         !has_shown_share && (is_known_to_have_had_it || !was_gone_before)
     }

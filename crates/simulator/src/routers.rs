@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use floodwall_enforcer::InstalledFilter;
-use floodwall_model::{NodeName, Role, Time};
-use floodwall_traffic::{Block, Generator, Truth, World};
+use floodwall_model::{NodeName, Role, Time, Volume};
+use floodwall_traffic::{Block, Flood, Generator, Truth, World};
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use crate::STEP_MS;
 use crate::cluster::Cluster;
 use crate::fault::DatagramFaults;
-use crate::record::Filters;
+use crate::record::{Filters, Span};
 use crate::script::Script;
 
 /// The longest that a reordered datagram is held back.
@@ -21,6 +22,7 @@ const HELD_MS: i64 = 200;
 /// One enforcer, and the routers that obey it. They keep their filters while it is down.
 struct Edge {
     enforcer: NodeName,
+    routers: Vec<u32>,
     generator: Generator,
     blocks: Vec<Block>,
     truth: Truth,
@@ -31,6 +33,7 @@ pub(crate) struct Routers {
     traffic: Arc<World>,
     collectors: Vec<NodeName>,
     edges: Vec<Edge>,
+    long_floods: Vec<(Span, Flood)>,
     /// By time of arrival: the collector, the source and the payload.
     in_flight: BTreeMap<Time, Vec<(usize, SocketAddr, Vec<u8>)>>,
 }
@@ -40,18 +43,27 @@ impl Routers {
         let names = |role| script.plan.with_role(role).map(|member| member.name.clone()).collect::<Vec<_>>();
         let (traffic, enforcers) = (script.traffic.clone(), names(Role::Enforcer));
         let edges = enforcers.iter().zip(0..).map(|(enforcer, first)| {
-            let routers = (first..traffic.scenario().routers.count).step_by(enforcers.len());
-            let generator = Generator::new(traffic.clone(), script.routers_start, routers);
-            Edge { enforcer: enforcer.clone(), generator, blocks: Vec::new(), truth: Truth::default() }
+            let routers: Vec<_> =
+                (first..traffic.scenario().routers.count).step_by(enforcers.len()).collect();
+            let generator = Generator::new(traffic.clone(), script.routers_start, routers.clone());
+            Edge {
+                enforcer: enforcer.clone(),
+                routers,
+                generator,
+                blocks: Vec::new(),
+                truth: Truth::default(),
+            }
         });
         let (edges, collectors) = (edges.collect(), names(Role::Collector));
-        Self { rng, traffic, collectors, edges, in_flight: BTreeMap::new() }
+        let long_floods = traffic.floods().iter().filter(|flood| flood.flow_ms > 0);
+        let long_floods = long_floods.map(|flood| (script.span_of(flood), flood.clone())).collect();
+        Self { rng, traffic, collectors, edges, long_floods, in_flight: BTreeMap::new() }
     }
 
     pub(crate) fn step(&mut self, cluster: &Cluster, faults: DatagramFaults) {
         let (now, rng) = (cluster.world.now(), &mut self.rng);
         for edge in &mut self.edges {
-            edge.follow_enforcer(cluster);
+            edge.follow_enforcer(cluster, &self.long_floods);
             edge.generator.tick(now, |datagram| {
                 for collector in self.traffic.collectors_of(datagram.router, self.collectors.len()) {
                     let copies = u8::from(!rng.random_bool(faults.loss))
@@ -64,7 +76,7 @@ impl Routers {
                     }
                 }
             });
-            if now.0 % 1000 < crate::STEP_MS {
+            if now.0 % 1000 < STEP_MS {
                 edge.truth.join(edge.generator.take_truth());
             }
         }
@@ -89,12 +101,18 @@ impl Routers {
 
 impl Edge {
     /// Reports what was dropped, and takes over the enforcer's filters.
-    fn follow_enforcer(&mut self, cluster: &Cluster) {
+    fn follow_enforcer(&mut self, cluster: &Cluster, long_floods: &[(Span, Flood)]) {
         let (now, handle) = (cluster.world.now(), cluster.edge(&self.enforcer));
         if handle.is_some() && cluster.world.processor(&self.enforcer).is_paused() {
             return;
         }
-        let drops = self.generator.take_drops();
+        let mut drops = self.generator.take_drops();
+        for (span, flood) in long_floods {
+            drops.remove(&flood.target);
+            if span.overlaps(Span::at(now)) && self.blocks.iter().any(|block| block.target == flood.target) {
+                drops.insert(flood.target, self.share_of_step(flood));
+            }
+        }
         let installed = handle.map(|handle| {
             handle.add_drops(drops);
             handle.filters()
@@ -110,6 +128,14 @@ impl Edge {
             tracing::info!("{} holds {filters:?}", self.enforcer);
             changes.push((now, filters));
         }
+    }
+
+    /// The generator drops a long flow whole, when it ends. A real edge drops it packet by packet.
+    fn share_of_step(&self, flood: &Flood) -> Volume {
+        let here = flood.routers().iter().filter(|router| self.routers.contains(router)).count();
+        let pps = flood.times_limit * flood.limit_pps as f64 * here as f64 / flood.routers().len() as f64;
+        let packets = pps as u64 * STEP_MS as u64 / 1000;
+        Volume { packets, bytes: packets * 100 }
     }
 
     fn install(&mut self, installed: &[InstalledFilter], now: Time) {

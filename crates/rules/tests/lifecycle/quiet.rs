@@ -1,6 +1,6 @@
 //! When a rule goes, and what holds it.
 
-use floodwall_model::{Action, Class, ClassLimit, Role};
+use floodwall_model::{Action, Class, ClassLimit, Crossing, Role};
 use floodwall_rules::{Decider, Held};
 
 use crate::rig::*;
@@ -148,6 +148,23 @@ fn an_edge_that_was_down_before_the_flood_holds_nothing() {
     rig.pass(4, &without);
     rig.flood(VICTIM, Class::Udp);
     assert_goes_on_time(&mut rig, &without);
+}
+
+#[test]
+fn an_edge_that_died_between_a_provisional_filter_and_its_late_commit_holds_the_rule() {
+    let without = Second::quiet().dropped([Some(0), None]);
+    for is_dated_by_first_proof in [true, false] {
+        let mut rig = Rig::new();
+        let first_proof = rig.now;
+        if !is_dated_by_first_proof {
+            rig.report_provisional_drops("edge-1", VICTIM);
+        }
+        rig.pass(5, &without);
+        let detected_at = if is_dated_by_first_proof { first_proof } else { rig.now };
+        rig.hear(Crossing { detected_at, ..rig.crossing(VICTIM, Class::Udp) });
+        rig.lead();
+        assert_eq!(assert_held(&mut rig, &without), Held::SilentEdges(vec!["edge-1".into()]));
+    }
 }
 
 #[test]

@@ -275,6 +275,17 @@ impl Rig {
         }
     }
 
+    /// An edge says that it is dropping a target that has no rule.
+    pub(crate) fn report_provisional_drops(&mut self, edge: &str, target: &str) {
+        let filters = vec![Dropped { target: net(target), rate: packets(LIMIT), added: packets(LIMIT) }];
+        let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
+        self.decider.handle_edge(
+            &edge.into(),
+            &EdgeReport { drops, ..EdgeReport::default() },
+            context!(self),
+        );
+    }
+
     fn report_drops(&mut self, epoch: Epoch, second: &Second) {
         for (index, count) in second.edges.iter().enumerate() {
             let Some(dropped) = count.map(packets) else { continue };
