@@ -92,7 +92,7 @@ impl Number {
 
     /// `record` may run on past the record's end. One load then serves every width, with no branch on it.
     #[inline(always)]
-    pub(crate) fn read(self, record: &[u8]) -> u64 {
+    pub(crate) fn read(&self, record: &[u8]) -> u64 {
         let offset = usize::from(self.offset);
         match record.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
             Some(word) => u64::from_be_bytes(*word) >> self.shift & self.mask,
@@ -100,14 +100,15 @@ impl Number {
         }
     }
 
+    #[cold]
     #[inline(never)]
-    fn read_near_end(self, record: &[u8]) -> u64 {
+    fn read_near_end(&self, record: &[u8]) -> u64 {
         let bytes = record.iter().skip(self.offset.into()).take(self.len.into());
         bytes.fold(0, |value, byte| value << 8 | u64::from(*byte))
     }
 
     #[inline]
-    pub(crate) fn get(self, record: &[u8]) -> Option<u64> {
+    pub(crate) fn get(&self, record: &[u8]) -> Option<u64> {
         self.is_present().then(|| self.read(record))
     }
 

@@ -183,13 +183,14 @@ impl FlowLayout {
             (src, dst) = second.read(fields);
         }
         let protocol = self.protocol.read(fields) as u8;
-        let (src_port, dst_port) = match &self.ports_by_protocol {
-            None => (&self.src_port, &self.dst_port),
-            Some([_, _, src, dst]) if protocol == 6 => (src, dst),
-            Some([src, dst, _, _]) => (src, dst),
+        let ports = |src: &Number, dst: &Number| {
+            (src.read(fields) as u16, dst.read(fields) as u16, src.is_present() & dst.is_present())
         };
-        let has_ports = src_port.is_present() && dst_port.is_present();
-        let (src_port, dst_port) = (src_port.read(fields) as u16, dst_port.read(fields) as u16);
+        let (src_port, dst_port, has_ports) = match &self.ports_by_protocol {
+            None => ports(&self.src_port, &self.dst_port),
+            Some([_, _, src, dst]) if protocol == 6 => ports(src, dst),
+            Some([src, dst, _, _]) => ports(src, dst),
+        };
         Record {
             src,
             dst,
@@ -200,7 +201,7 @@ impl FlowLayout {
             later_fragment: match self.fragment_offset.get(fields) {
                 // Some exporters leave the header's three flag bits in.
                 Some(offset) => offset & 0x1fff != 0,
-                None => has_ports && looks_like_fragment(protocol, src_port, dst_port),
+                None => has_ports & looks_like_fragment(protocol, src_port, dst_port),
             },
             bytes: self.bytes.read(fields),
             ..Record::default()

@@ -54,7 +54,8 @@ impl Default for Record {
 #[inline]
 pub(crate) fn looks_like_fragment(protocol: u8, src_port: u16, dst_port: u16) -> bool {
     const UDP: u8 = 17;
-    protocol == UDP && src_port == 0 && dst_port == 0
+    // One comparison, since a branch on the protocol is often mispredicted.
+    u16::from(protocol ^ UDP) | src_port | dst_port == 0
 }
 
 /// When a flow's first and last packets passed, by the exporter's clock and unchecked: the end may lie
