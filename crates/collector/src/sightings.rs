@@ -7,7 +7,7 @@
 //! That is 200,000 records, so each is cut down to 21 bytes (IPv6: 36), of which only the destination is read
 //! again unless a rule holds it.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::hash::Hash;
 use std::net::IpAddr;
 use std::ops::BitAnd;
@@ -31,6 +31,9 @@ const MAX_TALLIES: usize = 16_384;
 /// How many ports or networks are followed for a target, and how many of those are sent.
 const FOLLOWED: usize = 16;
 const SENT: usize = 4;
+/// Past this many records in a target's second, ports and networks are taken from one record in so many.
+/// Exporters' volumes never are: a rule's withdrawal rests on them.
+const THINNED: (u32, u32) = (1024, 8);
 
 #[derive(Default)]
 pub(crate) struct Sightings {
@@ -38,7 +41,8 @@ pub(crate) struct Sightings {
     v6: Queue<u128, 6>,
     runs: VecDeque<Run>,
     targets: Targets,
-    tallies: BTreeMap<(Epoch, IpNet), Tally>,
+    /// How many seconds all the targets have between them.
+    tallies: usize,
     sent_through: Epoch,
 }
 
@@ -73,7 +77,8 @@ struct Run {
 
 impl Sightings {
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) {
-        self.targets = self.targets.renew(targets, plan);
+        self.targets = std::mem::take(&mut self.targets).renew(targets, plan);
+        self.tallies = self.targets.all.iter().map(|target| target.seconds.len()).sum();
     }
 
     /// Notes where the records that follow come from, and makes room for them. They end within hours of `epoch`.
@@ -119,26 +124,33 @@ impl Sightings {
             self.examine_oldest_run();
         }
         // A second for the exporter, and one in the queue.
-        let through = if self.tallies.len() > MAX_TALLIES { Epoch::MAX } else { time.epoch() - 3 };
+        let through = if self.tallies > MAX_TALLIES { Epoch::MAX } else { time.epoch() - 3 };
         if through == std::mem::replace(&mut self.sent_through, through) && through != Epoch::MAX {
             return;
         }
-        while let Some(oldest) = self.tallies.first_entry().filter(|oldest| oldest.key().0 <= through) {
-            let ((epoch, target), tally) = oldest.remove_entry();
-            if let Some(shard) = self.targets.shards.get(&target) {
-                send(*shard, Sighting { target, epoch, detail: tally.into_detail() });
+        for Target { net, shard, seconds } in &mut self.targets.all {
+            for (epoch, tally) in seconds.extract_if(.., |(epoch, _)| *epoch <= through) {
+                self.tallies -= 1;
+                send(*shard, Sighting { target: *net, epoch, detail: tally.into_detail() });
             }
         }
     }
 
     fn examine_oldest_run(&mut self) {
         let Some(run) = self.runs.pop_front() else { return };
-        let mut tally = |target, source, rest: Rest| {
-            let epoch = run.epoch + Epoch::from(rest.epoch_offset);
-            self.tallies.entry((epoch, target)).or_default().add(run.exporter, source, rest);
+        let Targets { all, v4, v6, .. } = &mut self.targets;
+        let mut tally = |target: u32, source, rest: Rest| {
+            let (seconds, epoch) =
+                (&mut all[target as usize].seconds, run.epoch + Epoch::from(rest.epoch_offset));
+            let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
+                self.tallies += 1;
+                seconds.push((epoch, Tally::default()));
+                seconds.len() - 1
+            });
+            seconds[second].1.add(run.exporter, source, rest);
         };
-        self.v4.examine::<4>(run.lens[0].into(), &self.targets.v4, &mut tally);
-        self.v6.examine::<16>(run.lens[1].into(), &self.targets.v6, &mut tally);
+        self.v4.examine::<4>(run.lens[0].into(), v4, &mut tally);
+        self.v6.examine::<16>(run.lens[1].into(), v6, &mut tally);
     }
 }
 
@@ -154,7 +166,7 @@ impl<A: Bits, const N: usize> Queue<A, N> {
         &mut self,
         len: usize,
         tables: &Tables<A>,
-        mut each: impl FnMut(IpNet, IpNet, Rest),
+        mut each: impl FnMut(u32, IpAddr, Rest),
     ) where
         IpAddr: From<[u8; LEN]>,
     {
@@ -163,7 +175,7 @@ impl<A: Bits, const N: usize> Queue<A, N> {
                 if let Some(target) = table.get(&(*destination & *mask)) {
                     let (subnet, rest) = self.rests[index];
                     let source = std::array::from_fn(|at| subnet.get(at).copied().unwrap_or(0));
-                    each(*target, subnet_of(source.into()), rest);
+                    each(*target, source.into(), rest);
                 }
             }
         }
@@ -181,27 +193,38 @@ impl Bits for u128 {}
 #[derive(Default)]
 struct Targets {
     plan: u64,
-    shards: BTreeMap<IpNet, ShardId>,
+    /// In order.
+    all: Vec<Target>,
     v4: Tables<u32>,
     v6: Tables<u128>,
 }
 
-/// A mask and a hash table for each prefix length. There are few lengths, and a miss reads only a table's
+struct Target {
+    net: IpNet,
+    shard: ShardId,
+    /// Those not yet sent, which are two or three unless an exporter lags.
+    seconds: Vec<(Epoch, Tally)>,
+}
+
+/// A mask and a hash table of targets' numbers for each prefix length. There are few lengths, and a miss reads only a table's
 /// control bytes, so the cost does not grow with the number of rules.
 #[derive(Default)]
-struct Tables<A>(Vec<(A, HashMap<A, IpNet, FixedState>)>);
+struct Tables<A>(Vec<(A, HashMap<A, u32, FixedState>)>);
 
 impl Targets {
-    fn renew(&self, targets: impl Iterator<Item = IpNet>, plan: &Plan) -> Self {
+    fn renew(mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) -> Self {
         let mut new = Self { plan: plan.version, ..Self::default() };
-        for target in targets {
-            let known = self.shards.get(&target).copied().filter(|_| self.plan == plan.version);
-            let find = || Some(plan.shard_of(plan.customers.row(plan.customers.covering(target)?)));
+        for net in BTreeSet::from_iter(targets) {
+            let old = self.all.binary_search_by_key(&net, |old| old.net).ok().map(|at| &mut self.all[at]);
+            let known = old.as_ref().map(|old| old.shard).filter(|_| self.plan == plan.version);
+            let find = || Some(plan.shard_of(plan.customers.row(plan.customers.covering(net)?)));
             let Some(shard) = known.or_else(find) else { continue };
-            new.shards.insert(target, shard);
-            match target {
-                IpNet::V4(net) => new.v4.insert(net.network().to_bits(), net.netmask().to_bits(), target),
-                IpNet::V6(net) => new.v6.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+            let seconds = old.map(|old| std::mem::take(&mut old.seconds)).unwrap_or_default();
+            let number = new.all.len() as u32;
+            new.all.push(Target { net, shard, seconds });
+            match net {
+                IpNet::V4(net) => new.v4.insert(net.network().to_bits(), net.netmask().to_bits(), number),
+                IpNet::V6(net) => new.v6.insert(net.network().to_bits(), net.netmask().to_bits(), number),
             }
         }
         new
@@ -209,7 +232,7 @@ impl Targets {
 }
 
 impl<A: Bits> Tables<A> {
-    fn insert(&mut self, network: A, mask: A, target: IpNet) {
+    fn insert(&mut self, network: A, mask: A, target: u32) {
         let table = match self.0.iter().position(|(other, _)| *other == mask) {
             Some(index) => &mut self.0[index].1,
             None => &mut self.0.push_mut((mask, HashMap::default())).1,
@@ -221,6 +244,7 @@ impl<A: Bits> Tables<A> {
 /// One target's second.
 #[derive(Default)]
 struct Tally {
+    records: u32,
     exporters: BTreeMap<IpAddr, Volume>,
     source_ports: Heaviest<u16>,
     destination_ports: Heaviest<u16>,
@@ -228,10 +252,20 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, exporter: IpAddr, source_network: IpNet, record: Rest) {
-        let volume = Volume { packets: record.packets.round() as u64, bytes: record.bytes.round() as u64 };
-        *self.exporters.entry(exporter).or_default() += volume;
-        self.source_networks.add(source_network, volume);
+    fn add(&mut self, exporter: IpAddr, source: IpAddr, record: Rest) {
+        let weighed = |weight: f32| Volume {
+            packets: (record.packets * weight + 0.5) as u64,
+            bytes: (record.bytes * weight + 0.5) as u64,
+        };
+        *self.exporters.entry(exporter).or_default() += weighed(1.0);
+        self.records = self.records.wrapping_add(1);
+        // Multiples of the golden ratio fall in step with no period of the traffic.
+        let one_in = if self.records > THINNED.0 { THINNED.1 } else { 1 };
+        if self.records.wrapping_mul(0x9e37_79b9) > u32::MAX / one_in {
+            return;
+        }
+        let volume = weighed(one_in as f32);
+        self.source_networks.add(subnet_of(source), volume);
         if let ports @ [source, destination] = record.ports
             && ports != [0, 0]
         {
@@ -282,6 +316,18 @@ impl<K: PartialEq> Heaviest<K> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_flood_keeps_its_exact_volume_and_the_shares_of_ports_that_take_turns() {
+        let (mut tally, router) = (Tally::default(), IpAddr::from([192, 0, 2, 1]));
+        for port in [53, 123, 389, 1900].into_iter().cycle().take(100_000) {
+            tally.add(router, router, Rest { ports: [port, 80], epoch_offset: 0, packets: 1.0, bytes: 9.0 });
+        }
+        let detail = tally.into_detail();
+        assert_eq!(detail.exporters, [(router, Volume { packets: 100_000, bytes: 900_000 })]);
+        assert_eq!(detail.source_ports.len(), 4);
+        assert!(detail.source_ports.iter().all(|(_, volume)| volume.packets.abs_diff(25_000) < 250));
+    }
 
     #[test]
     fn a_heavy_port_that_comes_late_survives_a_spray_of_light_ones() {
