@@ -14,8 +14,8 @@ use serde::Serialize;
 use crate::drafts::Drafts;
 use crate::{Metrics, Now, Output, Replica};
 
-/// How often detection runs when no delta arrives.
-const DETECT: Duration = Duration::from_millis(25);
+/// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
+const DETECT: Duration = Duration::from_millis(30);
 /// How often the slower work is done.
 const TICK: Duration = Duration::from_millis(100);
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
@@ -107,19 +107,18 @@ impl Driver {
     }
 
     async fn run(&mut self) {
-        let mut ticker = self.uplink.env.clock.ticker(DETECT);
         let mut next_tick = self.now().instant;
         loop {
             let unfinished = self.replica.has_stale();
             // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
             let spare = tokio::select! {
                 biased;
-                _ = ticker.tick() => false,
                 input = self.uplink.next() => {
                     self.handle(input);
                     false
                 }
                 () = tokio::task::yield_now(), if unfinished => true,
+                () = tokio::time::sleep(DETECT) => false,
             };
             self.drain(spare);
             self.replica.detect(self.now());
