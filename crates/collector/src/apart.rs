@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use floodwall_exporters::{Flow, Sending};
 use floodwall_flow::{FlowTimes, Record};
-use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
-use floodwall_sketch::{Block, Sample, Sketcher};
+use floodwall_model::{Instant, Time};
 use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +19,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const UNCONTESTED: Duration = Duration::from_millis(1_500);
 /// A source that has brought no record for this long starts afresh.
 const IDLE: Duration = Duration::from_secs(30);
+
+/// The number of a source that is kept apart. It lasts until the end of the tick.
+pub(crate) type Place = u32;
 
 struct Tracked {
     exporter: IpAddr,
@@ -30,20 +32,17 @@ struct Tracked {
     folded: bool,
     /// What this tick has brought.
     sent: Option<Stretch>,
-    samples: Vec<Sample>,
     prints: Vec<u32>,
 }
 
 impl Tracked {
     #[inline(never)]
-    fn keep(&mut self, record: &Record, sequence: u32, sample: Sample) {
-        self.samples.push(sample);
+    fn keep_print(&mut self, record: &Record, sequence: u32) {
         keep_least(&mut self.prints, print(record, sequence));
     }
 }
 
 pub(crate) struct Apart {
-    sketcher: Sketcher,
     /// Bounded by the collector's limit on streams.
     sources: Vec<(Source, Tracked)>,
     index: BTreeMap<Source, usize>,
@@ -54,21 +53,17 @@ pub(crate) struct Apart {
 }
 
 impl Apart {
-    pub(crate) fn new(plans: Plans, now: Instant) -> Self {
-        let (sketcher, sources, index) = (Sketcher::exact(plans), Vec::new(), BTreeMap::new());
-        Self { sketcher, sources, index, current: None, acknowledged_at: now, now }
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
     }
 
-    pub(crate) fn set_plans(&mut self, plans: Plans) {
-        self.sketcher.set_plans(plans);
-    }
-
-    /// Takes a sample if its source is kept apart. Otherwise it belongs in the common sketch.
+    /// Notes a record, and says where it goes if its source is kept apart. Otherwise it belongs in the common
+    /// sketch.
     #[inline(always)]
-    pub(crate) fn take(&mut self, flow: &Flow, sample: &Sample) -> bool {
-        let Some(place) = self.current else { return false };
-        self.sources[place].1.keep(flow.record, flow.sending.sequence, *sample);
-        true
+    pub(crate) fn place(&mut self, flow: &Flow) -> Option<Place> {
+        let place = self.current?;
+        self.sources[place].1.keep_print(flow.record, flow.sending.sequence);
+        Some(place as Place)
     }
 
     /// Notes the source of the records that follow.
@@ -82,7 +77,6 @@ impl Apart {
                 active_at: self.now,
                 folded: false,
                 sent: None,
-                samples: Vec::new(),
                 prints: Vec::new(),
             };
             self.sources.push((sending.source, tracked));
@@ -102,12 +96,8 @@ impl Apart {
         }
     }
 
-    /// Ends a tick. Each parcel comes without its blocks, which are beside it by shard.
-    pub(crate) fn poll(
-        &mut self,
-        now: Instant,
-        mut send: impl FnMut(Parcel, Vec<(ShardId, Block)>),
-    ) -> Option<Folded> {
+    /// Ends a tick. Each parcel comes without its blocks.
+    pub(crate) fn poll(&mut self, now: Instant, mut send: impl FnMut(Place, Parcel)) -> Option<Folded> {
         self.now = now;
         // An exporter's sources are folded together. A replica that sees one of them must know of the others,
         // to tell whether a gap was in a copy that it leaves out.
@@ -115,7 +105,7 @@ impl Apart {
         let contested = all.filter(|tracked| self.acknowledged_at - tracked.contested_at < UNCONTESTED);
         let contested: BTreeSet<IpAddr> = contested.map(|tracked| tracked.exporter).collect();
         let mut folded: Option<Folded> = None;
-        for (source, tracked) in &mut self.sources {
+        for (place, (source, tracked)) in (0..).zip(&mut self.sources) {
             if let Some(sent) = tracked.sent.take() {
                 tracked.active_at = now;
                 if tracked.folded {
@@ -123,12 +113,11 @@ impl Apart {
                     all.sources.insert(*source);
                     all.sent = all.sent.cover(sent);
                 } else {
-                    std::mem::take(&mut tracked.samples).iter().for_each(|sample| self.sketcher.add(sample));
                     let (exporter, since, prints) =
                         (tracked.exporter, tracked.since, std::mem::take(&mut tracked.prints));
                     let parcel =
                         Parcel { source: *source, exporter, since, sent, prints, blocks: Vec::new() };
-                    send(parcel, self.sketcher.take(Epoch::MAX));
+                    send(place, parcel);
                 }
             }
             tracked.folded = !contested.contains(&tracked.exporter);
@@ -178,15 +167,13 @@ fn keep_least(prints: &mut Vec<u32>, print: u32) {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Plan, Policy};
+    use floodwall_model::Epoch;
 
     use super::*;
 
     #[test]
     fn a_source_is_folded_only_if_no_source_of_its_exporter_is_shared() {
-        let (customers, policy) = (Vec::new().into(), Policy::default());
-        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
-        let mut apart = Apart::new(Plans::new(plan.into()), Instant(0));
+        let mut apart = Apart::new(Instant(0));
         let mut in_parcels = Vec::new();
         for second in 0..4 {
             let (now, sent) = (Instant(0) + Duration::from_secs(second), Time::start_of(second as Epoch));
@@ -198,7 +185,7 @@ mod tests {
             }
             apart.handle_ack(&[10], now);
             in_parcels.clear();
-            apart.poll(now, |parcel, _| in_parcels.push(parcel.source));
+            apart.poll(now, |_, parcel| in_parcels.push(parcel.source));
         }
         assert_eq!(in_parcels, [10, 11]);
     }

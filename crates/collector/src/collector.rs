@@ -5,18 +5,20 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_exporters::{Exporters, Flow, Refusal};
+use floodwall_exporters::{Exporters, Flow, Refusal, Verdict};
 use floodwall_flow::Decoder;
 use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, ShardId, Time};
-use floodwall_sketch::{Sample, Sketcher};
-use floodwall_wire::delta::{Delta, Incarnation};
-use floodwall_wire::dual::Source;
+use floodwall_sketch::Sample;
+use floodwall_wire::delta::{Delta, Incarnation, Sighting};
+use floodwall_wire::dual::{Folded, Parcel, Source};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Received;
 use crate::absent::Absent;
-use crate::apart::Apart;
+use crate::apart::{Apart, Place};
+use crate::counter::Harvest;
+use crate::dealer::{Dealer, Order, Report};
 use crate::sightings::Sightings;
 use crate::streams::{Progress, Streams};
 use crate::trusted::Trusted;
@@ -59,10 +61,12 @@ pub(crate) struct Roster {
 
 /// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
 /// that was all. At each tick go on to `handle_tick`. Then take the deltas from `poll_delta`.
+///
+/// After any of these, carry out `poll_order`. A tick's deltas wait for the workers' `handle_report`.
 pub(crate) struct Collector {
     exporters: Exporters,
     absent: Absent,
-    counter: Counter,
+    sink: Sink,
     streams: Streams,
     plans: Plans,
     now: Moment,
@@ -73,18 +77,32 @@ pub(crate) struct Collector {
     released_through: Epoch,
     /// The socket's drop count, as far as it has been accounted for.
     drops: u32,
+    /// Those that wait for their harvests, oldest first.
+    ticks: VecDeque<Tick>,
     deltas: VecDeque<(ShardId, Delta)>,
 }
 
+/// All that goes into a tick's deltas but its blocks.
+struct Tick {
+    /// As they were then, since a close names the plan that its window was counted under.
+    plans: Plans,
+    first_window: Epoch,
+    verdicts: Vec<Verdict>,
+    parcels: Vec<(Place, Parcel)>,
+    folded: Option<Folded>,
+    sightings: Vec<(ShardId, Sighting)>,
+    progress: Progress,
+}
+
 /// Where the exporters' flows go.
-struct Counter {
-    sketcher: Sketcher,
+struct Sink {
+    dealer: Dealer,
     apart: Apart,
     sightings: Sightings,
     trusted: Trusted,
 }
 
-impl Counter {
+impl Sink {
     #[inline(always)]
     fn count(&mut self, flow: &Flow, arrived: Instant) {
         let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
@@ -96,9 +114,7 @@ impl Counter {
         let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
         let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
         let sample = Sample { dst, class, trusted, start, end, packets, bytes, rate };
-        if !self.apart.take(flow, &sample) {
-            self.sketcher.add(&sample);
-        }
+        self.dealer.add(self.apart.place(flow), &sample);
         if !trusted {
             self.sightings.add(record, start, end, rate);
         }
@@ -106,8 +122,15 @@ impl Counter {
 }
 
 impl Collector {
-    /// `since` is a moment from which the socket has been listening.
-    pub(crate) fn new(plans: Plans, learned: Learned, incarnation: Incarnation, since: Moment) -> Self {
+    /// `since` is a moment from which the socket has been listening. `crew` is how many workers a heavy load
+    /// gets.
+    pub(crate) fn new(
+        plans: Plans,
+        learned: Learned,
+        incarnation: Incarnation,
+        since: Moment,
+        crew: usize,
+    ) -> Self {
         let settings = plans.newest().policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit_lags(learned.roster.lags);
@@ -115,9 +138,9 @@ impl Collector {
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
             absent: Absent::new(learned.roster.awaited, since.time),
-            counter: Counter {
-                sketcher: Sketcher::new(plans.clone()),
-                apart: Apart::new(plans.clone(), since.instant),
+            sink: Sink {
+                dealer: Dealer::new(plans.clone(), crew, since.instant),
+                apart: Apart::new(since.instant),
                 sightings: Sightings::default(),
                 trusted: Trusted::new(&plans.newest().policy.trusted),
             },
@@ -127,12 +150,17 @@ impl Collector {
             ticked_through: since.instant,
             released_through: Epoch::MIN,
             drops: 0,
+            ticks: VecDeque::new(),
             deltas: VecDeque::new(),
         }
     }
 
     pub(crate) fn exporters(&self) -> &Exporters {
         &self.exporters
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.sink.dealer.workers()
     }
 
     pub(crate) fn roster(&self) -> Roster {
@@ -144,20 +172,19 @@ impl Collector {
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
         self.exporters.set_settings(plans.newest().policy.exporters.clone());
-        self.counter.trusted = Trusted::new(&plans.newest().policy.trusted);
-        self.counter.sketcher.set_plans(plans.clone());
-        self.counter.apart.set_plans(plans.clone());
+        self.sink.trusted = Trusted::new(&plans.newest().policy.trusted);
+        self.sink.dealer.set_plans(plans.clone());
         self.plans = plans;
     }
 
     /// Sets the targets whose traffic is described in sightings. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
-        self.counter.sightings.set_targets(targets, self.plans.newest());
+        self.sink.sightings.set_targets(targets, self.plans.newest());
     }
 
     /// `shared` lists the sources that a replica also has from another collector.
     pub(crate) fn handle_shared(&mut self, shared: &[Source]) {
-        self.counter.apart.handle_ack(shared, self.now.instant);
+        self.sink.apart.handle_ack(shared, self.now.instant);
     }
 
     pub(crate) fn handle_clock(&mut self, now: Moment) {
@@ -176,9 +203,10 @@ impl Collector {
         }
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
+        self.sink.dealer.handle_datagram(payload.len(), arrived);
         self.absent.handle_datagram(source.ip(), self.now.time_at(arrived));
         self.exporters
-            .handle_datagram(source, payload, arrived, &mut |flow: &Flow| self.counter.count(flow, arrived))
+            .handle_datagram(source, payload, arrived, &mut |flow: &Flow| self.sink.count(flow, arrived))
     }
 
     /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that
@@ -196,40 +224,66 @@ impl Collector {
         if new.cast_signed() > 0 {
             self.drops = drops;
             self.exporters.handle_socket_drops(new, by);
+            self.sink.dealer.handle_heavy_load(by);
         }
     }
 
-    /// Closes the windows that have had their time, and makes deltas of everything since the last tick.
+    /// Closes the windows that have had their time, and asks for deltas of everything since the last tick.
     pub(crate) fn handle_tick(&mut self) {
         let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
         self.ticked_through = through;
-        self.streams.begin(read_at.epoch(), &self.plans);
-        self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.counter.count(flow, through));
-        self.streams.follow_step_back(read_at.epoch(), self.exporters.first_window());
+        self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.sink.count(flow, through));
 
         self.released_through = self.released_through.max(read_at.plus_ms(-HELD_MS).epoch() - 1);
+        let (mut verdicts, mut parcels, mut sightings) = (Vec::new(), Vec::new(), Vec::new());
         while let Some(mut verdict) = self.exporters.poll_verdict() {
             verdict.gaps.extend(self.absent.gaps(verdict.epoch, &self.plans.newest().policy.exporters));
             self.released_through = self.released_through.max(verdict.epoch);
-            self.streams.close(verdict.epoch, verdict.gaps, &self.plans);
+            verdicts.push(verdict);
         }
-        for (shard, block) in self.counter.sketcher.take(self.released_through) {
-            self.streams.add_block(shard, block, &self.plans);
-        }
-        let send = |parcel, blocks| self.streams.add_parcel(&parcel, blocks, &self.plans);
-        if let Some(folded) = self.counter.apart.poll(self.now.instant, send) {
-            self.streams.add_folded(&folded);
-        }
-        self.counter
-            .sightings
-            .poll(through, read_at, |shard, sighting| self.streams.add_sighting(shard, sighting));
+        self.sink.dealer.handle_tick(self.released_through, through);
+        let folded = self.sink.apart.poll(self.now.instant, |place, parcel| parcels.push((place, parcel)));
+        self.sink.sightings.poll(through, read_at, |shard, sighting| sightings.push((shard, sighting)));
 
+        let (plans, first_window) = (self.plans.clone(), self.exporters.first_window());
         let progress =
             Progress { now: self.now.instant, read_at, seen_through: self.exporters.seen_through() };
-        self.streams.poll_deltas(progress, |shard, delta| self.deltas.push_back((shard, delta)));
+        self.ticks.push_back(Tick { plans, first_window, verdicts, parcels, folded, sightings, progress });
+    }
+
+    #[inline]
+    pub(crate) fn poll_order(&mut self) -> Option<Order> {
+        self.sink.dealer.poll_order()
+    }
+
+    /// Whether deltas wait for reports.
+    pub(crate) fn awaits_reports(&self) -> bool {
+        !self.ticks.is_empty()
+    }
+
+    pub(crate) fn handle_report(&mut self, report: Report) {
+        self.sink.dealer.handle_report(report);
+    }
+
+    fn make_deltas(&mut self, tick: Tick, mut harvest: Harvest) {
+        let (streams, plans, epoch) = (&mut self.streams, &tick.plans, tick.progress.read_at.epoch());
+        streams.begin(epoch, plans);
+        streams.follow_step_back(epoch, tick.first_window);
+        tick.verdicts.into_iter().for_each(|verdict| streams.close(verdict.epoch, verdict.gaps, plans));
+        harvest.common.into_iter().for_each(|(shard, block)| streams.add_block(shard, block, plans));
+        for (place, parcel) in tick.parcels {
+            streams.add_parcel(&parcel, harvest.apart.remove(&place).unwrap_or_default(), plans);
+        }
+        tick.folded.iter().for_each(|folded| streams.add_folded(folded));
+        tick.sightings.into_iter().for_each(|(shard, sighting)| streams.add_sighting(shard, sighting));
+        streams.poll_deltas(tick.progress, |shard, delta| self.deltas.push_back((shard, delta)));
     }
 
     pub(crate) fn poll_delta(&mut self) -> Option<(ShardId, Delta)> {
+        while let Some(harvest) = self.sink.dealer.poll_harvest() {
+            let tick = self.ticks.pop_front().expect("each harvest answers a tick");
+            self.make_deltas(tick, harvest);
+        }
         self.deltas.pop_front()
     }
 }

@@ -12,6 +12,7 @@ use crate::collector::{Collector, Moment};
 use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
+use crate::workers::Workers;
 
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
 pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
@@ -30,7 +31,9 @@ const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
 const RESEND_BACKLOG_BYTES: usize = 512 << 10;
 
 /// Runs a collector until the future is dropped. `socket` must already be listening.
-pub async fn run(env: Env, socket: impl Socket) {
+///
+/// A heavy load is counted on up to `cores` cores. With one, no thread is started, as a simulation needs.
+pub async fn run(env: Env, socket: impl Socket, cores: usize) {
     let listening_since = env.clock.instant();
     let mut uplink = Uplink::start(env).await;
     let now = moment(&uplink.env.clock);
@@ -40,7 +43,8 @@ pub async fn run(env: Env, socket: impl Socket) {
     outbox.set_plans(uplink.plans());
     let (saver, learned) = Saver::start(uplink.env.disk.clone(), &mut outbox, now).await;
     let incarnation = uplink.env.rng.random();
-    let collector = Collector::new(uplink.plans().clone(), learned, incarnation, since);
+    let crew = Workers::worth_hiring(cores);
+    let collector = Collector::new(uplink.plans().clone(), learned, incarnation, since, crew);
     let metrics = Metrics::register(uplink.env.monitor.clone());
     uplink.env.monitor.set_ready(true);
 
@@ -51,6 +55,7 @@ pub async fn run(env: Env, socket: impl Socket) {
         uplink,
         socket,
         collector,
+        workers: Workers::new(),
         outbox,
         saver,
         metrics,
@@ -68,6 +73,7 @@ struct Driver<S> {
     uplink: Uplink,
     socket: S,
     collector: Collector,
+    workers: Workers,
     outbox: Outbox,
     saver: Saver,
     metrics: Metrics,
@@ -89,12 +95,14 @@ impl<S: Socket> Driver<S> {
                 self.next_tick = tick_after(now, self.between_ticks, self.phase);
                 self.tick(now);
             }
+            self.serve_workers();
             self.send_deltas(now.instant);
             self.wait(&clock, emptied).await;
         }
     }
 
-    /// Handles the cluster's messages and the disk's answers until it is time to read again.
+    /// Handles the cluster's messages and the disk's answers until it is time to read again, or a worker
+    /// has what a tick waits for.
     async fn wait(&mut self, clock: &Clock, emptied: bool) {
         let (socket, next_tick) = (&mut self.socket, self.next_tick);
         let mut time_to_read = std::pin::pin!(async {
@@ -110,30 +118,42 @@ impl<S: Socket> Driver<S> {
         });
         loop {
             tokio::select! {
-                           biased;
-                           input = self.uplink.next() => match input {
-                               Input::Up(peer) => self.outbox.handle_up(&peer.name),
-                               Input::Message(peer, Message::Ack(ack)) => {
-                                   self.outbox.handle_ack(&peer.name, &ack, clock.instant());
-                                   self.collector.handle_shared(&ack.shared);
-                               }
-                               Input::Plans(plans) => {
-                                   self.between_ticks = between_ticks(plans.newest());
-            self.phase = phase(plans.newest(), &self.uplink.env.me.name);
-                                   self.outbox.set_plans(&plans);
-                                   self.collector.set_plans(plans);
-                                   self.targets_due = Some(clock.instant());
-                               }
-                               Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
-                               Input::Down(_) | Input::Message(..) => {}
-                           },
-                           written = self.saver.written() => if let Err(error) = written {
-                               tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
-                               self.metrics.disk_errors.inc();
-                               self.saver.handle_failure(&mut self.outbox, clock.instant());
-                           },
-                           () = &mut time_to_read => return,
-                       }
+                biased;
+                input = self.uplink.next() => match input {
+                    Input::Up(peer) => self.outbox.handle_up(&peer.name),
+                    Input::Message(peer, Message::Ack(ack)) => {
+                        self.outbox.handle_ack(&peer.name, &ack, clock.instant());
+                        self.collector.handle_shared(&ack.shared);
+                    }
+                    Input::Plans(plans) => {
+                        self.between_ticks = between_ticks(plans.newest());
+                        self.phase = phase(plans.newest(), &self.uplink.env.me.name);
+                        self.outbox.set_plans(&plans);
+                        self.collector.set_plans(plans);
+                        self.targets_due = Some(clock.instant());
+                    }
+                    Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
+                    Input::Down(_) | Input::Message(..) => {}
+                },
+                written = self.saver.written() => if let Err(error) = written {
+                    tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
+                    self.metrics.disk_errors.inc();
+                    self.saver.handle_failure(&mut self.outbox, clock.instant());
+                },
+                () = &mut time_to_read => return,
+                report = self.workers.report(), if self.collector.awaits_reports() => {
+                    return self.collector.handle_report(report);
+                }
+            }
+        }
+    }
+
+    fn serve_workers(&mut self) {
+        while let Some(order) = self.collector.poll_order() {
+            self.workers.handle_order(order);
+        }
+        while let Some(report) = self.workers.try_report() {
+            self.collector.handle_report(report);
         }
     }
 
@@ -154,6 +174,7 @@ impl<S: Socket> Driver<S> {
                     self.metrics.handle_refusal(refusal, datagram.source, now.instant);
                 }
             });
+            self.serve_workers();
             if !more || clock.instant() - now.instant >= LONGEST_READ {
                 break !more;
             }
@@ -182,6 +203,7 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
+            self.metrics.workers.set(self.collector.workers() as i64);
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }
     }

@@ -1,15 +1,19 @@
 //! The collector: routers' datagrams in, sketch deltas out to every replica of every shard.
 //!
 //! ```text
-//! socket -> exporters (decode, correct time) -> sketcher -> streams (deltas) -> outbox -> aggregators
-//!                                           \-> sightings -/                      \-> store (disk)
+//! socket -> exporters (decode, correct time) -> dealer -> counters -> streams (deltas) -> outbox -> aggregators
+//!                                           \-> sightings ---------/                  \-> store (disk)
 //! ```
 //!
-//! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O.
+//! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O. It all
+//! runs on one thread until the load is heavy. Then `ahead` receives on a second, and `workers` count on more.
 
 mod absent;
+mod ahead;
 mod apart;
 mod collector;
+mod counter;
+mod dealer;
 mod driver;
 pub mod memory;
 mod metrics;
@@ -21,6 +25,7 @@ mod store;
 mod streams;
 mod trusted;
 mod udp;
+mod workers;
 
 pub use driver::run;
 pub use socket::{Queue, Received, Socket};

@@ -76,14 +76,23 @@ impl Receiver {
         set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
         socket.bind(&address.into())?;
-        Ok(Self {
+        Ok(Self::new(socket))
+    }
+
+    /// Another reader of the same queue, with buffers of its own.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.socket.try_clone().map(Self::new)
+    }
+
+    fn new(socket: Socket) -> Self {
+        Self {
             socket,
             buffer: vec![0; BATCH * SLOT],
             // SAFETY: a socket address is plain integers, for which zero is valid.
             sources: unsafe { zeroed() },
             controls: [Control::default(); BATCH],
             messages: Vec::with_capacity(BATCH),
-        })
+        }
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {

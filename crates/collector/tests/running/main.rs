@@ -139,6 +139,28 @@ async fn drops_make_their_windows_partial_though_no_datagram_follows_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drops_bring_workers_for_a_while_and_windows_are_exact_with_them_and_after_them() {
+    let mut rig = Rig::warm().await;
+    rig.restart_with_cores(4);
+    rig.play(8).await;
+    rig.set_paused(true);
+    rig.play(5).await;
+    rig.set_paused(false);
+    let resumed = rig.epoch();
+    rig.play(5).await;
+    assert_eq!(rig.metric("collector_workers"), Some(3.0));
+    rig.play(12).await;
+    assert_eq!(rig.metric("collector_workers"), Some(0.0));
+    // The workers' last reports come in real time.
+    while rig.notes(0).close(resumed + 16).is_none() {
+        rig.play(1).await;
+    }
+    let notes = rig.notes(0);
+    assert_eq!(notes.complete(resumed - 1), None);
+    (resumed + 2..=resumed + 16).for_each(|epoch| assert_eq!(notes.complete(epoch), Some(SECOND), "{epoch}"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_record_for_a_closed_window_brings_a_new_close() {
     let mut rig = Rig::warm().await;
     let epoch = rig.epoch();

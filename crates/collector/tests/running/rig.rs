@@ -82,10 +82,10 @@ struct Process {
 }
 
 impl Process {
-    fn start(world: &World) -> Self {
+    fn start(world: &World, cores: usize) -> Self {
         let env = world.env(COLLECTOR);
         let (socket, monitor) = (MemorySocket::new(env.clock.clone(), QUEUE_BYTES), env.monitor.clone());
-        let mut run = Box::pin(floodwall_collector::run(env, socket.clone()));
+        let mut run = Box::pin(floodwall_collector::run(env, socket.clone(), cores));
         let (paused, mut is_paused) = watch::channel(false);
         let task = tokio::spawn(async move {
             loop {
@@ -140,8 +140,15 @@ impl Rig {
             start_replica(world.env(name), notes.clone());
             notes
         });
-        let rig =
-            Self { process: Process::start(&world), world, plans, controller, notes, crossings, sequence: 0 };
+        let rig = Self {
+            process: Process::start(&world, 1),
+            world,
+            plans,
+            controller,
+            notes,
+            crossings,
+            sequence: 0,
+        };
         sleep_ms(5).await;
         rig
     }
@@ -189,8 +196,12 @@ impl Rig {
     }
 
     pub(crate) fn restart(&mut self) {
+        self.restart_with_cores(1);
+    }
+
+    pub(crate) fn restart_with_cores(&mut self, cores: usize) {
         self.process.task.abort();
-        self.process = Process::start(&self.world);
+        self.process = Process::start(&self.world, cores);
     }
 
     pub(crate) async fn play(&mut self, seconds: u32) {

@@ -1,0 +1,132 @@
+//! A thread that moves datagrams from the kernel's queue to a longer one of the collector's own.
+//!
+//! It takes the system calls off the thread that decodes, and rides out stalls that a small kernel queue
+//! would not. Order is kept by a turn at the socket: the thread queues what it has read before it gives up
+//! the turn. So a collector that has the turn and finds nothing queued may read the socket itself, and learn
+//! as ever that it is empty.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use floodwall_udp::{Datagram, Receiver};
+
+/// A chunk is handed over once it has this many bytes, bookkeeping included.
+const CHUNK_BYTES: usize = 128 << 10;
+/// About 16 MiB. With all of them full, the kernel's queue fills and drops.
+const CHUNKS: usize = 96;
+/// How long the thread leaves an empty socket alone.
+const NAP: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+struct Chunk {
+    payloads: Vec<u8>,
+    envelopes: Vec<Envelope>,
+}
+
+struct Envelope {
+    source: SocketAddr,
+    len: usize,
+    stamp_us: i64,
+    drops: u32,
+}
+
+/// Datagrams that were read ahead. Dropping them frees their room.
+pub(crate) struct Queued {
+    chunk: Chunk,
+    free: Sender<Chunk>,
+}
+
+impl Queued {
+    pub(crate) fn datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
+        let mut rest = &self.chunk.payloads[..];
+        self.chunk.envelopes.iter().map(move |&Envelope { source, len, stamp_us, drops }| {
+            let payload;
+            (payload, rest) = rest.split_at(len);
+            Datagram { source, payload, stamp_us, drops }
+        })
+    }
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        _ = self.free.send(std::mem::take(&mut self.chunk));
+    }
+}
+
+/// The right to read the socket.
+pub(crate) struct Turn {
+    /// The thread reads no more, and ends.
+    pub(crate) is_last: bool,
+}
+
+pub(crate) enum Next<'a> {
+    Queued(Queued),
+    /// Nothing is queued, and nothing will be while this is held.
+    Turn(MutexGuard<'a, Turn>),
+}
+
+pub(crate) struct Ahead {
+    turn: Arc<Mutex<Turn>>,
+    queued: mpsc::Receiver<Queued>,
+}
+
+impl Ahead {
+    pub(crate) fn start(receiver: &Receiver) -> io::Result<Self> {
+        let (turn, (queue, queued)) = (Arc::new(Mutex::new(Turn { is_last: false })), channel());
+        let (receiver, shared) = (receiver.try_clone()?, turn.clone());
+        std::thread::Builder::new().name("receive".into()).spawn(move || read(receiver, &shared, &queue))?;
+        Ok(Self { turn, queued })
+    }
+
+    pub(crate) fn next(&self) -> Next<'_> {
+        if let Ok(queued) = self.queued.try_recv() {
+            return Next::Queued(queued);
+        }
+        match self.turn.try_lock() {
+            Ok(turn) => self.queued.try_recv().map_or(Next::Turn(turn), Next::Queued),
+            // Each of the thread's turns ends in a chunk, if only an empty one.
+            Err(_) => Next::Queued(self.queued.recv().expect("the thread runs until the last turn")),
+        }
+    }
+}
+
+fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>) {
+    let (free, freed) = channel();
+    let mut unused = std::iter::repeat_with(Chunk::default).take(CHUNKS);
+    while let Some(mut chunk) = freed.try_recv().ok().or_else(|| unused.next()).or_else(|| freed.recv().ok())
+    {
+        let turn = turn.lock().unwrap();
+        if turn.is_last {
+            return;
+        }
+        let more = fill(&mut chunk, &mut receiver);
+        if queue.send(Queued { chunk, free: free.clone() }).is_err() {
+            return;
+        }
+        drop(turn);
+        if !more {
+            std::thread::sleep(NAP);
+        }
+    }
+}
+
+/// Returns whether more may be waiting.
+fn fill(chunk: &mut Chunk, receiver: &mut Receiver) -> bool {
+    chunk.payloads.clear();
+    chunk.payloads.shrink_to(2 * CHUNK_BYTES);
+    chunk.envelopes.clear();
+    while chunk.payloads.len() + size_of_val(&chunk.envelopes[..]) < CHUNK_BYTES {
+        let more = receiver.receive().unwrap_or(false);
+        for Datagram { source, payload, stamp_us, drops } in receiver.datagrams() {
+            chunk.payloads.extend_from_slice(payload);
+            chunk.envelopes.push(Envelope { source, len: payload.len(), stamp_us, drops });
+        }
+        if !more {
+            return false;
+        }
+    }
+    true
+}
