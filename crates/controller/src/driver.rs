@@ -4,18 +4,21 @@
 //! not. Leading adds one thing: proposing the decider's commands. Nothing reaches an edge's committed set
 //! but from the log, so a deposed leader can send nothing that a follower could not.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::{Instant, Plans, Role, Time};
+use floodwall_model::{Instant, NodeName, Plans, Role, Time};
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_rules::{Command, Decider};
 use floodwall_wire::Message;
+use floodwall_wire::edge::EdgeReport;
 use futures_util::FutureExt;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::metrics::{Detail, Metrics};
+use crate::pace::Pace;
 use crate::state::{Change, Proposal, State};
 use crate::{Handle, files};
 
@@ -27,6 +30,8 @@ const IMMINENT_SECONDS: i64 = 10;
 const CURRENT_FOR: Duration = Duration::from_secs(3);
 /// The most events that are taken in before the controller acts on them.
 const BATCH: usize = 256;
+/// The most edges' reports that wait while evidence goes first.
+const WAITING_REPORTS: usize = 4096;
 
 pub(crate) async fn run(
     handle: Handle,
@@ -38,7 +43,8 @@ pub(crate) async fn run(
     let mut tasks = JoinSet::new();
     tasks.spawn(member);
     let mut driver = Driver::new(handle.clone(), downlink);
-    let mut ticker = handle.0.clock.ticker(TICK);
+    let clock = &handle.0.clock;
+    let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(files::report(&handle, files_written_at).fuse());
     loop {
         let may_act = tokio::select! {
@@ -47,11 +53,13 @@ pub(crate) async fn run(
                 return stopped.unwrap_or_else(|panic| Stopped::Raft(panic.to_string()));
             }
             () = &mut report => driver.handle_started(),
-            Ok(()) = driver.state.changed() => driver.publish(),
+            Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
+            () = clock.sleep_until(driver.write_at.unwrap_or_default()), if driver.write_at.is_some() => true,
             _ = ticker.tick() => driver.handle_tick(),
             event = driver.downlink.next() => driver.handle_events(event),
+            () = tokio::task::coop::consume_budget(), if !driver.reports.is_empty() => driver.handle_report(),
         };
         if may_act {
             driver.act();
@@ -69,8 +77,15 @@ struct Driver {
     leadership: Option<Leadership>,
     /// The one batch of commands on its way through Raft. What comes up meanwhile makes the next.
     committing: JoinSet<Result<Duration, Unavailable>>,
-    /// Set once the state is current: the version of the rule set that was last handed out.
+    /// The state has been current since this controller started.
+    caught_up: bool,
+    /// The version of the rule set that was last handed out.
     published: Option<u64>,
+    pace: Pace,
+    /// Set while there may be news for the edges that waits for this controller's turn.
+    write_at: Option<Instant>,
+    /// Every edge reports as a second ends, with a line for each flood. Evidence must not wait behind that.
+    reports: VecDeque<(NodeName, EdgeReport)>,
     /// The highest version of the rule set that an edge has reported.
     edge_version: u64,
     /// The highest version of the plan that a node has reported.
@@ -87,7 +102,11 @@ impl Driver {
             standing: handle.0.consensus.standing(),
             leadership: None,
             committing: JoinSet::new(),
+            caught_up: false,
             published: None,
+            pace: Pace::default(),
+            write_at: None,
+            reports: VecDeque::new(),
             edge_version: 0,
             node_plan: 0,
             leader_seen: None,
@@ -98,23 +117,18 @@ impl Driver {
 
     fn handle_started(&mut self) -> bool {
         tracing::info!("caught up");
-        self.published = Some(0);
-        self.publish();
+        self.caught_up = true;
+        self.handle_state();
         self.handle_tick()
     }
 
-    /// Hands out whatever is new in the committed state.
-    fn publish(&mut self) -> bool {
+    fn handle_state(&mut self) -> bool {
         let state = self.state.borrow_and_update();
-        let (Some(published), Some(plans)) = (&mut self.published, &state.plans) else { return false };
-        let version = state.ledger.version();
-        if std::mem::replace(published, version) != version {
-            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter.clone()));
-            self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });
-        }
+        let Some(plans) = state.plans.as_ref().filter(|_| self.caught_up) else { return false };
         let newest = plans.newest();
         if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
             tracing::info!(version = newest.version, from = newest.from, "plan committed");
+            self.pace.handle_plan(newest, self.handle.name());
             self.metrics.plan_version.set(newest.version as i64);
             self.handle.0.plans.send_replace(Some(plans.clone()));
             self.downlink.publish_plans(plans.clone());
@@ -152,15 +166,14 @@ impl Driver {
         self.node_plan = self.handle.0.roster.newest_plan();
         self.metrics.log_bytes.set(self.handle.0.consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
-        env.monitor.set_detail(&Detail { leader, caught_up: self.published.is_some() });
+        env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up });
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();
         let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
         if self.handle.0.plans.borrow().as_ref().is_some_and(|plans| !is_imminent(plans)) {
             env.monitor.set_ready(true);
         }
-        self.published.is_some()
-            && self.handle.decide(|decider, context| decider.handle_tick(context)).is_some()
+        self.caught_up && self.handle.decide(|decider, context| decider.handle_tick(context)).is_some()
     }
 
     fn handle_events(&mut self, first: Event) -> bool {
@@ -180,7 +193,7 @@ impl Driver {
             Event::Message(peer, Message::Answer(answer)) => {
                 handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
             }
-            _ if self.published.is_none() => {}
+            _ if !self.caught_up => {}
             Event::Message(peer, Message::Evidence(evidence)) => {
                 handle.decide(|decider, context| decider.handle_evidence(&peer.name, evidence, context));
                 return true;
@@ -188,25 +201,37 @@ impl Driver {
             Event::Message(peer, Message::Edge(report)) => {
                 self.edge_version =
                     self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
-                handle.decide(|decider, context| decider.handle_edge(&peer.name, &report, context));
                 let net = &self.downlink.env.net;
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }
+                self.queue_report(peer.name, report);
             }
-            Event::Message(_, Message::PassedEdge(enforcer, report)) => {
-                handle.decide(|decider, context| decider.handle_edge(&enforcer, &report, context));
-            }
+            Event::Message(_, Message::PassedEdge(enforcer, report)) => self.queue_report(enforcer, report),
             Event::Up(_) | Event::Message(..) => {}
         }
         false
     }
 
+    fn queue_report(&mut self, enforcer: NodeName, report: EdgeReport) {
+        self.reports.push_back((enforcer, report));
+        if self.reports.len() > WAITING_REPORTS {
+            self.handle_report();
+        }
+    }
+
+    fn handle_report(&mut self) -> bool {
+        if let Some((enforcer, report)) = self.reports.pop_front() {
+            self.handle.decide(|decider, context| decider.handle_edge(&enforcer, &report, context));
+        }
+        false
+    }
+
     fn act(&mut self) {
-        if self.published.is_none() {
+        if !self.caught_up {
             return;
         }
-        self.push_provisional();
+        self.write_to_edges();
         if let Some(leadership) = self.leadership
             && self.committing.is_empty()
             && let Some(change) = self.poll_change()
@@ -220,15 +245,40 @@ impl Driver {
         }
     }
 
-    /// Sends edges the filters that are about to be committed, so that no block waits for an election.
-    fn push_provisional(&self) {
-        let env = &self.downlink.env;
-        if self.leader_seen.is_some_and(|seen| env.clock.instant() - seen < CURRENT_FOR)
-            && let Some(provisional) = self.handle.decide(Decider::poll_provisional).flatten()
-        {
-            self.metrics.provisional_filters.inc_by(provisional.filters.len() as u64);
-            env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
+    fn write_to_edges(&mut self) {
+        let (instant, now) = (self.handle.0.clock.instant(), self.handle.now());
+        if *self.write_at.get_or_insert_with(|| self.pace.due(instant, now)) <= instant {
+            self.write_at = None;
+            if self.publish_rules() | self.push_provisional() {
+                self.pace.handle_write(instant);
+            }
         }
+    }
+
+    /// Hands out the committed rule set, if it has changed.
+    fn publish_rules(&mut self) -> bool {
+        let state = self.state.borrow();
+        let version = state.ledger.version();
+        let is_new = state.plans.is_some() && self.published.replace(version) != Some(version);
+        if is_new {
+            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter.clone()));
+            self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });
+        }
+        is_new
+    }
+
+    /// Sends edges the filters that are about to be committed, if any, so that no block waits for an election.
+    fn push_provisional(&self) -> bool {
+        let env = &self.downlink.env;
+        let is_current = self.leader_seen.is_some_and(|seen| env.clock.instant() - seen < CURRENT_FOR);
+        let Some(provisional) =
+            is_current.then(|| self.handle.decide(Decider::poll_provisional)).flatten().flatten()
+        else {
+            return false;
+        };
+        self.metrics.provisional_filters.inc_by(provisional.filters.len() as u64);
+        env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
+        true
     }
 
     fn poll_change(&self) -> Option<Change> {

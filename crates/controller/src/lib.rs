@@ -8,6 +8,7 @@ mod driver;
 mod files;
 mod handle;
 mod metrics;
+mod pace;
 mod state;
 
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use floodwall_node::{DiskError, Env, Input, Offloaded, RuleSet, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
 use serde_json::json;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::edge::Keeper;
 use crate::installed::Installed;
@@ -20,10 +20,10 @@ use crate::{Handle, Settings};
 
 /// Installations are reported no more often than this, or a burst of rules at hundreds of edges would keep
 /// the controllers from their evidence.
-const REPORT_GAP: Duration = Duration::from_millis(100);
-/// A new set is saved this much later, once the rush to install it is over.
+const REPORT_GAP: Duration = Duration::from_millis(250);
+/// A new set is saved once it has stood this long, so that the rush to install it is over.
 const SAVE_DELAY: Duration = Duration::from_millis(200);
-/// And no more often than this.
+/// In a longer rush it is saved this often, and never more often.
 const SAVE_GAP: Duration = Duration::from_secs(1);
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
@@ -59,7 +59,7 @@ async fn run(
     saved: Option<Arc<RuleSet>>,
 ) -> Infallible {
     let uplink = Uplink::start(env).await;
-    let (orders, for_edge) = watch::channel(None);
+    let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
     let driver = Driver {
         saved_version: saved.as_ref().map(|saved| saved.version),
@@ -70,10 +70,12 @@ async fn run(
         store,
         saving: None,
         save_at: None,
+        rules_at: Instant::default(),
+        unsaved_at: None,
         saved_at: Instant::default(),
         reported: (Instant::default(), Time::default()),
     };
-    let keeper = Keeper { settings, orders: for_edge, handle, done };
+    let keeper = Keeper::new(settings, for_edge, handle, done);
     tokio::select! {
         biased;
         never = driver.run(news) => never,
@@ -85,11 +87,14 @@ struct Driver {
     uplink: Uplink,
     wanted: Wanted,
     handle: Handle,
-    orders: watch::Sender<Option<Order>>,
+    orders: mpsc::UnboundedSender<Order>,
     store: Store,
     saving: Option<Offloaded<Result<(), DiskError>>>,
     saved_version: Option<u64>,
     save_at: Option<Instant>,
+    /// When the newest set came, and the first that is not saved.
+    rules_at: Instant,
+    unsaved_at: Option<Instant>,
     saved_at: Instant,
     reported: (Instant, Time),
 }
@@ -127,7 +132,8 @@ impl Driver {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
             }
-            Input::Rules(_) | Input::Down(_) | Input::Message(..) => {}
+            Input::Rules(_) => self.rules_at = clock.instant(),
+            Input::Down(_) | Input::Message(..) => {}
         }
     }
 
@@ -146,7 +152,7 @@ impl Driver {
         self.follow_rules();
         self.wanted.handle_tick(instant);
         if let Some(order) = self.wanted.poll_order() {
-            self.orders.send_replace(Some(order));
+            _ = self.orders.send(order);
         }
         let has_news = self.handle.installed().has_news();
         let news_due = self.reported.0 + REPORT_GAP;
@@ -187,7 +193,8 @@ impl Driver {
     fn save(&mut self, instant: Instant) {
         let unsaved = self.wanted.committed().filter(|set| Some(set.version) != self.saved_version);
         let Some(set) = unsaved.filter(|_| self.saving.is_none()) else { return };
-        if instant < *self.save_at.get_or_insert((instant + SAVE_DELAY).max(self.saved_at + SAVE_GAP)) {
+        let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + SAVE_GAP);
+        if instant < *self.save_at.insert(settled.max(self.saved_at + SAVE_GAP)) {
             return;
         }
         let installed = self.handle.installed();
@@ -196,6 +203,7 @@ impl Driver {
         });
         self.saving = Some(self.store.save(Saved { version: set.version, filters: filters.collect() }));
         (self.saved_version, self.save_at, self.saved_at) = (Some(set.version), None, instant);
+        self.unsaved_at = None;
     }
 
     fn handle_saved(&mut self, result: Result<(), DiskError>) {

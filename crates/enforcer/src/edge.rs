@@ -7,6 +7,7 @@
 mod bgp;
 mod nftables;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use floodwall_model::{Filter, Volume};
 use ipnet::IpNet;
 use serde::Deserialize;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::Handle;
 use crate::wanted::{Authority, Filters, Order};
@@ -72,11 +73,18 @@ trait Edge {
 
 /// A back end's ties to the rest of the enforcer.
 pub(crate) struct Keeper {
-    pub(crate) settings: Settings,
-    pub(crate) orders: watch::Receiver<Option<Order>>,
-    pub(crate) handle: Handle,
+    settings: Settings,
+    /// Emptied before each round, so it holds no more than comes within `PATIENCE`.
+    orders: mpsc::UnboundedReceiver<Order>,
+    handle: Handle,
     /// Marked whenever the edge has carried out an order, or failed to.
-    pub(crate) done: watch::Sender<()>,
+    done: watch::Sender<()>,
+    /// What all orders so far add up to, on this kind of edge.
+    filters: Filters,
+    /// The targets on which the edge may not have followed yet.
+    changed: BTreeSet<IpNet>,
+    /// The last order, less its changes.
+    order: Option<Order>,
 }
 
 impl Settings {
@@ -99,6 +107,16 @@ impl Settings {
 }
 
 impl Keeper {
+    pub(crate) fn new(
+        settings: Settings,
+        orders: mpsc::UnboundedReceiver<Order>,
+        handle: Handle,
+        done: watch::Sender<()>,
+    ) -> Self {
+        let changed = handle.installed().entries.keys().copied().collect();
+        Self { settings, orders, handle, done, filters: Filters::new(), changed, order: None }
+    }
+
     pub(crate) async fn run(self) -> Infallible {
         match self.settings.clone() {
             Settings::Simulated {} => self.simulate().await,
@@ -109,14 +127,9 @@ impl Keeper {
     }
 
     async fn simulate(mut self) {
-        while self.orders.changed().await.is_ok() {
-            if let Some(order) = &*self.orders.borrow_and_update() {
-                self.handle.installed().handle_installed(
-                    &order.filters,
-                    order.version,
-                    self.handle.clock.now(),
-                );
-            }
+        while let Some(order) = self.orders.recv().await {
+            self.handle_order(order);
+            self.confirm();
             self.done.send_replace(());
         }
     }
@@ -128,8 +141,9 @@ impl Keeper {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => is_known = false,
-                Ok(()) = self.orders.changed() => {}
+                Some(order) = self.orders.recv() => self.handle_order(order),
             }
+            self.take_orders();
             let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
             let failure = result.unwrap_or(Err(EdgeError::Timeout)).err().map(|error| error.to_string());
             is_known = failure.is_none();
@@ -149,17 +163,37 @@ impl Keeper {
         if !is_known {
             self.handle.count_drops(edge.inspect().await?);
         }
-        let order = self.orders.borrow_and_update().clone();
-        let Some(order) = order.filter(|order| order.authority > Authority::Saved || edge.is_empty()) else {
-            return Ok(());
-        };
-        let held = order
-            .filters
-            .iter()
-            .filter_map(|(target, filter)| Some((*target, self.settings.as_held(filter)?)));
-        let filters: Filters = held.collect();
-        edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
-        self.handle.installed().handle_installed(&filters, order.version, self.handle.clock.now());
+        self.take_orders();
+        if let Some(order) =
+            self.order.as_ref().filter(|order| order.authority > Authority::Saved || edge.is_empty())
+        {
+            edge.apply(&self.filters, &order.trusted, order.authority == Authority::Current).await?;
+            self.confirm();
+        }
         Ok(())
+    }
+
+    fn take_orders(&mut self) {
+        while let Ok(order) = self.orders.try_recv() {
+            self.handle_order(order);
+        }
+    }
+
+    fn handle_order(&mut self, mut order: Order) {
+        for (target, filter) in std::mem::take(&mut order.changes) {
+            match filter.and_then(|filter| self.settings.as_held(&filter)) {
+                Some(filter) => self.filters.insert(target, filter),
+                None => self.filters.remove(&target),
+            };
+            self.changed.insert(target);
+        }
+        self.order = Some(order);
+    }
+
+    /// The edge has carried out every order.
+    fn confirm(&mut self) {
+        let (changed, version) =
+            (std::mem::take(&mut self.changed), self.order.as_ref().and_then(|order| order.version));
+        self.handle.installed().handle_installed(&self.filters, changed, version, self.handle.clock.now());
     }
 }

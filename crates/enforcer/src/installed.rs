@@ -1,13 +1,12 @@
 //! What the edge holds and has dropped, and the reports that tell the controllers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Filter, Instant, Time, Volume};
 use floodwall_wire::edge::{Dropped, Drops, EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
-use itertools::{EitherOrBoth, Itertools};
 
 use crate::meter::Meter;
 use crate::wanted::Filters;
@@ -48,23 +47,23 @@ impl Installed {
         self.versions.back().map(|(version, _)| *version)
     }
 
-    /// The edge now holds exactly these filters.
-    pub(crate) fn handle_installed(&mut self, filters: &Filters, version: Option<u64>, now: Time) {
-        let (mut gone, mut new) = (Vec::new(), Vec::new());
-        for pair in self.entries.iter_mut().merge_join_by(filters, |old, new| old.0.cmp(new.0)) {
-            match pair {
-                EitherOrBoth::Both((_, entry), (_, filter)) if Arc::ptr_eq(&entry.filter, filter) => {}
-                EitherOrBoth::Both((_, entry), (_, filter)) if entry.filter.rule_id == filter.rule_id => {
-                    entry.filter = filter.clone();
+    /// The edge now holds these filters, which differ from those before only on the `changed` targets.
+    pub(crate) fn handle_installed(
+        &mut self,
+        filters: &Filters,
+        changed: BTreeSet<IpNet>,
+        version: Option<u64>,
+        now: Time,
+    ) {
+        for target in changed {
+            match (filters.get(&target), self.entries.get_mut(&target)) {
+                (Some(filter), Some(entry)) if entry.filter.rule_id == filter.rule_id => {
+                    entry.filter = filter.clone()
                 }
-                EitherOrBoth::Both(_, (_, filter)) | EitherOrBoth::Right((_, filter)) => new.push(filter),
-                EitherOrBoth::Left((target, _)) => gone.push(*target),
+                (Some(filter), _) => self.insert(filter.clone(), now),
+                (None, _) => drop(self.entries.remove(&target)),
             }
         }
-        for target in gone {
-            self.entries.remove(&target);
-        }
-        new.into_iter().for_each(|filter| self.insert(filter.clone(), now));
         if let Some(version) = version.filter(|version| self.version() != Some(*version)) {
             if self.versions.len() == INSTALLATIONS {
                 self.versions.pop_front();

@@ -3,7 +3,8 @@
 //! A provisional filter takes the leader out of the time to block. It is refused if anything that could
 //! forbid it has been committed since it was judged, it gives way to the committed filter for its target, and
 //! it lapses if none comes. A lapsed one is taken again only on evidence that arrived after it was removed, so
-//! a flood that goes on is blocked again at once, and repeating old evidence keeps nothing alive.
+//! a flood that goes on is blocked again at once, and repeating old evidence keeps nothing alive. A provisional
+//! widening of a committed filter lapses in the same way, back to that filter.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,12 +38,13 @@ pub(crate) enum Authority {
     Current,
 }
 
-/// What an edge is told to hold.
-#[derive(Clone, Debug)]
+/// How what an edge should hold has changed since the last order.
+#[derive(Debug)]
 pub(crate) struct Order {
     /// The version of the rule set that it carries out in full, if it does.
     pub(crate) version: Option<u64>,
-    pub(crate) filters: Arc<Filters>,
+    /// Each target's new filter, or `None` if it has none now.
+    pub(crate) changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     /// Sources that every filter spares.
     pub(crate) trusted: Vec<IpNet>,
     pub(crate) authority: Authority,
@@ -64,8 +66,11 @@ pub(crate) struct Wanted {
     provisional: BTreeMap<IpNet, Awaiting>,
     /// The targets whose provisional filters lapsed, and when. Each held a place in the budget for 9 s.
     lapsed: BTreeMap<IpNet, Instant>,
-    filters: Arc<Filters>,
+    /// Nothing in `provisional` or `lapsed` is due before this.
+    due: Option<Instant>,
+    filters: Filters,
     refused: BTreeMap<IpNet, Forbidden>,
+    changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     changed: bool,
 }
 
@@ -77,7 +82,9 @@ impl Wanted {
             authority: Authority::Saved,
             provisional: BTreeMap::new(),
             lapsed: BTreeMap::new(),
-            filters: Arc::default(),
+            due: None,
+            filters: Filters::new(),
+            changes: Vec::new(),
             refused: BTreeMap::new(),
             changed: false,
         };
@@ -89,7 +96,7 @@ impl Wanted {
         self.plan = plan;
         let provisional: Vec<_> = self.provisional.values().map(|awaiting| awaiting.filter.clone()).collect();
         let committed = self.committed.clone();
-        for filter in provisional.iter().chain(committed.iter().flat_map(|set| set.filters.values())) {
+        for filter in committed.iter().flat_map(|set| set.filters.values()).chain(&provisional) {
             self.admit(filter);
         }
         self.changed = true;
@@ -110,13 +117,17 @@ impl Wanted {
             match pair {
                 EitherOrBoth::Both(old, new) if old == new => {}
                 EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new) => put.push(new),
-                EitherOrBoth::Left(old) => self.remove(old.target),
+                EitherOrBoth::Left(old) => {
+                    self.provisional.remove(&old.target);
+                    self.set(old.target, None);
+                }
             }
         }
         for filter in put {
-            self.provisional.remove(&filter.target);
             self.lapsed.remove(&filter.target);
-            self.admit(filter);
+            if self.provisional.remove(&filter.target).is_none_or(|ahead| ahead.filter != *filter) {
+                self.admit(filter);
+            }
         }
     }
 
@@ -130,35 +141,57 @@ impl Wanted {
             return;
         }
         let arrived = Instant(instant.0 - now.ms_since(provisional.arrived_at).max(0) * 1000);
-        for filter in provisional.filters {
-            let target = filter.target;
-            let is_new = !self.filters.contains_key(&target)
-                && self.lapsed.get(&target).is_none_or(|at| *at < arrived);
-            let has_room = self.filters.len() < self.plan.policy.budget as usize;
-            if is_new && has_room && policy::permit(&self.plan, target).is_ok() {
+        let (new, widened) = (provisional.filters.into_iter(), provisional.widened.into_iter());
+        for (mut filter, is_widened) in new.map(|it| (it, false)).chain(widened.map(|it| (it, true))) {
+            let (target, held) = (filter.target, self.filters.get(&filter.target));
+            let is_wanted = match held {
+                Some(held) if is_widened && held.rule_id == filter.rule_id => {
+                    filter = Filter { classes: held.classes | filter.classes, ..Filter::clone(held) };
+                    filter.classes != held.classes
+                }
+                Some(_) => false,
+                None => !is_widened && self.filters.len() < self.plan.policy.budget as usize,
+            };
+            if is_wanted
+                && self.lapsed.get(&target).is_none_or(|at| *at < arrived)
+                && policy::permit(&self.plan, target).is_ok()
+            {
                 self.admit(&filter);
-                self.provisional
-                    .insert(target, Awaiting { filter, until: instant + PROVISIONAL_FOR, is_overdue: false });
+                // Widening what is itself provisional gives it no more time.
+                let fresh = (instant + PROVISIONAL_FOR, false);
+                let (until, is_overdue) =
+                    self.provisional.get(&target).map_or(fresh, |it| (it.until, it.is_overdue));
+                self.provisional.insert(target, Awaiting { filter, until, is_overdue });
+                self.due = Some(self.due.map_or(until, |due| due.min(until)));
             }
         }
     }
 
     pub(crate) fn handle_tick(&mut self, instant: Instant) {
+        if self.due.is_none_or(|due| instant < due) {
+            return;
+        }
         self.lapsed.retain(|_, at| instant - *at < LAPSED_FOR);
         for awaiting in self.provisional.values_mut().filter(|it| it.until <= instant && !it.is_overdue) {
             (awaiting.until, awaiting.is_overdue) = (instant + GRACE, true);
         }
         let lapsed: Vec<_> =
             self.provisional.extract_if(.., |_, awaiting| awaiting.until <= instant).collect();
-        for (target, _) in lapsed {
-            self.remove(target);
+        let committed = self.committed.clone();
+        for (target, awaiting) in lapsed {
+            match committed.as_ref().and_then(|set| set.filters.get(&awaiting.filter.rule_id)) {
+                Some(narrower) => self.admit(narrower),
+                None => self.set(target, None),
+            }
             self.lapsed.insert(target, instant);
         }
+        let forget = self.lapsed.values().map(|at| *at + LAPSED_FOR);
+        self.due = self.provisional.values().map(|awaiting| awaiting.until).chain(forget).min();
     }
 
     /// When `handle_tick` next has something to do.
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.provisional.values().map(|awaiting| awaiting.until).min()
+        self.due
     }
 
     /// What the edge should hold, if that has changed. An enforcer that knows no set gives no order.
@@ -166,7 +199,7 @@ impl Wanted {
         let committed = self.committed.as_ref()?;
         std::mem::take(&mut self.changed).then(|| Order {
             version: self.refused.is_empty().then_some(committed.version),
-            filters: self.filters.clone(),
+            changes: std::mem::take(&mut self.changes),
             trusted: policy::outermost(self.plan.policy.trusted.iter().copied()),
             authority: self.authority,
         })
@@ -191,20 +224,26 @@ impl Wanted {
 
     /// Whatever a controller says, a filter spares all that this node's plan spares.
     fn admit(&mut self, filter: &Filter) {
-        self.remove(filter.target);
         match policy::permit(&self.plan, filter.target) {
             Ok(permit) => {
                 let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
                 let blackhole = filter.blackhole && permit.row.blackhole;
                 let checked = Filter { except, blackhole, ..filter.clone() };
-                Arc::make_mut(&mut self.filters).insert(filter.target, Arc::new(checked));
+                self.set(filter.target, Some(Arc::new(checked)));
             }
-            Err(why) => drop(self.refused.insert(filter.target, why)),
+            Err(why) => {
+                self.set(filter.target, None);
+                self.refused.insert(filter.target, why);
+            }
         }
     }
 
-    fn remove(&mut self, target: IpNet) {
-        Arc::make_mut(&mut self.filters).remove(&target);
+    fn set(&mut self, target: IpNet, filter: Option<Arc<Filter>>) {
+        match &filter {
+            Some(filter) => self.filters.insert(target, filter.clone()),
+            None => self.filters.remove(&target),
+        };
+        self.changes.push((target, filter));
         self.refused.remove(&target);
         self.changed = true;
     }

@@ -74,6 +74,8 @@ pub fn subnet_key(address: IpAddr) -> u64 {
 pub struct Customers {
     rows: Vec<Row>,
     owners: Ranges<RowId>,
+    /// For each row, the narrowest other row that holds it.
+    parents: Vec<Option<RowId>>,
 }
 
 impl Customers {
@@ -99,9 +101,8 @@ impl Customers {
 
     /// The narrowest row that holds the whole of `target`.
     pub fn covering(&self, target: IpNet) -> Option<RowId> {
-        std::iter::successors(Some(target.trunc()), IpNet::supernet)
-            .find_map(|net| self.rows.binary_search_by_key(&net, |row| row.prefix).ok())
-            .map(|index| index as RowId)
+        std::iter::successors(self.owner(target.network()), |id| self.parents[*id as usize])
+            .find(|id| self.row(*id).prefix.prefix_len() <= target.prefix_len())
     }
 
     /// The rows whose prefixes lie inside `target` or equal it, each before those nested in it.
@@ -125,7 +126,12 @@ impl From<Vec<Row>> for Customers {
     fn from(mut rows: Vec<Row>) -> Self {
         rows.sort_by_key(|row| row.prefix);
         let owners = Ranges::longest_match(rows.iter().map(|row| row.prefix).zip(0..), NO_ROW);
-        Self { rows, owners }
+        let mut parents: Vec<Option<RowId>> = Vec::with_capacity(rows.len());
+        for (row, id) in rows.iter().zip(0..) {
+            let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
+            parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
+        }
+        Self { rows, owners, parents }
     }
 }
 
@@ -157,6 +163,12 @@ mod tests {
         }
     }
 
+    fn search(customers: &Customers, target: IpNet) -> Option<RowId> {
+        std::iter::successors(Some(target.trunc()), IpNet::supernet)
+            .find_map(|net| customers.rows.binary_search_by_key(&net, |row| row.prefix).ok())
+            .map(|index| index as RowId)
+    }
+
     #[test]
     fn a_narrow_row_is_held_to_every_limit_that_names_it() {
         let pps =
@@ -174,7 +186,7 @@ mod tests {
         let nets = hosts.chain(["10.0.0.0/15", "10.1.3.0/24"].map(|net| net.parse().unwrap()));
         let customers = Customers::from(nets.map(row).collect::<Vec<_>>());
         for address in (0..70_000).map(address) {
-            assert_eq!(customers.owner(address), customers.covering(address.into()), "{address}");
+            assert_eq!(customers.owner(address), search(&customers, address.into()), "{address}");
         }
     }
 
@@ -187,7 +199,9 @@ mod tests {
             for address in (0..=255).map(address) {
                 let longest = nets.iter().filter(|net| net.contains(&address)).max_by_key(|net| net.prefix_len());
                 prop_assert_eq!(customers.owner(address).map(|id| &customers.row(id).prefix), longest);
-                prop_assert_eq!(customers.covering(address.into()), customers.owner(address));
+                for target in [0, 1, 2, 3, 5, 8, 32].map(|length| IpNet::new_assert(address, length)) {
+                    prop_assert_eq!(customers.covering(target), search(&customers, target));
+                }
             }
         }
     }

@@ -5,9 +5,12 @@
 //! counts again, which can only hold a rule longer.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::IterMut;
+use std::iter::Peekable;
+use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Epoch, Instant, NodeName, Plan, RuleId, Time, Volume};
+use floodwall_model::{Crossing, Epoch, Filter, Instant, NodeName, Plan, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -122,22 +125,32 @@ impl Decider {
         edge.handle_report(report, context.instant);
         let index = edge.index;
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
-        let targets = drops.filters.iter().map(|dropped| dropped.target);
-        edge.dropped_ahead = targets.filter(|target| context.ledger.rule(*target).is_none()).collect();
+        edge.dropped_ahead.clear();
+        let mut watches = self.watches.iter_mut().peekable();
         for dropped in &drops.filters {
-            if let Some(rule) = context.ledger.rule(dropped.target) {
-                self.watch(rule, context).tally.handle_drops(index, drops.epoch, dropped);
+            match seek(&mut watches, dropped.target) {
+                Some(watch) => watch.tally.handle_drops(index, drops.epoch, dropped),
+                None => drop(edge.dropped_ahead.insert(dropped.target)),
             }
         }
-        for rule in drops.uncounted.iter().filter_map(|target| context.ledger.rule(*target)) {
-            self.watch(rule, context).tally.handle_uncounted(index, enforcer, drops.epoch);
+        let mut watches = self.watches.iter_mut().peekable();
+        for target in &drops.uncounted {
+            if let Some(watch) = seek(&mut watches, *target) {
+                watch.tally.handle_uncounted(index, enforcer, drops.epoch);
+            }
         }
     }
 
     pub fn handle_commit(&mut self, context: Context<'_>) {
-        self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
-        for rule in context.ledger.rules() {
+        let mut watches = self.watches.iter_mut().peekable();
+        let is_new =
+            |rule: &&Arc<Rule>| seek(&mut watches, rule.target()).is_none_or(|watch| watch.id != *rule.id());
+        for rule in context.ledger.rules().filter(is_new).collect::<Vec<_>>() {
             self.watch(rule, context);
+            self.waiting.remove(&rule.target());
+        }
+        if self.watches.len() > context.ledger.rules().len() {
+            self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
         }
     }
 
@@ -175,20 +188,34 @@ impl Decider {
             waiting.pushed.is_some_and(|at| !crate::version::restricted_since(at, version))
         };
         // Near the budget, which floods get a rule of their own depends on the order of the log.
-        if context.ledger.rules().len() + self.waiting.len() > context.plan.policy.budget as usize {
-            return None;
-        }
-        let mut provisional = Provisional { version, arrived_at: context.now, filters: Vec::new() };
+        let has_room =
+            context.ledger.rules().len() + self.waiting.len() <= context.plan.policy.budget as usize;
+        let (mut filters, mut widened, mut arrived_at) = (Vec::new(), Vec::new(), context.now);
         for waiting in self.waiting.values_mut().filter(|waiting| !is_sent(waiting)) {
+            let crossing = &waiting.crossing;
+            match judge(crossing, context) {
+                Verdict::Start(_) if !has_room => continue,
+                Verdict::Start(permit) => {
+                    filters.push(permit.filter(
+                        context.ledger.next_id(permit.target),
+                        crossing.classes,
+                        None,
+                    ));
+                }
+                Verdict::Widen(target) => widened.extend(context.ledger.rule(target).map(|rule| Filter {
+                    classes: rule.filter.classes | crossing.classes.as_matched(),
+                    ..rule.filter.clone()
+                })),
+                Verdict::Nothing | Verdict::Crowded | Verdict::Alert(_) => {
+                    waiting.pushed = Some(version);
+                    continue;
+                }
+            }
+            arrived_at = arrived_at.min(crossing.arrived_at);
             waiting.pushed = Some(version);
             waiting.first_pushed_at.get_or_insert(context.instant);
-            if let Verdict::Start(permit) = judge(&waiting.crossing, context) {
-                let id = context.ledger.next_id(permit.target);
-                provisional.filters.push(permit.filter(id, waiting.crossing.classes, None));
-                provisional.arrived_at = provisional.arrived_at.min(waiting.crossing.arrived_at);
-            }
         }
-        (!provisional.filters.is_empty()).then_some(provisional)
+        (filters.len() + widened.len() > 0).then_some(Provisional { version, arrived_at, filters, widened })
     }
 
     fn handle_crossing(&mut self, crossing: Crossing, context: Context<'_>) {
@@ -388,6 +415,12 @@ impl Decider {
             self.watch_of(rule).map_or(0, |watch| watch.tally.quiet_seconds)
         }
     }
+}
+
+/// Moves on to a target's watch. Reports are sorted by target, so one pass finds all of theirs.
+fn seek<'a>(watches: &mut Peekable<IterMut<'a, IpNet, Watch>>, target: IpNet) -> Option<&'a mut Watch> {
+    while watches.next_if(|(other, _)| **other < target).is_some() {}
+    watches.next_if(|(other, _)| **other == target).map(|(_, watch)| watch)
 }
 
 fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {

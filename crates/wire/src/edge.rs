@@ -21,7 +21,7 @@ pub struct EdgeReport {
     pub pass_to: Vec<NodeName>,
 }
 
-/// What an edge dropped in one second. A filter in neither list dropped nothing.
+/// What an edge dropped in one second. Both lists are sorted by target. A filter in neither dropped nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Drops {
     pub epoch: Epoch,

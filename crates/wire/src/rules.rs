@@ -23,4 +23,6 @@ pub struct Provisional {
     /// When the oldest evidence behind them reached a collector.
     pub arrived_at: Time,
     pub filters: Vec<Filter>,
+    /// Filters of committed rules that are about to match more.
+    pub widened: Vec<Filter>,
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_controller::{Error, Unavailable};
-use floodwall_model::ClassSet;
+use floodwall_model::{Class, ClassSet};
 use floodwall_node::memory::{Conditions, DiskImage};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
@@ -182,5 +182,19 @@ async fn a_rule_is_dated_from_its_commit_however_long_ago_it_was_proposed() {
             assert!(error_ms.abs() <= 100, "{} is {error_ms} ms off", controller.name());
         }
         sleep(Duration::from_secs(7)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_switches_vector_as_the_leader_dies_is_covered_without_waiting_for_the_election() {
+    let mut cluster = Cluster::running(1).await;
+    let classes = |cluster: &Cluster| cluster.edge.as_ref().unwrap().filters()[0].filter.classes;
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill(cluster.roles()[0]);
+    cluster.prove(host(7), classes(&cluster), Class::Icmp);
+    for wait_ms in [10, 15_000] {
+        sleep(Duration::from_millis(wait_ms)).await;
+        assert!(classes(&cluster).contains(Class::Icmp) && classes(&cluster).contains(Class::Udp));
     }
 }

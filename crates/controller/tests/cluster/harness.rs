@@ -50,7 +50,7 @@ pub(crate) struct Cluster {
     /// What each controller's machine has, from its next start on.
     pub(crate) files: BTreeMap<&'static str, Files>,
     pub(crate) monitors: BTreeMap<&'static str, Monitor>,
-    edge: Option<floodwall_enforcer::Handle>,
+    pub(crate) edge: Option<floodwall_enforcer::Handle>,
     replicas: BTreeMap<&'static str, Net>,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
 }
@@ -121,15 +121,20 @@ impl Cluster {
 
     /// Every replica proves a flood, once.
     pub(crate) fn flood(&self, target: IpNet) {
+        self.prove(target, ClassSet::NONE, Class::Udp);
+    }
+
+    /// The same for a flood that gets past what the target's rule matches.
+    pub(crate) fn prove(&self, target: IpNet, matched: ClassSet, class: Class) {
         let now = self.world.now();
         let crossing = Crossing {
             target,
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
             span_end: now,
-            traffic: vec![(Class::Udp, Volume { packets: 2000, bytes: 200_000 })],
-            matched: ClassSet::NONE,
-            classes: Class::Udp.protocol().classes(),
+            traffic: vec![(class, Volume { packets: 2000, bytes: 200_000 })],
+            matched,
+            classes: matched | class.protocol().classes(),
             arrived_at: now,
             detected_at: now,
         };

@@ -137,8 +137,20 @@ impl Rig {
     }
 
     pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
-        let provisional =
-            Provisional { version, arrived_at: self.world.now().plus_ms(-age_ms), filters: vec![filter] };
+        let arrived_at = self.world.now().plus_ms(-age_ms);
+        self.send(Provisional { version, arrived_at, filters: vec![filter], widened: vec![] });
+    }
+
+    pub(crate) fn widen(&self, version: u64, filter: Filter) {
+        self.send(Provisional {
+            version,
+            arrived_at: self.world.now(),
+            filters: vec![],
+            widened: vec![filter],
+        });
+    }
+
+    fn send(&self, provisional: Provisional) {
         let send = |downlink: &mut Downlink| {
             assert!(downlink.env.net.send(ENFORCER, &Message::Provisional(provisional)))
         };

@@ -213,3 +213,19 @@ async fn a_controller_that_was_away_is_told_when_the_versions_that_it_missed_wer
         rig.reports.lock().unwrap()[0].installed.iter().map(|(version, _)| *version).collect();
     assert_eq!(versions, [1, 2, 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_widening_lapses_back_to_the_committed_filter_and_goes_with_its_rule() {
+    let rig = holding(1, &[A, B]).await;
+    let before = rig.handle.filters();
+    for target in [A, B, "10.0.0.9/32"] {
+        rig.widen(1, filter(target, &[Class::Syn]));
+    }
+    wait_ms(100).await;
+    let held: Vec<_> = rig.handle.filters().iter().map(|held| (*held.filter).clone()).collect();
+    assert_eq!(held, [A, B].map(|target| filter(target, &[Class::Udp, Class::Syn])));
+    rig.install(RESTRICTED, &[filter(A, &[Class::Udp])]).await;
+    assert_eq!(rig.targets(), [A]);
+    wait_ms(9000).await;
+    assert_eq!(rig.handle.filters(), before[..1]);
+}
