@@ -251,3 +251,21 @@ fn every_node_restarts_in_turn_under_load() {
         live.check();
     }
 }
+
+#[test]
+fn five_controllers_block_and_reload_under_load_without_any_two_of_them() {
+    let mut live = Live::start(Cluster::init_with_controllers(BINARY, Live::spec(), 5));
+    let file = live.cluster.dir().join("customers.csv");
+    for (round, lost) in
+        [["controller-0", "controller-2"], ["controller-3", "controller-4"]].iter().enumerate()
+    {
+        lost.iter().for_each(|name| live.cluster.kill(name));
+        live.block(Ipv4Addr::new(198, 18, 20 + round as u8, 7), 20);
+        fs::write(&file, customers(&format!("round{round}"), "200k")).unwrap();
+        live.reload();
+        live.cluster.start_all();
+        live.check();
+        let owner = live.cluster.get(lost[0], "/api/v1/lookup/198.18.3.1").1["customer"].clone();
+        assert_eq!(owner, format!("round{round}-3"));
+    }
+}

@@ -68,8 +68,13 @@ impl Cluster {
 
     /// Writes a cluster and starts nothing, so that its files can be edited first.
     pub fn init(binary: impl Into<PathBuf>, spec: Spec) -> Self {
-        let ports =
-            Ports::reserve(2 * (3 + 3 * spec.shards + spec.collectors + spec.enforcers) + SPARE_PORTS);
+        Self::init_with_controllers(binary, spec, 3)
+    }
+
+    pub fn init_with_controllers(binary: impl Into<PathBuf>, spec: Spec, controllers: u16) -> Self {
+        let ports = Ports::reserve(
+            2 * (controllers + 3 * spec.shards + spec.collectors + spec.enforcers) + SPARE_PORTS,
+        );
         let (folder, base) = (tempfile::tempdir().unwrap(), ports.base);
         let customers = folder.path().join("given.csv");
         fs::write(&customers, spec.customers).unwrap();
@@ -83,6 +88,7 @@ impl Cluster {
         cluster.succeed(&[
             "init",
             &format!("--customers={}", customers.display()),
+            &format!("--controllers={controllers}"),
             &format!("--collectors={}", spec.collectors),
             &format!("--shards={}", spec.shards),
             &format!("--enforcers={}", spec.enforcers),
