@@ -122,7 +122,7 @@ proptest! {
         let first = window(rng, limit, records, &mut truth);
         check(&first, &truth);
         let second = window(rng, limit, records, &mut truth);
-        let minute = Summary::sum([&first, &second]).for_archive();
+        let minute = Summary::sum([first.clone(), second.clone()]).for_archive();
         check(&Summary::decode(&minute.encode()).unwrap(), &truth);
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, MissingKind, Protocol, ShardId, Time};
 use floodwall_sketch::{By, MalformedSummary, Scope, Summary};
 use floodwall_wire::query::{Part, Status};
+use futures_util::future::try_join_all;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -135,13 +136,15 @@ struct Counts {
 }
 
 impl Counts {
-    fn add_up(encoded: &[Option<Bytes>], made_at: Instant) -> Result<Self, MalformedSummary> {
-        let decoded = encoded.iter().map(|bytes| bytes.as_deref().map(Summary::decode).transpose());
-        let decoded = decoded.collect::<Result<Vec<_>, _>>()?;
+    /// Decoding is most of the work, so each shard's part is decoded on a thread of its own.
+    async fn add_up(encoded: Vec<Option<Bytes>>, made_at: Instant) -> Result<Self, MalformedSummary> {
+        let decode =
+            |bytes: Option<Bytes>| offload(move || bytes.as_deref().map(Summary::decode).transpose());
+        let decoded = try_join_all(encoded.into_iter().map(decode)).await?;
         let totals = decoded.iter().map(|summary| summary.as_ref().map(Summary::total)).collect();
         let summary = match <[_; 1]>::try_from(decoded) {
             Ok([only]) => only.unwrap_or_default(),
-            Err(several) => Summary::sum(several.iter().flatten()),
+            Err(several) => offload(|| Summary::sum(several.into_iter().flatten())).await,
         };
         Ok(Self { summary, totals, made_at, breakdowns: Cache::new(BREAKDOWNS) })
     }
@@ -167,7 +170,7 @@ impl View {
         let counts = match previous.filter(|previous| encoded(&previous.parts) == summaries) {
             Some(previous) => previous.counts.clone(),
             None => {
-                let counts = offload(move || Counts::add_up(&summaries, now)).await;
+                let counts = Counts::add_up(summaries, now).await;
                 counts.map_err(|error| Error::Unavailable(format!("{period}: {error}")))?.into()
             }
         };

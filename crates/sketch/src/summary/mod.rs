@@ -42,10 +42,16 @@ impl Summary {
         Self { plan: Some(plan), total: cells.iter().map(|cell| cell.count(None)).sum(), floor, cells }
     }
 
-    /// Adds up the summaries of different shards or seconds.
-    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+    /// Adds up the summaries of different shards or seconds. Shards have hardly a cell in common, so the cells
+    /// are moved and sorted once.
+    pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut sum = Self::default();
-        parts.into_iter().for_each(|part| sum.add(part));
+        for Self { plan, total, floor, cells } in parts.into_iter().filter(|part| !part.cells.is_empty()) {
+            sum.plan = plan.filter(|_| sum.cells.is_empty() || sum.plan == plan);
+            sum.total += total;
+            sum.cells.extend(cells.into_iter().map(|cell| cell.raised_by(floor)));
+        }
+        merge_equals(&mut sum.cells);
         sum
     }
 
