@@ -5,6 +5,10 @@
 //! nothing, and that lets the connections drain down to the present. If no spare time comes it is dropped.
 //! It was never acknowledged, so its windows stay partial and its collector sends it again when there is room.
 //!
+//! A part of every second proves only the large floods. So while a replica is dropping deltas, it merges all those
+//! of one short stretch in every few seconds, however far behind that puts it. The three take turns at this, so
+//! that the other two stay with the present.
+//!
 //! Age alone drops nothing: an idle replica merges the deltas of a distant or late collector at once.
 //!
 //! Resends must not be an overload of their own. Only the replica knows how many collectors have some, so it
@@ -23,6 +27,11 @@ use crate::Now;
 
 /// A delta is stale this long after its records reached the collector. It is what overload adds to a block's time.
 const STALE_MS: i64 = 300;
+/// The stretch that is merged whole holds any one-second span and a tick at each end.
+const STRETCH_MS: i64 = 1200;
+/// The time from one replica's stretch to the next replica's.
+const TURN_MS: i64 = 3000;
+const ROUND_MS: i64 = 3 * TURN_MS;
 /// A late delta is dropped when it has waited this long. One that is older than this on arrival is a resend.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 64 << 20;
@@ -48,12 +57,10 @@ pub(crate) struct Backlog {
     /// The bytes that have left since the last helpings.
     drained: usize,
     resending: BTreeMap<NodeName, Instant>,
+    /// Which of its shard's replicas this is.
+    turn: i64,
     dropped_at: Option<Instant>,
     resends_until: Option<Instant>,
-}
-
-pub(crate) fn is_stale(delta: &Delta, now: Now) -> bool {
-    now.time.ms_since(delta.read_at) > STALE_MS
 }
 
 fn cost(delta: &Delta) -> usize {
@@ -61,6 +68,19 @@ fn cost(delta: &Delta) -> usize {
 }
 
 impl Backlog {
+    pub(crate) fn set_replica(&mut self, replica: usize) {
+        self.turn = replica as i64;
+    }
+
+    /// Whether a delta gives way to fresher ones. A stretch is given up when the next one begins.
+    pub(crate) fn must_wait(&self, delta: &Delta, now: Now) -> bool {
+        let age_ms = now.time.ms_since(delta.read_at);
+        let is_overloaded =
+            self.dropped_at.is_some_and(|at| (now.instant - at).as_millis() < ROUND_MS as u128);
+        let is_in_stretch = delta.read_at.plus_ms(-self.turn * TURN_MS).0.rem_euclid(ROUND_MS) < STRETCH_MS;
+        age_ms > STALE_MS && !(is_overloaded && is_in_stretch && age_ms < ROUND_MS - STRETCH_MS)
+    }
+
     pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Now) {
         self.bytes += cost(&delta);
         self.resending.insert(from.clone(), now.instant);

@@ -67,7 +67,7 @@ fn window(rng: &mut StdRng, limit: u64, records: usize, truth: &mut Truth) -> Su
         }
     }
     Summary::sum(
-        &shards.map(|mut traffic| Summary::decode(&traffic.snapshot(START.epoch()).summary()).unwrap()),
+        shards.map(|mut traffic| Summary::decode(&traffic.snapshot(START.epoch()).summary()).unwrap()),
     )
 }
 

@@ -7,7 +7,6 @@ use floodwall_wire::dual::Exports;
 use floodwall_wire::evidence::Evidence;
 
 use super::{Output, Replica};
-use crate::backlog::is_stale;
 use crate::dual::{Delivery, Ruling};
 use crate::streams::SILENCE;
 use crate::windows::{Merged, Origin};
@@ -16,12 +15,13 @@ use crate::{Now, minute_of};
 impl Replica {
     /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
     pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
-        if is_stale(&delta, now) {
+        if self.backlog.must_wait(&delta, now) {
             self.backlog.push(from.clone(), delta, now);
+            // Once nothing more has to wait, the shortage is over, and what waits will have its turn.
+            self.metrics.shed_deltas.inc_by(self.backlog.shed(now.instant));
         } else {
             self.merge(from, delta, now);
         }
-        self.metrics.shed_deltas.inc_by(self.backlog.shed(now.instant));
     }
 
     pub fn has_stale(&self) -> bool {

@@ -137,6 +137,7 @@ impl Replica {
         }
         let replicas = self.plans.newest().replicas(self.shard).map(|member| member.name.clone());
         self.siblings.set_members(replicas.filter(|name| *name != self.me));
+        self.backlog.set_replica(self.siblings.names().filter(|name| **name < self.me).count());
     }
 
     /// Takes the whole committed rule set: each target, and what its rule matches.

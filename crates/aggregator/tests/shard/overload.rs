@@ -162,16 +162,23 @@ fn a_replica_with_half_the_time_it_needs_proves_a_flood_promptly_and_recovers() 
     rig.packets = 5 * HOST_PPS / 20;
     rig.run_to(31_500);
     assert!(rig.crossed_at.is_some_and(|ms| (30_000..31_000).contains(&ms)), "{:?}", rig.crossed_at);
-    assert!((START + 5..START + 28).all(|epoch| !rig.is_whole(epoch)));
-    assert!(
-        rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes == 0) && rig.metrics.shed_deltas.get() > 200
-    );
-
-    rig.merge_ms = 5;
-    rig.run_to(34_000);
+    let (stretches, rest): (Vec<_>, Vec<_>) = (START + 5..START + 28).partition(|epoch| epoch % 9 == 0);
+    assert!(stretches.into_iter().all(|epoch| rig.standing(epoch).total == rig.total_sent(epoch)));
+    assert!(rest.into_iter().all(|epoch| !rig.is_whole(epoch)));
     assert!(rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes > 0));
     rig.resend_through(34..45);
     assert!((START..START + 36).all(|epoch| rig.is_whole(epoch)));
+}
+
+#[test]
+fn a_replica_that_stays_overloaded_still_proves_a_flood_that_is_little_over_its_limit() {
+    for slowness in [2, 3, 5] {
+        let mut rig = Rig::new(slowness * PERIOD_MS, 0);
+        rig.run_to(20_000);
+        rig.packets = 13 * HOST_PPS / 200;
+        rig.run_to(36_000);
+        assert!(rig.crossed_at.is_some(), "with a part in {slowness} of the time that it needs");
+    }
 }
 
 #[test]
