@@ -1,4 +1,4 @@
-//! The carrier's load: 12 M records a second, Zipf over 2 M addresses, at 60 collectors, with floods.
+//! The carrier's load: 12 M records a second, Zipf over 2 M addresses, at 60 collectors, with floods. Or a multiple of it.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -26,21 +26,23 @@ pub(crate) struct Flood {
 pub(crate) struct Load {
     /// Each rank's share of the traffic and that of all before it.
     cumulative: Vec<f64>,
+    /// How many carriers it is.
+    times: usize,
     pub(crate) limit: u64,
     flood_rate: u64,
     pub(crate) floods: Vec<Flood>,
     rng: SmallRng,
 }
 
-fn address(rank: usize) -> IpAddr {
-    Ipv4Addr::from_bits(FIRST_ADDRESS + (rank as u32).wrapping_mul(2_654_435_761) % ADDRESSES).into()
+fn address(rank: usize, times: usize) -> IpAddr {
+    Ipv4Addr::from_bits(FIRST_ADDRESS + (rank * 2_654_435_761 % (times * ADDRESSES as usize)) as u32).into()
 }
 
 impl Load {
     /// Floods start at random in the fifth second, at addresses that are otherwise almost idle.
-    pub(crate) fn new(limit: u64, skew: f64, multiple: u64) -> Self {
+    pub(crate) fn new(limit: u64, skew: f64, multiple: u64, times: usize) -> Self {
         let mut sum = 0.0;
-        let weights = (1..=ADDRESSES).map(|rank| f64::from(rank).powf(-skew));
+        let weights = (1..=times as u32 * ADDRESSES).map(|rank| f64::from(rank).powf(-skew));
         let mut cumulative: Vec<f64> = weights
             .map(|weight| {
                 sum += weight;
@@ -51,16 +53,21 @@ impl Load {
         let mut rng = SmallRng::seed_from_u64(1);
         let floods = (0..(400_000 / (limit * multiple)).clamp(10, 200) as usize)
             .map(|n| Flood {
-                victim: address(2_000_000 + n),
+                victim: address(2_000_000 * times + n, times),
                 onset: START.plus_ms(rng.random_range(4000..5000)),
                 sent: 0,
             })
             .collect();
-        Self { cumulative, limit, flood_rate: limit * multiple, floods, rng }
+        Self { cumulative, times, limit, flood_rate: limit * multiple, floods, rng }
     }
 
     /// Rows of /23, and a row of its own for each address that is usually over a third of the limit.
     pub(crate) fn plans(&self) -> Plans {
+        self.plans_for(self.times * COLLECTORS, SHARDS)
+    }
+
+    pub(crate) fn plans_for(&self, collectors: usize, shards: u16) -> Plans {
+        let per_second = (self.times * PER_SECOND) as f64;
         let row = |prefix: IpNet, host: u64| {
             let limit = |records: u64| Limit { pps: records * u64::from(RATE), bps: u64::MAX };
             let wide = limit(host * 10 + 100_000);
@@ -74,17 +81,17 @@ impl Load {
                 blackhole: false,
             }
         };
-        let networks = (0..ADDRESSES)
+        let networks = (0..self.times as u32 * ADDRESSES)
             .step_by(512)
             .map(|at| IpNet::new_assert(Ipv4Addr::from_bits(FIRST_ADDRESS + at).into(), 23));
         let rates = self
             .cumulative
             .iter()
-            .scan(0.0, |before, share| Some((share - std::mem::replace(before, *share)) * PER_SECOND as f64));
+            .scan(0.0, |before, share| Some((share - std::mem::replace(before, *share)) * per_second));
         let busy = rates.take_while(|rate| rate * 3.0 > self.limit as f64).enumerate();
         let rows: Vec<_> = networks
             .map(|prefix| row(prefix, self.limit))
-            .chain(busy.map(|(rank, rate)| row(address(rank).into(), (rate * 4.0) as u64)))
+            .chain(busy.map(|(rank, rate)| row(address(rank, self.times).into(), (rate * 4.0) as u64)))
             .collect();
         let member = |n| Member {
             name: format!("{n}").into(),
@@ -94,18 +101,18 @@ impl Load {
             shard: None,
             key_generation: 0,
         };
-        let members = (0..COLLECTORS).map(member).collect();
+        let members = (0..collectors).map(member).collect();
         Plans::new(Arc::new(Plan {
             version: 0,
             from: 0,
             customers: rows.into(),
-            shards: SHARDS,
+            shards,
             members,
             policy: Policy::default(),
         }))
     }
 
-    /// Each collector's records of the tick that ends at `now`.
+    /// Sixty collectors' records of the tick that ends at `now`.
     pub(crate) fn tick(&mut self, now: Time) -> Vec<Vec<Sample>> {
         let rng = &mut self.rng;
         let sample = |dst, class, end, bytes| Sample {
@@ -121,7 +128,7 @@ impl Load {
         let each = PER_SECOND / COLLECTORS * TICK_MS as usize / 1000;
         let mut background = |n: usize| {
             let share: f64 = rng.random();
-            let dst = address(self.cumulative.partition_point(|before| *before < share));
+            let dst = address(self.cumulative.partition_point(|before| *before < share), self.times);
             let class = if rng.random_ratio(3, 4) { Class::Tcp } else { Class::Udp };
             sample(
                 dst,

@@ -1,10 +1,12 @@
-//! Measures the sketches of `journal/sketch.md` and the structures of `journal/counting.md` on one load.
+//! Measures the sketches of `journal/sketch.md`, the structures of `journal/counting.md` and the tiers of
+//! `journal/topology.md` on one load.
 
 mod counting;
 mod load;
 mod nominate;
 mod streaming;
 mod textbook;
+mod tiers;
 
 use clap::{Parser, ValueEnum};
 
@@ -20,6 +22,8 @@ enum Experiment {
     Nominate,
     /// Ways to sum one tick's records by host.
     Counting,
+    /// Deltas straight to the shards, or through a tier that adds them up.
+    Tiers,
 }
 
 #[derive(Parser)]
@@ -36,11 +40,15 @@ struct Arguments {
     /// The round trip between a collector and an aggregator, which only a nomination waits for.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: i64,
+    /// How many carriers the load is. Only `tiers` takes more than one.
+    #[arg(long, default_value_t = 1)]
+    times: usize,
 }
 
 fn main() {
-    let Arguments { experiment, limit, skew, multiple, round_trip_ms } = Arguments::parse();
-    let load = load::Load::new(limit, skew, multiple);
+    let Arguments { experiment, limit, skew, multiple, round_trip_ms, times } = Arguments::parse();
+    assert!(times == 1 || matches!(experiment, Experiment::Tiers), "only `tiers` takes --times");
+    let load = load::Load::new(limit, skew, multiple, times);
     match experiment {
         Experiment::Textbook => textbook::run(load),
         Experiment::Floors => streaming::run(load, floodwall_sketch::Sketcher::new, None),
@@ -50,5 +58,6 @@ fn main() {
             streaming::run(load, floodwall_sketch::Sketcher::exact, Some(nominations));
         }
         Experiment::Counting => counting::run(load),
+        Experiment::Tiers => tiers::run(load, times),
     }
 }
