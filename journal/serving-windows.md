@@ -84,6 +84,7 @@ A window is complete on two replicas, so any two include one of them. A lesser a
 do no better, and likewise for an unsaved minute. The cost is that a shard with one replica in reach gives a 503 where it
 gave `partial`, except for the newest two seconds, which no controller can have called complete.
 
-One case is left. The second holder shows the window as complete only once it has the first one's beat. Counting its
-answer as doubtful until then would turn every such wait into a 503 while a replica is dead, which is far more common than
-a replica dying within that beat.
+That left one case, found by reading. The second holder shows the window as complete only once it has the first one's beat,
+and the first may fail just before. So a replica now says when it has a window whole but unseconded. Unless all three have
+answered, the controller then asks again for up to 1.8 s, in which the third copies it. An immediate 503 would have struck
+often beside a dead replica, since the other two get a close a moment apart.

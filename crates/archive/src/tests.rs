@@ -22,6 +22,7 @@ fn value(start: Epoch) -> bytes::Bytes {
 
 fn minute(start: Epoch) -> Minute {
     let second = Standing {
+        unseconded: false,
         status: Status::Complete,
         missing: Vec::new(),
         revised: false,

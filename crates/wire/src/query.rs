@@ -83,6 +83,8 @@ pub enum Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub status: Status,
+    /// The replica has all of it, and has yet to hear that another does. That other may be showing it as complete.
+    pub unseconded: bool,
     pub missing: Vec<Missing>,
     pub revised: bool,
     pub shards: ShardId,

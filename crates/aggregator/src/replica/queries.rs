@@ -55,6 +55,7 @@ impl Replica {
         let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
         Standing {
             status,
+            unseconded: window.status == Status::Complete && !window.seconded,
             missing: missing.into_iter().collect(),
             revised: window.revised,
             shards: self.plans.at(epoch).shards,

@@ -1,6 +1,6 @@
 use floodwall_model::{Epoch, MissingKind, Time};
 use floodwall_wire::delta::Gap;
-use floodwall_wire::query::Request::{Latest, Window};
+use floodwall_wire::query::Request::{Latest, Standing, Window};
 use floodwall_wire::query::{Part, Reply, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim};
@@ -63,6 +63,9 @@ async fn a_window_that_only_one_replica_has_whole_is_not_called_complete() {
     }
     shard.run(3.5).await;
     assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Shard, "0")]);
+    assert!(
+        matches!(shard.ask("a", Standing(epoch)).await, Reply::Standing(standing) if standing.unseconded)
+    );
     shard.world.heal();
     shard.run(3.0).await;
     assert_complete(&mut shard, "a", epoch..epoch + 1).await;

@@ -43,19 +43,18 @@ impl<A: Aggregators> Traffic<A> {
         }
     }
 
-    /// What an answer that is not final is worth.
-    fn lesser_merit(&self, period: Period) -> fn(i64) -> Merit {
-        if period.is_too_young_to_be_final(self.now()) { Merit::Fair } else { Merit::Unconfirmed }
-    }
-
     async fn window_part(
         &self,
         shard: ShardId,
         epoch: Epoch,
         held: Option<&View>,
     ) -> Result<Option<Part>, Error> {
-        let lesser = self.lesser_merit(Period::Window(epoch));
+        let is_young = Period::Window(epoch).is_too_young_to_be_final(self.now());
+        let lesser = lesser_merit(is_young);
         let judge = |reply| match reply {
+            Reply::Standing(standing) if standing.unseconded && !is_young => {
+                Some((Merit::Unseconded, standing))
+            }
             Reply::Standing(standing) => Some((merit(standing.status, &standing.missing, lesser), standing)),
             _ => None,
         };
@@ -91,7 +90,7 @@ impl<A: Aggregators> Traffic<A> {
         held: Option<&View>,
     ) -> Result<Option<Part>, Error> {
         let probe = Request::Series { subject: Subject::Carrier, from: epoch, to: epoch.saturating_add(60) };
-        let lesser = self.lesser_merit(Period::Minute(epoch));
+        let lesser = lesser_merit(Period::Minute(epoch).is_too_young_to_be_final(self.now()));
         let judge = |reply| match reply {
             Reply::Series(points) if points.is_empty() => Some((lesser(0), false)),
             Reply::Series(_) => Some((Merit::Enough, true)),
@@ -115,6 +114,11 @@ impl<A: Aggregators> Traffic<A> {
         let approach = Approach::OneFirst { patience, replica };
         Ok(self.replicas.ask(shard, &Request::Minute(epoch), approach, judge).await?.map(|(part, _)| part))
     }
+}
+
+/// What an answer that is not final is worth, for a period that is too young to be final or is not.
+fn lesser_merit(is_young: bool) -> fn(i64) -> Merit {
+    if is_young { Merit::Fair } else { Merit::Unconfirmed }
 }
 
 /// Open beats partial: a replica that calls a window partial while another still waits has lost something.

@@ -16,12 +16,15 @@ use floodwall_model::{NodeName, Plans, ShardId, Time};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Error;
 
 /// Enough for a round trip between sites.
 const GRACE: Duration = Duration::from_millis(200);
+/// A replica that lags copies a window once that has been steady for a second.
+const SECONDED_WITHIN: Duration = Duration::from_millis(1800);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const SLOW_FOR: Duration = Duration::from_secs(3);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 const GIVE_UP_ON_MINUTES_AFTER: Duration = Duration::from_secs(6);
@@ -43,6 +46,9 @@ pub(super) enum Merit {
     /// Less than final. The other two replicas may have given a client the final answer already, so this stands
     /// only if a majority can do no better.
     Unconfirmed(i64),
+    /// Final as soon as a second replica agrees, and the one that is not heard may have. This stands only if all
+    /// have answered. Otherwise the question is put again, since the third will soon have caught up.
+    Unseconded,
     /// Another replica may do better.
     Fair(i64),
     /// There is no need to hear another.
@@ -80,10 +86,27 @@ impl<A: Aggregators> Replicas<A> {
         approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
     ) -> Result<Option<(T, NodeName)>, Error> {
+        let give_up_at = Instant::now() + SECONDED_WITHIN;
+        let mut heard = self.hear(shard, request, approach.clone(), &judge).await?;
+        while heard.awaits_seconding() && Instant::now() < give_up_at {
+            sleep(ASK_AGAIN_AFTER).await;
+            heard = self.hear(shard, request, approach.clone(), &judge).await?;
+        }
+        heard.conclude().map_err(|why| Error::Unavailable(format!("shard {shard} cannot answer ({why})")))
+    }
+
+    /// Puts a question once.
+    async fn hear<T>(
+        &self,
+        shard: ShardId,
+        request: &Request,
+        approach: Approach,
+        judge: impl Fn(Reply) -> Option<(Merit, T)>,
+    ) -> Result<Heard<T>, Error> {
         let mut silent: Vec<_> =
             self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
         let mut heard =
-            Heard { best: None, answers: 0, lacking: 0, majority: silent.len() / 2 + 1, excuses: Vec::new() };
+            Heard { best: None, answers: 0, lacking: 0, replicas: silent.len(), excuses: Vec::new() };
         let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
         let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
         let ask = |name: NodeName| async {
@@ -118,14 +141,7 @@ impl<A: Aggregators> Replicas<A> {
                 break;
             }
         }
-        let (stands, is_lacking) = (heard.best_stands(), heard.lacking >= heard.majority);
-        match heard.best.filter(|_| stands) {
-            Some((_, Reverse(name), answer)) => Ok(Some((answer, name))),
-            None if is_lacking => Ok(None),
-            None => {
-                Err(Error::Unavailable(format!("shard {shard} cannot answer ({})", heard.excuses.join("; "))))
-            }
-        }
+        Ok(heard)
     }
 
     /// The next reply, unless the deadline comes first. Then the replicas that were `awaited` are slow.
@@ -153,7 +169,7 @@ struct Heard<T> {
     best: Option<(Merit, Reverse<NodeName>, T)>,
     answers: usize,
     lacking: usize,
-    majority: usize,
+    replicas: usize,
     excuses: Vec<String>,
 }
 
@@ -178,16 +194,34 @@ impl<T> Heard<T> {
         }
     }
 
-    fn best_stands(&self) -> bool {
-        match self.best {
-            Some((Merit::Unconfirmed(_), ..)) => self.answers >= self.majority,
-            Some(_) => true,
-            None => false,
-        }
+    fn is_most(&self, count: usize) -> bool {
+        count > self.replicas / 2
+    }
+
+    fn has_backed_answer(&self) -> bool {
+        self.best.as_ref().is_some_and(|(merit, ..)| *merit > Merit::Unseconded || self.is_most(self.answers))
     }
 
     fn is_answered(&self) -> bool {
-        self.best_stands() || self.lacking >= self.majority
+        self.has_backed_answer() || self.is_most(self.lacking)
+    }
+
+    fn awaits_seconding(&self) -> bool {
+        matches!(self.best, Some((Merit::Unseconded, ..)))
+            && self.has_backed_answer()
+            && self.answers < self.replicas
+    }
+
+    fn conclude(self) -> Result<Option<(T, NodeName)>, String> {
+        if self.awaits_seconding() {
+            Err("a replica that does not answer may have called it complete".to_owned())
+        } else if self.has_backed_answer() {
+            Ok(self.best.map(|(_, Reverse(name), answer)| (answer, name)))
+        } else if self.is_most(self.lacking) {
+            Ok(None)
+        } else {
+            Err(self.excuses.join("; "))
+        }
     }
 
     fn is_enough(&self) -> bool {

@@ -83,7 +83,15 @@ impl Aggregators for Script {
                 Some(Reply::Part(Part { status, missing, revised, shards, routing, summary, .. })),
             ) => {
                 let total = Summary::decode(&summary).unwrap().total();
-                Reply::Standing(Standing { status, missing, revised, shards, routing, total })
+                Reply::Standing(Standing {
+                    status,
+                    unseconded: false,
+                    missing,
+                    revised,
+                    shards,
+                    routing,
+                    total,
+                })
             }
             (
                 Request::Series { from: epoch, .. },
@@ -91,6 +99,9 @@ impl Aggregators for Script {
             ) => {
                 let point = query::Point { epoch, status, shards, routing, by_protocol: Default::default() };
                 Reply::Series(saved.then_some(point).into_iter().collect())
+            }
+            (Request::Window(_), Some(Reply::Standing(standing))) => {
+                Reply::Part(standing.into_part(part(0, Status::Open, 10).summary))
             }
             (_, Some(reply)) => reply,
         }
@@ -453,4 +464,35 @@ async fn a_lagging_replica_does_not_stand_in_for_busy_ones_that_have_the_window_
     let script = Script { busy: &["0a", "0b"], ..healthy().0 };
     script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
     assert_eq!(report(&Traffic::new(script), WINDOW).await.unwrap()["status"], "complete");
+}
+
+/// `0b` has the whole window and has not heard that another has, while `0c` lags.
+fn unseconded() -> (Script, Arc<Traffic<Script>>) {
+    let (script, traffic) = healthy();
+    let Part { status, missing, revised, shards, routing, .. } = part(0, Status::Open, 10);
+    let standing =
+        Standing { status, unseconded: true, missing, revised, shards, routing, total: Count::ZERO };
+    script.set("0b", Reply::Standing(standing));
+    script.set("0a 0c", Reply::Part(part(0, Status::Partial, 3)));
+    (script, traffic)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_one_replica_has_whole_is_not_called_less_while_another_is_out_of_reach() {
+    let (script, traffic) = unseconded();
+    assert_eq!(report(&traffic, WINDOW).await.unwrap()["status"], "open");
+    script.set("0a", down());
+    assert!(matches!(report(&traffic, WINDOW).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_window_is_served_once_the_lagging_replica_has_copied_it() {
+    let (script, traffic) = unseconded();
+    script.replies.lock().unwrap().remove("0a");
+    let copy = async {
+        sleep(Duration::from_millis(1200)).await;
+        script.set("0b 0c", Reply::Part(part(0, Status::Complete, 10)));
+    };
+    let (view, ()) = tokio::join!(traffic.view(WINDOW), copy);
+    assert_eq!(view.unwrap().status(traffic.now()), Status::Complete);
 }
