@@ -85,7 +85,7 @@ pub(super) enum Power {
     On,
     /// It goes in the middle of the next sync.
     Failing(Box<StdRng>),
-    /// Every sync fails until the node has crashed.
+    /// Every sync fails until the node starts again.
     Off,
 }
 

@@ -105,6 +105,9 @@ impl World {
     /// Starts a node on its machine's disk, crashing it first if it runs.
     pub fn env(&self, name: &str) -> Env {
         self.crash(name);
+        if self.has_torn(name) {
+            self.drive(name, |drive| drive.power = Power::On);
+        }
         let members: Vec<_> =
             self.0.machines.lock().unwrap().values().map(|machine| machine.member.clone()).collect();
         let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
@@ -125,7 +128,7 @@ impl World {
     /// Closes a node's connections and drops its unsynced writes. Its [`Env`] reaches nothing afterwards;
     /// ending the role's task is up to the caller. For a power cut that peers hear nothing of, isolate it first.
     pub fn crash(&self, name: &str) {
-        self.drive(name, |drive| (drive.boot, drive.power) = (drive.boot + 1, Power::On));
+        self.drive(name, |drive| drive.boot += 1);
         if let Some(mesh) = self.machine(name, |machine| machine.running.take()) {
             mesh.stop();
         }
@@ -184,14 +187,14 @@ impl World {
         self.drive(name, |drive| drive.full = full);
     }
 
-    /// Has a running node's disk lose power during its next sync, of which only some sectors are then written.
+    /// Has a node's disk lose power during its next sync, of which only some sectors are then written.
     /// With `false`, calls that off.
     pub fn set_tearing(&self, name: &str, tearing: bool) {
         let rng = StdRng::from_rng(&mut self.0.medium.lock().unwrap().rng);
         self.drive(name, |drive| drive.power = if tearing { Power::Failing(rng.into()) } else { Power::On });
     }
 
-    /// Whether a sync has been torn, and the node has not crashed since.
+    /// Whether a sync has been torn, and the node has not started again since.
     pub fn has_torn(&self, name: &str) -> bool {
         self.drive(name, |drive| matches!(drive.power, Power::Off))
     }

@@ -130,18 +130,23 @@ impl Council {
             let at = Instant(now.0.saturating_sub(hearsay.age_us.max(0)));
             // Remembered votes drift apart with the rememberers' clocks, so the first name's memory leads.
             let margin = if *from < self.me { -RECENT_US } else { RECENT_US };
-            let better = |vote: Reading| now.0 - vote.at.0 > RECENT_US && at.0 - vote.at.0 > margin;
+            let better = |vote: Reading| match (vote.is_sure, reading.is_sure) {
+                (true, false) => false,
+                (false, true) => at.0 - vote.at.0 > -RECENT_US,
+                _ => now.0 - vote.at.0 > RECENT_US && at.0 - vote.at.0 > margin,
+            };
             if voter.vote.is_none_or(better) {
-                voter.vote = Some(Reading { offset: reading.offset.saturating_add(hearsay.ahead_us), at });
+                voter.vote =
+                    Some(Reading { offset: reading.offset.saturating_add(hearsay.ahead_us), at, ..reading });
             }
         }
         false
     }
 
-    /// What to tell another controller, given the offset of the local wall clock.
+    /// What to tell another controller, given the offset of the local wall clock. Doubtful votes are left out.
     pub(crate) fn hearsay(&self, wall_offset: i64, now: Instant) -> Vec<Hearsay> {
         let tell = |(name, voter): (&NodeName, &Voter)| {
-            let vote = voter.vote?;
+            let vote = voter.vote.filter(|vote| vote.is_sure)?;
             let ahead_us = vote.offset.saturating_sub(wall_offset);
             Some(Hearsay { controller: name.clone(), ahead_us, age_us: now.0 - vote.at.0 })
         };
@@ -150,9 +155,8 @@ impl Council {
 
     /// Whether the well-measured votes fix the median, whatever the rest may be.
     pub(crate) fn is_settled(&self, wall_offset: i64) -> bool {
-        let measured = self.others.values().filter(|voter| !voter.gauge.is_doubtful());
-        let mut votes: Vec<i64> =
-            measured.filter_map(|voter| Some(voter.vote?.offset)).chain([wall_offset]).collect();
+        let measured = self.others.values().filter_map(|voter| voter.vote).filter(|vote| vote.is_sure);
+        let mut votes: Vec<i64> = measured.map(|vote| vote.offset).chain([wall_offset]).collect();
         votes.sort_unstable();
         // The median is lowest if all the missing votes are low, and highest if they are all high.
         let seats = self.others.len() + 1;
@@ -217,6 +221,28 @@ mod tests {
         };
         assert_eq!([0, 40, 500].map(|sent_ms| offset_after(sent_ms, 2000)), [None; 3]);
         assert_eq!(offset_after(2499, 2500), Some(-1000));
+    }
+
+    #[test]
+    fn a_vote_passed_on_through_congestion_settles_nothing_until_it_is_passed_on_again() {
+        let mut council = Council::new("a".into(), Instant(0));
+        council.set_controllers(["b", "c"].map(NodeName::from).into_iter());
+        // b's clock is 9 s ahead. c has been silent for a minute, and its clock is right.
+        let mut hear_b = |sent_ms: i64, out_ms: i64, back_ms: i64, tells_of_c: bool| {
+            let age_us = 60_000_000 + sent_ms * 1000;
+            let of_c = Hearsay { controller: "c".into(), ahead_us: -9_000_000, age_us };
+            let (wall, hearsay) =
+                ((sent_ms + out_ms + 9000) * 1000, Vec::from_iter(tells_of_c.then_some(of_c)));
+            let pong = Pong { ping_sent: sent_ms * 1000, wall, true_time: None, is_guess: false, hearsay };
+            let now = Instant((sent_ms + out_ms + back_ms) * 1000);
+            council.handle_pong(&"b".into(), &pong, now);
+            council.is_settled(0).then(|| council.offset(0, now))
+        };
+        for ping in 0..12 {
+            assert_eq!(hear_b(ping * 500, 150 + ping % 3 * 70, 50, true), None);
+        }
+        assert_eq!(hear_b(6000, 1, 1, false), None);
+        assert_eq!(hear_b(6500, 1, 1, true), Some(Some(0)));
     }
 
     #[test]

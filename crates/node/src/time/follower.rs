@@ -46,9 +46,9 @@ impl Follower {
 
     /// Whether the controllers in reach all guess, or half of the rest have been heard only through congestion.
     pub(crate) fn is_doubtful(&self, now: Instant) -> bool {
-        let is_fresh = |gauge: &&Gauge| gauge.reading().is_some_and(|reading| now - reading.at <= FRESH);
-        let fresh = self.gauges.values().filter(is_fresh);
-        2 * fresh.clone().filter(|gauge| gauge.is_doubtful()).count() >= fresh.count()
+        let fresh =
+            self.gauges.values().filter_map(Gauge::reading).filter(|reading| now - reading.at <= FRESH);
+        2 * fresh.clone().filter(|reading| !reading.is_sure).count() >= fresh.count()
     }
 
     /// True time's offset. Between two middle values, the one nearer to `current` wins.

@@ -24,9 +24,10 @@ const SETTLED_WIDTH_US: i64 = 2000;
 const SETTLED_SAMPLES: usize = 4;
 /// An intersection that is wider by this much than an earlier one shows congestion.
 const CONGESTED_US: i64 = 20_000;
-/// The middle of a wider intersection may be off by more than a window's margin. That is likely only if the
-/// round trips are also often longer than it by this much: a path that is merely long is taken to be even.
-const DOUBTFUL_WIDTH_US: i64 = 100_000;
+/// The middle of a wider intersection may be off by 20 ms, and the errors of two hops and of a router's clock share
+/// a window's margin of 50. That is likely only if the round trips are also often longer than it by this much: a
+/// path that is merely long is taken to be even.
+const DOUBTFUL_WIDTH_US: i64 = 40_000;
 const DOUBTFUL_JITTER_US: i64 = 40_000;
 
 #[derive(Default)]
@@ -35,6 +36,8 @@ pub(super) struct Gauge {
     samples: VecDeque<Sample>,
     /// The intersection behind the last estimate.
     best: Option<Sample>,
+    /// It goes back to round trips that were not congested.
+    is_sure: bool,
     settled: Option<Reading>,
 }
 
@@ -64,6 +67,8 @@ impl Sample {
 pub(super) struct Reading {
     pub(super) offset: i64,
     pub(super) at: Instant,
+    /// It rests on more than congested round trips.
+    pub(super) is_sure: bool,
 }
 
 impl Gauge {
@@ -83,25 +88,29 @@ impl Gauge {
         self.samples.truncate(agreeing);
         let settled = all.width() <= SETTLED_WIDTH_US || agreeing >= SETTLED_SAMPLES;
         self.best = self.best.and_then(|best| all.narrowed_by(best));
+        self.is_sure &= self.best.is_some();
         if settled {
-            let best = self.best.filter(|best| best.width() + CONGESTED_US < all.width()).unwrap_or(all);
-            self.best = Some(best);
-            self.settled = Some(Reading { offset: best.low.midpoint(best.high), at: now });
+            let is_calm = self.is_calm(all.width());
+            let is_better =
+                |best: &Sample| best.width() + CONGESTED_US < all.width() || (self.is_sure && !is_calm);
+            let earlier = self.best.filter(is_better);
+            self.is_sure = earlier.map_or(is_calm, |best| self.is_sure || self.is_calm(best.width()));
+            let best = *self.best.insert(earlier.unwrap_or(all));
+            self.settled =
+                Some(Reading { offset: best.low.midpoint(best.high), at: now, is_sure: self.is_sure });
         }
         !settled
     }
 
-    /// Gives no estimate until there are new round trips. What the old ones proved still narrows those.
-    pub(super) fn handle_down(&mut self) {
-        *self = Self { best: self.best, ..Self::default() };
+    /// Whether the middle of an intersection this wide can be trusted, going by the recent round trips.
+    fn is_calm(&self, width: i64) -> bool {
+        let slow = self.samples.iter().filter(|sample| sample.width() > width + DOUBTFUL_JITTER_US);
+        width <= DOUBTFUL_WIDTH_US || 3 * slow.count() < self.samples.len()
     }
 
-    /// Whether the estimate rests only on congested round trips.
-    pub(super) fn is_doubtful(&self) -> bool {
-        self.best.map(Sample::width).is_some_and(|width| {
-            let slow = self.samples.iter().filter(|sample| sample.width() > width + DOUBTFUL_JITTER_US);
-            width > DOUBTFUL_WIDTH_US && 3 * slow.count() >= self.samples.len()
-        })
+    /// Gives no estimate until there are new round trips. What the old ones proved still narrows those.
+    pub(super) fn handle_down(&mut self) {
+        *self = Self { best: self.best, is_sure: self.is_sure, ..Self::default() };
     }
 
     /// The last estimate that was fit for use.
@@ -153,9 +162,22 @@ mod tests {
             trip(&mut congested, ping * 500, 150 + ping % 3 * 70, 60, 7000);
             trip(&mut long, ping * 500, 150 + ping % 3 * 5, 150, 7000);
         }
-        assert!(congested.is_doubtful() && !long.is_doubtful());
+        assert!(!congested.is_sure && long.is_sure);
         trip(&mut congested, 10_000, 10, 10, 7000);
-        assert!(!congested.is_doubtful());
+        assert!(congested.is_sure);
+    }
+
+    #[test]
+    fn jitter_on_a_long_path_leaves_doubt_unless_the_path_was_measured_before() {
+        let (mut fresh, mut measured) = (Gauge::default(), Gauge::default());
+        for ping in 0..4 {
+            trip(&mut measured, ping * 500, 40, 40, 7000);
+        }
+        for ping in 4..40 {
+            trip(&mut fresh, ping * 500, 80 + ping % 3 * 60, 10, 7000);
+            trip(&mut measured, ping * 500, 45 + ping % 3 * 60, 40, 7000);
+        }
+        assert!(!fresh.is_sure && measured.is_sure);
     }
 
     #[test]
