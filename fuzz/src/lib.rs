@@ -72,6 +72,6 @@ pub fn question(summary: &Summary) {
     }
     summary.rows().count();
     summary.peaks().count();
-    let minute = Summary::sum([summary, summary]).for_archive();
+    let minute = Summary::sum([summary.clone(), summary.clone()]).for_archive();
     assert_eq!(Summary::decode(&minute.encode()), Ok(minute));
 }

@@ -119,6 +119,7 @@ pub struct Report {
     pub(crate) block_in_outages_ms: Vec<(String, Option<Spread>)>,
     pub(crate) dashboard_ms: Option<Spread>,
     pub(crate) dashboard_failures: u64,
+    pub(crate) breakdown_ms: Option<Spread>,
     pub(crate) counts_ms: Option<Spread>,
     pub(crate) cost: Option<Cost>,
     pub(crate) delta_bytes_a_record: Option<f64>,
@@ -151,6 +152,7 @@ impl Report {
             ("block after the truth crossed", self.block_after_crossing_ms),
             ("block within 1 s of the fault", self.block_near_fault_ms),
             ("dashboard data age", self.dashboard_ms),
+            ("whole breakdown", self.breakdown_ms),
             ("counts request", self.counts_ms),
         ] {
             spread.iter().try_for_each(|spread| writeln!(f, "{name}: {spread}"))?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Flow, Refusal, Verdict};
 use floodwall_flow::Decoder;
-use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, ShardId, Time};
+use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, Role, ShardId, Time};
 use floodwall_sketch::Sample;
 use floodwall_wire::delta::{Delta, Incarnation, Sighting};
 use floodwall_wire::dual::{Folded, Parcel, Source};
@@ -28,6 +28,9 @@ use crate::trusted::Trusted;
 const LONGEST_DELTA: Duration = Duration::from_millis(250);
 /// The sketcher may hold light traffic back until this long after the end of its window.
 const HELD_MS: i64 = 100;
+/// Then it all goes at once. So that floods do not queue behind every collector's, each waits a further time of its
+/// own: up to this much for each collector of the cluster, and this much in all.
+const RELEASE_SPREAD_MS: [u64; 2] = [8, 400];
 
 /// One moment by both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +77,7 @@ pub(crate) struct Collector {
     read_through: Instant,
     /// `read_through` at the last tick.
     ticked_through: Instant,
+    held_ms: i64,
     released_through: Epoch,
     /// The socket's drop count, as far as it has been accounted for.
     drops: u32,
@@ -134,7 +138,10 @@ impl Collector {
         let settings = plans.newest().policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit_lags(learned.roster.lags);
+        let collectors = plans.newest().with_role(Role::Collector).count() as u64;
+        let spread_ms = (RELEASE_SPREAD_MS[0] * collectors).clamp(1, RELEASE_SPREAD_MS[1]);
         Self {
+            held_ms: HELD_MS + (incarnation % spread_ms) as i64,
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
             absent: Absent::new(learned.roster.awaited, since.time),
@@ -234,7 +241,7 @@ impl Collector {
         self.ticked_through = through;
         self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.sink.count(flow, through));
 
-        self.released_through = self.released_through.max(read_at.plus_ms(-HELD_MS).epoch() - 1);
+        self.released_through = self.released_through.max(read_at.plus_ms(-self.held_ms).epoch() - 1);
         let (mut verdicts, mut parcels, mut sightings) = (Vec::new(), Vec::new(), Vec::new());
         while let Some(mut verdict) = self.exporters.poll_verdict() {
             verdict.gaps.extend(self.absent.gaps(verdict.epoch, &self.plans.newest().policy.exporters));

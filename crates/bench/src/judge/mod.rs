@@ -31,7 +31,11 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     let near_fault =
         |onset: Time| seen.fault.as_ref().is_some_and(|(_, at)| onset.ms_since(*at).abs() <= NEAR_FAULT_MS);
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
-    let counts_ms = seen.answers.iter().filter(|answer| matches!(answer.question, Question::Counts(_)));
+    let took_ms = |counts: bool| {
+        let answers =
+            seen.answers.iter().filter(|answer| matches!(answer.question, Question::Counts(_)) == counts);
+        Spread::of(answers.map(|answer| answer.took_ms))
+    };
     let records = truth.exported().records;
     let during = |outage: &Outage| {
         let times = blocked().filter(|(flood, _)| outage.touches(flood.onset)).map(|(_, ms)| ms);
@@ -55,7 +59,8 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         block_in_outages_ms: outages.iter().map(during).collect(),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
-        counts_ms: Spread::of(counts_ms.map(|answer| answer.took_ms)),
+        breakdown_ms: took_ms(false),
+        counts_ms: took_ms(true),
         cost: cost(truth, seen),
         delta_bytes_a_record: seen.delta_bytes.map(|bytes| bytes / records.max(1) as f64),
         blocks,
