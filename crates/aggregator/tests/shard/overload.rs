@@ -165,6 +165,12 @@ fn a_replica_with_half_the_time_it_needs_proves_a_flood_promptly_and_recovers() 
     let (stretches, rest): (Vec<_>, Vec<_>) = (START + 5..START + 28).partition(|epoch| epoch % 9 == 0);
     assert!(stretches.into_iter().all(|epoch| rig.standing(epoch).total == rig.total_sent(epoch)));
     assert!(rest.into_iter().all(|epoch| !rig.is_whole(epoch)));
+    assert!(
+        rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes == 0) && rig.metrics.shed_deltas.get() > 200
+    );
+
+    rig.merge_ms = 5;
+    rig.run_to(34_000);
     assert!(rig.ack.as_ref().is_some_and(|ack| ack.helping_bytes > 0));
     rig.resend_through(34..45);
     assert!((START..START + 36).all(|epoch| rig.is_whole(epoch)));
