@@ -24,7 +24,7 @@ pub enum Refused {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Decoder {
     sessions: Sessions,
-    /// Room to lay out a record that has fields of variable length.
+    /// Room to lay out the records of a set.
     #[serde(skip)]
     scratch: Vec<u8>,
     #[serde(skip)]

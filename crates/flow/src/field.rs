@@ -90,21 +90,11 @@ impl Number {
         if self.is_present() { self } else { other }
     }
 
-    /// `record` may run on past the record's end. One load then serves every width, with no branch on it.
+    /// `record` is one of [`Rows`], so eight bytes can be loaded at any field. One load then serves every width.
     #[inline(always)]
     pub(crate) fn read(&self, record: &[u8]) -> u64 {
-        let offset = usize::from(self.offset);
-        match record.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
-            Some(word) => u64::from_be_bytes(*word) >> self.shift & self.mask,
-            None => self.read_near_end(record),
-        }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn read_near_end(&self, record: &[u8]) -> u64 {
-        let bytes = record.iter().skip(self.offset.into()).take(self.len.into());
-        bytes.fold(0, |value, byte| value << 8 | u64::from(*byte))
+        let word = record[self.offset.into()..].first_chunk().expect("rows end in a word of padding");
+        u64::from_be_bytes(*word) >> self.shift & self.mask
     }
 
     #[inline]
@@ -118,6 +108,54 @@ impl Number {
             4 => Some(f32::from_bits(self.read(record) as u32).into()),
             8 => Some(f64::from_bits(self.read(record))),
             _ => None,
+        }
+    }
+}
+
+/// The records of a data set, with their fixed fields in rows of one length.
+pub(crate) struct Rows<'a> {
+    bytes: &'a [u8],
+    row_len: usize,
+    count: usize,
+    /// Each record's sampled packet, if the template has one.
+    sections: Vec<&'a [u8]>,
+}
+
+impl<'a> Rows<'a> {
+    pub(crate) fn new(bytes: &'a mut Vec<u8>, row_len: usize, count: usize, sections: Vec<&'a [u8]>) -> Self {
+        bytes.extend_from_slice(&[0; 8]);
+        Self { bytes, row_len, count, sections }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.count
+    }
+
+    /// Each row runs on for eight bytes past its end.
+    #[inline(always)]
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let (bytes, row_len) = (self.bytes, self.row_len);
+        (0..self.count).map(move |row| &bytes[row * row_len..][..row_len + 8])
+    }
+
+    pub(crate) fn with_sections(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        self.iter().zip(self.sections.iter().copied())
+    }
+
+    /// Gives each record its value of a field, if the template has it.
+    #[inline(always)]
+    pub(crate) fn column<R>(&self, field: Number, records: &mut [R], set: impl Fn(&mut R, u64)) {
+        if field.is_present() {
+            let words = self
+                .bytes
+                .get(field.offset.into()..)
+                .unwrap_or_default()
+                .array_windows()
+                .step_by(self.row_len);
+            records
+                .iter_mut()
+                .zip(words)
+                .for_each(|(record, word)| set(record, u64::from_be_bytes(*word) >> field.shift));
         }
     }
 }

@@ -1,13 +1,14 @@
 //! A flow template, compiled: where each part of a [`Record`] lies.
+//!
+//! A set is read a field at a time, through all its records. What the template lacks, or gives in one of
+//! several ways, is then decided once for the set and not for each record.
 
-use std::net::IpAddr;
-
-use crate::field::{Number, Offsets, Placed, id};
+use crate::field::{Number, Offsets, Placed, Rows, id};
 use crate::packet::{Link, Packet};
 use crate::rates::RateFields;
 use crate::record::looks_like_fragment;
 use crate::times::TimeFields;
-use crate::{Direction, FlowTimes, Format, Record, Skip};
+use crate::{Direction, FlowTimes, Format, Record, Skip, Skips};
 
 /// The offsets of a source and destination of one family.
 #[derive(Clone, Copy, Debug)]
@@ -23,15 +24,17 @@ impl Pair {
     }
 
     #[inline(always)]
-    fn read(self, record: &[u8]) -> (IpAddr, IpAddr) {
+    fn read(self, fields: &[u8], record: &mut Record) {
         #[inline(always)]
         fn bytes<const N: usize>(record: &[u8], offset: Option<u16>) -> [u8; N] {
             offset.and_then(|offset| record.get(offset.into()..)?.first_chunk().copied()).unwrap_or([0; N])
         }
         if self.v6 {
-            (bytes::<16>(record, self.src).into(), bytes::<16>(record, Some(self.dst)).into())
+            record.src = bytes::<16>(fields, self.src).into();
+            record.dst = bytes::<16>(fields, Some(self.dst)).into();
         } else {
-            (bytes::<4>(record, self.src).into(), bytes::<4>(record, Some(self.dst)).into())
+            record.src = bytes::<4>(fields, self.src).into();
+            record.dst = bytes::<4>(fields, Some(self.dst)).into();
         }
     }
 }
@@ -148,64 +151,96 @@ impl FlowLayout {
         }
     }
 
-    /// Reads a record. Its sampling rate is set only if the record itself has one.
-    #[inline(always)]
-    pub(crate) fn read(&self, fields: &[u8], section: &[u8], header_unix_ms: i64) -> Result<Record, Skip> {
-        let mut record = match self.headers {
-            Headers::Fields(first, second) => self.flow(first, second, fields),
-            Headers::Section(link) => self.packet_report(link, fields, section)?,
-            Headers::Absent => return Err(Skip::NotIp),
+    /// Adds a record for each row, and returns the numbers of those that describe no packet. A record's
+    /// sampling rate is set only if it has one itself.
+    pub(crate) fn read(
+        &self,
+        rows: &Rows,
+        header_unix_ms: i64,
+        records: &mut Vec<Record>,
+        skips: &mut Skips,
+    ) -> Vec<usize> {
+        let (before, mut void) = (records.len(), Vec::new());
+        records.resize(before + rows.len(), Record::default());
+        let records = &mut records[before..];
+        let mut skip = |row, reason| {
+            skips.add(reason, 1);
+            void.push(row);
         };
-        record.packets = if self.single_packet { 1 } else { self.packets.read(fields) };
-        record.times = match &self.times {
-            Some(times) => times.read(fields, header_unix_ms),
-            None if self.single_packet => FlowTimes::AtExport,
-            None => FlowTimes::Unknown,
-        };
-        record.direction = match self.direction.get(fields) {
-            Some(0) => Direction::Ingress,
-            Some(1) => Direction::Egress,
-            _ => Direction::Unknown,
-        };
-        record.input = self.input.read(fields) as u32;
-        record.output = self.output.read(fields) as u32;
-        record.sampling_rate = self.rate.as_ref().and_then(|rate| rate.read(fields));
-        Ok(record)
+        match self.headers {
+            Headers::Fields(first, second) => self.flows(first, second, rows, records),
+            Headers::Section(link) => {
+                for (row, (record, (fields, section))) in
+                    records.iter_mut().zip(rows.with_sections()).enumerate()
+                {
+                    match self.packet_report(link, fields, section) {
+                        Ok(report) => *record = Record { packets: 0, times: FlowTimes::Unknown, ..report },
+                        Err(reason) => skip(row, reason),
+                    }
+                }
+            }
+            Headers::Absent => (0..rows.len()).for_each(|row| skip(row, Skip::NotIp)),
+        }
+        if self.single_packet {
+            records.iter_mut().for_each(|record| (record.packets, record.times) = (1, FlowTimes::AtExport));
+        }
+        rows.column(self.packets, records, |record, packets| record.packets = packets);
+        rows.column(self.input, records, |record, input| record.input = input as u32);
+        rows.column(self.output, records, |record, output| record.output = output as u32);
+        rows.column(self.direction, records, |record, direction| {
+            record.direction = match direction {
+                0 => Direction::Ingress,
+                1 => Direction::Egress,
+                _ => Direction::Unknown,
+            }
+        });
+        if let Some(times) = self.times {
+            for (record, fields) in records.iter_mut().zip(rows.iter()) {
+                record.times = times.read(fields, header_unix_ms);
+            }
+        }
+        if let Some(rate) = &self.rate {
+            for (record, fields) in records.iter_mut().zip(rows.iter()) {
+                record.sampling_rate = rate.read(fields);
+            }
+        }
+        void
     }
 
-    #[inline(always)]
-    fn flow(&self, first: Pair, second: Option<Pair>, fields: &[u8]) -> Record {
-        let (mut src, mut dst) = first.read(fields);
-        if let Some(second) = second
-            && dst.is_unspecified()
-            && src.is_unspecified()
-        {
-            (src, dst) = second.read(fields);
+    fn flows(&self, first: Pair, second: Option<Pair>, rows: &Rows, records: &mut [Record]) {
+        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+            first.read(fields, record);
         }
-        let protocol = self.protocol.read(fields) as u8;
-        let ports = |src: &Number, dst: &Number| {
-            (src.read(fields) as u16, dst.read(fields) as u16, src.is_present() & dst.is_present())
-        };
-        let (src_port, dst_port, has_ports) = match &self.ports_by_protocol {
-            None => ports(&self.src_port, &self.dst_port),
-            Some([_, _, src, dst]) if protocol == 6 => ports(src, dst),
-            Some([src, dst, _, _]) => ports(src, dst),
-        };
-        Record {
-            src,
-            dst,
-            protocol,
-            src_port,
-            dst_port,
-            tcp_flags: self.tcp_flags.read(fields) as u8,
-            later_fragment: match self.fragment_offset.get(fields) {
-                // Some exporters leave the header's three flag bits in.
-                Some(offset) => offset & 0x1fff != 0,
-                None => has_ports & looks_like_fragment(protocol, src_port, dst_port),
-            },
-            bytes: self.bytes.read(fields),
-            ..Record::default()
+        if let Some(second) = second {
+            let pairs = records.iter_mut().zip(rows.iter());
+            let blank =
+                pairs.filter(|(record, _)| record.dst.is_unspecified() && record.src.is_unspecified());
+            blank.for_each(|(record, fields)| second.read(fields, record));
         }
+        rows.column(self.protocol, records, |record, protocol| record.protocol = protocol as u8);
+        rows.column(self.tcp_flags, records, |record, flags| record.tcp_flags = flags as u8);
+        rows.column(self.bytes, records, |record, bytes| record.bytes = bytes);
+
+        let [src, dst] =
+            self.ports_by_protocol.map_or([self.src_port, self.dst_port], |[src, dst, ..]| [src, dst]);
+        let has_ports = src.is_present() && dst.is_present();
+        rows.column(src, records, |record, port| record.src_port = port as u16);
+        rows.column(dst, records, |record, port| {
+            record.dst_port = port as u16;
+            record.later_fragment =
+                has_ports & looks_like_fragment(record.protocol, record.src_port, port as u16);
+        });
+        if let Some([.., src, dst]) = &self.ports_by_protocol {
+            for (record, fields) in
+                records.iter_mut().zip(rows.iter()).filter(|(record, _)| record.protocol == 6)
+            {
+                (record.src_port, record.dst_port) = (src.read(fields) as u16, dst.read(fields) as u16);
+            }
+        }
+        // Some exporters leave the header's three flag bits in.
+        rows.column(self.fragment_offset, records, |record, offset| {
+            record.later_fragment = offset & 0x1fff != 0
+        });
     }
 
     fn packet_report(&self, link: Link, fields: &[u8], section: &[u8]) -> Result<Record, Skip> {

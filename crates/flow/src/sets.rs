@@ -6,12 +6,13 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
+use crate::field::{Number, Rows};
 use crate::layout::FlowLayout;
 use crate::options::boot_unix_ms;
 use crate::rates::Selection;
 use crate::sessions::{Announced, Key, Pass, Sessions};
 use crate::template::{Definition, Layout, Template};
-use crate::{Datagram, Direction, Format, Header, Skip, StreamId};
+use crate::{Datagram, Direction, Format, Header, Record, Skip, StreamId};
 
 /// Set IDs from here up name the template of the data in them.
 const FIRST_TEMPLATE_ID: u16 = 256;
@@ -151,12 +152,14 @@ impl Reader<'_> {
             }
             Layout::Options(layout) => {
                 let (template, layout) = (template.clone(), layout.clone());
-                template.for_each_record(body, self.scratch, |record, _| {
+                let (rows, result) = template.rows(body, self.scratch);
+                for record in rows.iter() {
                     self.out.options_records += 1;
-                    self.sessions.announce(self.key, |announced| {
-                        layout.apply(record, self.key.domain, announced, self.pass)
-                    });
-                })
+                    let (domain, pass) = (self.key.domain, self.pass);
+                    self.sessions
+                        .announce(self.key, |announced| layout.apply(record, domain, announced, pass));
+                }
+                result
             }
         }
     }
@@ -172,23 +175,19 @@ fn flows(
 ) -> Result<(), Skip> {
     let header_unix_ms = out.header.unix_ms.unwrap_or(0);
     let before = out.records.len();
-    let result = template.for_each_record(body, scratch, |fields, section| {
-        out.flow_records += 1;
-        match layout.read(fields, section, header_unix_ms) {
-            Ok(mut record) => {
-                if record.sampling_rate.is_none() {
-                    let interface =
-                        if record.direction == Direction::Egress { record.output } else { record.input };
-                    record.sampling_rate = rates.find(layout.sampler.get(fields), interface);
-                }
-                out.records.push(record);
-            }
-            Err(reason) => out.skips.add(reason, 1),
-        }
-        if let boot @ Some(_) = boot_unix_ms(layout.boot_time, fields) {
-            out.boot_unix_ms = boot;
-        }
-    });
+    let (rows, result) = template.rows(body, scratch);
+    out.flow_records += rows.len() as u32;
+    let void = layout.read(&rows, header_unix_ms, &mut out.records, &mut out.skips);
+    rates.fill(&rows, layout.sampler, &mut out.records[before..]);
+    if !void.is_empty() {
+        let mut rows = 0..;
+        let is_void = |_: &mut Record| rows.next().is_some_and(|row| void.binary_search(&row).is_ok());
+        out.records.extract_if(before.., is_void).for_each(drop);
+    }
+    if layout.boot_time.is_present() {
+        let stated = rows.iter().filter_map(|fields| boot_unix_ms(layout.boot_time, fields));
+        out.boot_unix_ms = stated.last().or(out.boot_unix_ms);
+    }
     if let Some(reason) = layout.uncounted {
         out.skips.add(reason, (out.records.len() - before) as u32);
     }
@@ -212,6 +211,20 @@ impl<'a> RateFinder<'a> {
     fn new(sessions: &'a Sessions, key: Key, template: u16) -> Self {
         let by_interface = sessions.announcements(key).any(|announced| announced.rates.vary_by_interface());
         Self { sessions, key, template, by_interface, found: [None; _] }
+    }
+
+    /// Gives the announced rate to each record that has none of its own.
+    fn fill(&mut self, rows: &Rows, sampler: Number, records: &mut [Record]) {
+        if !sampler.is_present() && !self.by_interface {
+            let rate = self.find(None, 0);
+            return records
+                .iter_mut()
+                .for_each(|record| record.sampling_rate = record.sampling_rate.or(rate));
+        }
+        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+            let interface = if record.direction == Direction::Egress { record.output } else { record.input };
+            record.sampling_rate = record.sampling_rate.or_else(|| self.find(sampler.get(fields), interface));
+        }
     }
 
     #[inline(always)]

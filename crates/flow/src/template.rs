@@ -1,12 +1,12 @@
 //! Templates: reading their definitions, and cutting a data set into records by them.
 //!
 //! A template is compiled once, to the offsets of the few fields that are read. Fields of variable length
-//! would move those offsets, so such a record is first copied without them, and then read like any other.
+//! would move those offsets, so records are first copied without them, and then all are read alike.
 
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::Cursor;
-use crate::field::{Offsets, Placed, id};
+use crate::field::{Offsets, Placed, Rows, id};
 use crate::layout::FlowLayout;
 use crate::options::OptionsLayout;
 use crate::packet::Link;
@@ -94,6 +94,8 @@ pub(crate) struct Template {
     pub(crate) layout: Layout,
     pieces: Vec<Piece>,
     shortest_record: usize,
+    /// The length of the fixed fields.
+    row_len: usize,
 }
 
 impl TryFrom<Definition> for Template {
@@ -134,7 +136,7 @@ impl TryFrom<Definition> for Template {
             Some(_) => Layout::Options(Box::new(OptionsLayout::new(&scopes, &offsets))),
             None => Layout::Flow(Box::new(FlowLayout::new(definition.format, &offsets, section))),
         };
-        Ok(Self { definition, layout, pieces, shortest_record })
+        Ok(Self { definition, layout, pieces, shortest_record, row_len: offset.into() })
     }
 }
 
@@ -153,49 +155,47 @@ fn section_link(element: u16) -> Option<Link> {
 }
 
 impl Template {
-    /// Calls `visit` for each record of a data set, with its fixed fields and its sampled packet.
+    /// Cuts a data set into records. After a fault, those before it are still given.
     #[inline]
-    pub(crate) fn for_each_record(
-        &self,
-        set: &[u8],
-        scratch: &mut Vec<u8>,
-        mut visit: impl FnMut(&[u8], &[u8]),
-    ) -> Result<(), Skip> {
+    pub(crate) fn rows<'a>(&self, set: &'a [u8], scratch: &'a mut Vec<u8>) -> (Rows<'a>, Result<(), Skip>) {
         // Padding may be longer than a record, so no record starts in the set's tail of zeros.
         let zeros = set.iter().rev().take_while(|byte| **byte == 0).count();
         let tail = zeros.min(set.len().saturating_sub(1));
-        let all_fixed = matches!(self.pieces[..], [Piece::Fixed(_)]);
-        let mut cursor = Cursor(set);
-        while cursor.0.len() >= self.shortest_record && cursor.0.len() > tail {
-            let (fields, section) = if all_fixed {
-                let fields = cursor.0;
-                cursor.take(self.shortest_record);
-                (fields, &[][..])
-            } else {
-                let section = self.gather(&mut cursor, scratch).ok_or(Skip::Malformed)?;
-                (&scratch[..], section)
-            };
-            visit(fields, section);
+        let least_left = self.shortest_record.max(tail + 1);
+        let (mut cursor, mut count, mut sections, mut is_cut) = (Cursor(set), 0, Vec::new(), false);
+        scratch.clear();
+        if let [Piece::Fixed(_)] = self.pieces[..] {
+            count = set.len().checked_sub(least_left).map_or(0, |more| 1 + more / self.row_len);
+            scratch.extend_from_slice(cursor.take(count * self.row_len).unwrap_or_default());
+        }
+        while cursor.0.len() >= least_left && !is_cut {
+            is_cut = self.gather(&mut cursor, scratch, &mut sections).is_none();
+            count += usize::from(!is_cut);
         }
         // Padding should be zeros, but a few bytes of anything pass for it.
-        if cursor.0.len() < 8 || cursor.only_padding() { Ok(()) } else { Err(Skip::Malformed) }
+        let is_whole = !is_cut && (cursor.0.len() < 8 || cursor.only_padding());
+        (
+            Rows::new(scratch, self.row_len, count, sections),
+            if is_whole { Ok(()) } else { Err(Skip::Malformed) },
+        )
     }
 
-    /// Copies one record's fixed fields to `scratch`, and returns its sampled packet.
-    fn gather<'a>(&self, cursor: &mut Cursor<'a>, scratch: &mut Vec<u8>) -> Option<&'a [u8]> {
-        scratch.clear();
-        let mut section = &[][..];
+    /// Adds one record's fixed fields to `scratch`, and its sampled packet to `sections`.
+    fn gather<'a>(
+        &self,
+        cursor: &mut Cursor<'a>,
+        scratch: &mut Vec<u8>,
+        sections: &mut Vec<&'a [u8]>,
+    ) -> Option<()> {
         for piece in &self.pieces {
             match *piece {
                 Piece::Fixed(len) => scratch.extend_from_slice(cursor.take(len.into())?),
                 Piece::Variable => _ = variable(cursor)?,
-                Piece::Section(VARIABLE) => section = variable(cursor)?,
-                Piece::Section(len) => section = cursor.take(len.into())?,
+                Piece::Section(VARIABLE) => sections.push(variable(cursor)?),
+                Piece::Section(len) => sections.push(cursor.take(len.into())?),
             }
         }
-        // Room for `Number::read` to load eight bytes at the last field.
-        scratch.extend_from_slice(&[0; 8]);
-        Some(section)
+        Some(())
     }
 }
 
