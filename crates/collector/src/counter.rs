@@ -7,6 +7,9 @@ use floodwall_sketch::{Block, Sample, Sketcher};
 
 use crate::apart::Place;
 
+/// A source that is kept apart has this many samples sketched at a time, which is 448 KiB of them.
+const WAITING: usize = 8192;
+
 pub(crate) type Blocks = Vec<(ShardId, Block)>;
 
 /// What has been counted since the last tick.
@@ -32,13 +35,14 @@ pub(crate) struct Counter {
     /// This tick's samples of each source that is kept apart. One sketcher serves them all in turn.
     apart: Vec<Vec<Sample>>,
     exact: Sketcher,
+    sketched: BTreeMap<Place, Blocks>,
 }
 
 impl Counter {
     pub(crate) fn new(plans: Plans, unheld_through: Epoch) -> Self {
         let (mut common, exact) = (Sketcher::new(plans.clone()), Sketcher::exact(plans));
         common.take(unheld_through);
-        Self { common, unheld_through, apart: Vec::new(), exact }
+        Self { common, unheld_through, apart: Vec::new(), exact, sketched: BTreeMap::new() }
     }
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
@@ -60,19 +64,26 @@ impl Counter {
             self.apart.resize_with(place + 1, Vec::new);
         }
         self.apart[place].push(sample);
+        if self.apart[place].len() == WAITING {
+            self.sketch_apart(place);
+        }
+    }
+
+    fn sketch_apart(&mut self, place: usize) {
+        self.apart[place].drain(..).for_each(|sample| self.exact.add(&sample));
+        self.sketched.entry(place as Place).or_default().extend(self.exact.take(Epoch::MAX));
     }
 
     /// From here on, nothing is held back from windows up to `release_through`.
     pub(crate) fn take(&mut self, release_through: Epoch) -> Harvest {
-        let mut apart = BTreeMap::new();
-        for (place, samples) in (0..).zip(&mut self.apart) {
-            // Room is kept for about another tick like this one.
-            samples.shrink_to(4 * samples.len());
-            if !samples.is_empty() {
-                samples.drain(..).for_each(|sample| self.exact.add(&sample));
-                apart.insert(place, self.exact.take(Epoch::MAX));
+        for place in 0..self.apart.len() {
+            if self.apart[place].is_empty() {
+                self.apart[place] = Vec::new();
+            } else {
+                self.sketch_apart(place);
             }
         }
+        let apart = std::mem::take(&mut self.sketched);
         Harvest { common: self.common.take(release_through.max(self.unheld_through)), apart }
     }
 }

@@ -157,8 +157,19 @@ impl Sightings {
 impl<A: Bits, const N: usize> Queue<A, N> {
     #[inline(always)]
     fn push(&mut self, destination: A, source: &[u8], rest: Rest) {
+        if self.rests.len() == self.rests.capacity() {
+            self.grow();
+        }
         self.destinations.push_back(destination);
         self.rests.push_back((std::array::from_fn(|at| source[at]), rest));
+    }
+
+    /// A queue goes round all its room, so all of it is resident. Doubling would waste up to half.
+    #[cold]
+    fn grow(&mut self) {
+        let more = self.rests.len() / 8 + 1024;
+        self.rests.reserve_exact(more);
+        self.destinations.reserve_exact(more);
     }
 
     /// Takes out the oldest records, and tells of each target that holds one. Addresses have `LEN` bytes.

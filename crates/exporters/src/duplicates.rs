@@ -50,6 +50,7 @@ impl Duplicates {
     pub(crate) fn check(&mut self, source: SocketAddr, payload: &[u8], arrived: Ms) -> Seen {
         if self.current.len >= GENERATION.0 || arrived - self.current_since >= GENERATION.1 {
             self.previous = std::mem::take(&mut self.current);
+            self.previous.logs.values_mut().for_each(Vec::shrink_to_fit);
             (self.previous_since, self.current_since) = (self.current_since, arrived);
         }
         let address: u64 = match source.ip() {

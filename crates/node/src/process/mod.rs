@@ -2,6 +2,8 @@
 
 mod admitted;
 mod folder;
+#[cfg(target_env = "gnu")]
+mod heap;
 mod oscillator;
 mod tls;
 mod usage;
@@ -81,6 +83,10 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     let clock = Clock::new(oscillator::Machine::start(&me.name));
     let monitor = Monitor::new(&clock);
     usage::register(&monitor);
+    #[cfg(target_env = "gnu")]
+    if matches!(me.role, Role::Collector | Role::Enforcer) {
+        tokio::spawn(heap::trim_now_and_then());
+    }
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
     let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
     tokio::spawn(admitted::keep(mesh.admitted.subscribe(), data_dir));
