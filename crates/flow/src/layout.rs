@@ -173,9 +173,8 @@ impl FlowLayout {
                 for (row, (record, (fields, section))) in
                     records.iter_mut().zip(rows.with_sections()).enumerate()
                 {
-                    match self.packet_report(link, fields, section) {
-                        Ok(report) => *record = Record { packets: 0, times: FlowTimes::Unknown, ..report },
-                        Err(reason) => skip(row, reason),
+                    if let Err(reason) = self.packet_report(link, fields, section, record) {
+                        skip(row, reason);
                     }
                 }
             }
@@ -243,12 +242,19 @@ impl FlowLayout {
         });
     }
 
-    fn packet_report(&self, link: Link, fields: &[u8], section: &[u8]) -> Result<Record, Skip> {
+    fn packet_report(
+        &self,
+        link: Link,
+        fields: &[u8],
+        section: &[u8],
+        record: &mut Record,
+    ) -> Result<(), Skip> {
         if self.section_offset.read(fields) != 0 {
             // It starts somewhere inside the packet, so what looks like an address is not.
             return Err(Skip::Malformed);
         }
-        let record = Packet::parse(link, section)?.record();
-        Ok(Record { bytes: self.bytes.get(fields).unwrap_or(record.bytes), ..record })
+        Packet::parse(link, section)?.describe(record);
+        record.bytes = self.bytes.get(fields).unwrap_or(record.bytes);
+        Ok(())
     }
 }

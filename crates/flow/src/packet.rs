@@ -4,10 +4,11 @@
 //! addresses, and its ports and flags are zero if they were cut off. Tunnels are not opened, because the
 //! outer header is the one that edges filter on.
 
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 use crate::cursor::Cursor;
-use crate::{FlowTimes, Record, Skip};
+use crate::{Record, Skip};
 
 const TCP: u8 = 6;
 const UDP: u8 = 17;
@@ -50,7 +51,7 @@ pub struct Fragment {
 
 impl<'a> Packet<'a> {
     /// Fails with [`Skip::NotIp`], or with [`Skip::Malformed`] if the frame ends before the addresses.
-    #[inline]
+    #[inline(always)]
     pub fn parse(link: Link, frame: &'a [u8]) -> Result<Self, Skip> {
         let mut cursor = Cursor(frame);
         if !skip_to_ip(link, &mut cursor).ok_or(Skip::Malformed)? {
@@ -65,28 +66,19 @@ impl<'a> Packet<'a> {
         .ok_or(Skip::Malformed)
     }
 
-    /// The packet as a sample, with what its headers tell filled in.
-    #[inline]
-    pub(crate) fn record(&self) -> Record {
-        let later_fragment = self.fragment.is_some_and(|fragment| fragment.offset > 0);
-        let transport = match self.protocol {
-            TCP | UDP | SCTP if !later_fragment => self.payload,
-            _ => &[],
-        };
-        let mut ports = Cursor(transport);
-        Record {
-            src: self.src,
-            dst: self.dst,
-            protocol: self.protocol,
-            src_port: ports.u16().unwrap_or(0),
-            dst_port: ports.u16().unwrap_or(0),
-            tcp_flags: transport.get(13).filter(|_| self.protocol == TCP).copied().unwrap_or(0),
-            later_fragment,
-            packets: 1,
-            bytes: self.frame_len as u64,
-            times: FlowTimes::AtExport,
-            ..Record::default()
-        }
+    /// Fills in what the packet's headers tell of it.
+    #[inline(always)]
+    pub(crate) fn describe(&self, record: &mut Record) {
+        (record.src, record.dst, record.protocol) = (self.src, self.dst, self.protocol);
+        record.bytes = self.frame_len as u64;
+        record.later_fragment = self.fragment.is_some_and(|fragment| fragment.offset > 0);
+        // Protocols come in no order, so a branch on them would often be mispredicted.
+        let is = |protocol| (self.protocol == protocol) & !record.later_fragment;
+        let (is_tcp, has_ports) = (is(TCP), is(TCP) | is(UDP) | is(SCTP));
+        let mut ports = Cursor(self.payload);
+        record.src_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
+        record.dst_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
+        record.tcp_flags = select_unpredictable(is_tcp, self.payload.get(13).copied().unwrap_or(0), 0);
     }
 }
 
@@ -135,7 +127,7 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn ipv4(mut cursor: Cursor<'_>, link_len: usize) -> Option<Packet<'_>> {
     let whole = cursor.0;
     let header_len = usize::from(cursor.u16()? >> 8 & 0xf) * 4;

@@ -38,10 +38,12 @@ pub(crate) fn decode(source: SocketAddr, payload: &[u8], out: &mut Datagram) -> 
             continue;
         }
         out.flow_records += 1;
-        match flow_sample(body, kind == EXPANDED_FLOW_SAMPLE, &mut out.sample_sources) {
-            Some(Ok(record)) => out.records.push(record),
-            Some(Err(reason)) => out.skips.add(reason, 1),
-            None => out.skips.add(Skip::Malformed, 1),
+        // Filled in where it lies, since moving a record that was just written stalls the processor.
+        let record = out.records.push_mut(Record::default());
+        let read = flow_sample(body, kind == EXPANDED_FLOW_SAMPLE, &mut out.sample_sources, record);
+        if let Err(reason) = read.unwrap_or(Err(Skip::Malformed)) {
+            out.records.pop();
+            out.skips.add(reason, 1);
         }
     }
     Some(())
@@ -82,7 +84,8 @@ fn flow_sample(
     mut cursor: Cursor,
     expanded: bool,
     sources: &mut Vec<SampleSource>,
-) -> Option<Result<Record, Skip>> {
+    record: &mut Record,
+) -> Option<Result<(), Skip>> {
     let _sequence = cursor.u32()?;
     let (source_type, source_index) = typed(&mut cursor, expanded, 24)?;
     let (rate, _pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
@@ -90,18 +93,19 @@ fn flow_sample(
     sources.push(SampleSource { id: u64::from(source_type) << 32 | u64::from(source_index), drops });
 
     let source_is = |interface| source_type == 0 && source_index != 0 && source_index == interface;
-    let direction = match (source_is(input), source_is(output)) {
+    record.direction = match (source_is(input), source_is(output)) {
         (true, _) => Direction::Ingress,
         (false, true) => Direction::Egress,
         (false, false) => Direction::Unknown,
     };
-    let sampling_rate = NonZeroU32::new(rate);
-    Some(sampled_packet(cursor)?.map(|packet| Record { sampling_rate, direction, input, output, ..packet }))
+    (record.sampling_rate, record.input, record.output) = (NonZeroU32::new(rate), input, output);
+    (record.packets, record.times) = (1, FlowTimes::AtExport);
+    sampled_packet(cursor, record)
 }
 
 /// The one packet that a sample's records describe. A raw header is preferred to the agent's reading of it.
 #[inline]
-fn sampled_packet(mut cursor: Cursor) -> Option<Result<Record, Skip>> {
+fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), Skip>> {
     let mut packet = Err(Skip::NotIp);
     let mut frame_len = None;
     for _ in 0..cursor.u32()? {
@@ -112,17 +116,22 @@ fn sampled_packet(mut cursor: Cursor) -> Option<Result<Record, Skip>> {
                 frame_len = Some(len);
                 let header = opaque(&mut body)?;
                 match link(protocol).and_then(|link| Packet::parse(link, header)) {
-                    Ok(parsed) => return Some(Ok(Record { bytes: len.into(), ..parsed.record() })),
+                    Ok(parsed) => {
+                        parsed.describe(record);
+                        record.bytes = len.into();
+                        return Some(Ok(()));
+                    }
                     Err(reason) => packet = packet.or(Err(reason)),
                 }
             }
             SAMPLED_ETHERNET => frame_len = frame_len.or(body.u32()),
-            SAMPLED_IPV4 if packet.is_err() => packet = Ok(sampled_ip::<4>(body)?),
-            SAMPLED_IPV6 if packet.is_err() => packet = Ok(sampled_ip::<16>(body)?),
+            SAMPLED_IPV4 if packet.is_err() => packet = Ok(sampled_ip::<4>(body, record)?),
+            SAMPLED_IPV6 if packet.is_err() => packet = Ok(sampled_ip::<16>(body, record)?),
             _ => {}
         }
     }
-    Some(packet.map(|record| Record { bytes: frame_len.map_or(record.bytes, u64::from), ..record }))
+    record.bytes = frame_len.map_or(record.bytes, u64::from);
+    Some(packet)
 }
 
 fn link(header_protocol: u32) -> Result<Link, Skip> {
@@ -135,11 +144,11 @@ fn link(header_protocol: u32) -> Result<Link, Skip> {
     }
 }
 
-fn sampled_ip<const ADDRESS_LEN: usize>(mut cursor: Cursor) -> Option<Record>
+fn sampled_ip<const ADDRESS_LEN: usize>(mut cursor: Cursor, record: &mut Record) -> Option<()>
 where
     IpAddr: From<[u8; ADDRESS_LEN]>,
 {
-    Some(Record {
+    *record = Record {
         bytes: cursor.u32()?.into(),
         protocol: cursor.u32()? as u8,
         src: cursor.array::<ADDRESS_LEN>()?.into(),
@@ -147,8 +156,7 @@ where
         src_port: cursor.u32()? as u16,
         dst_port: cursor.u32()? as u16,
         tcp_flags: cursor.u32()? as u8,
-        packets: 1,
-        times: FlowTimes::AtExport,
-        ..Record::default()
-    })
+        ..*record
+    };
+    Some(())
 }
