@@ -88,6 +88,10 @@ impl Fault {
         }
     }
 
+    pub(crate) fn loses_disk_of(&self, node: &NodeName) -> bool {
+        matches!(self, Self::Crash { nodes, first_disk: Disk::Wiped | Disk::OldCopy, .. } if nodes[0] == *node)
+    }
+
     pub(crate) fn hinders_disk_of(&self, node: &NodeName) -> bool {
         matches!(self, Self::FullDisk(name) | Self::SlowDisk(name, _) if name == node)
     }

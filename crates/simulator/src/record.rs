@@ -190,6 +190,12 @@ impl Record {
         (0..self.shards(span.to)).all(|shard| self.has_majority(shard, |name| self.is_reachable(name, span)))
     }
 
+    /// Whether a controller said that it lacks a newer plan, when there was no majority to learn it from.
+    pub(crate) fn excuses_old_plan(&self, answer: &Result<Shown, Error>, span: Span) -> bool {
+        matches!(answer, Err(Error::Unavailable(why)) if why.contains("has yet to learn of shard"))
+            && !self.has_controllers(span)
+    }
+
     /// The listings that were answered.
     pub(crate) fn rules(&self) -> impl DoubleEndedIterator<Item = (Span, &[Arc<Rule>])> + Clone {
         self.listings.iter().filter_map(|call| Some((call.span, call.answer.as_deref()?)))

@@ -121,7 +121,13 @@ impl<A: Aggregators> Traffic<A> {
         let said = || parts.iter().flatten().flatten().map(|part| part.shards);
         let is_settled = matches!(parts.first(), Some(Ok(Some(first))) if first.saved);
         if let Some(shards) = if is_settled { said().next() } else { said().max() } {
-            parts.resize(shards.into(), Ok(None));
+            if usize::from(shards) > parts.len() {
+                return Err(Error::Unavailable(format!(
+                    "this controller has yet to learn of shard {}",
+                    parts.len()
+                )));
+            }
+            parts.truncate(shards.into());
         }
         let parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
         // Replicas hold windows only in memory, so one that a shard has lost no longer exists.

@@ -295,6 +295,16 @@ async fn a_shard_that_a_late_plan_adds_to_a_saved_minute_does_not_change_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_controller_that_has_not_heard_of_a_new_shard_neither_denies_a_period_nor_shows_part_of_it() {
+    let (script, traffic) = healthy();
+    script.set("0a 0b 0c", Reply::Part(Part { shards: 3, ..part(0, Status::Complete, 10) }));
+    for period in [WINDOW, MINUTE] {
+        let answer = report(&traffic, period).await;
+        assert!(matches!(answer, Err(Error::Unavailable(why)) if why.ends_with("shard 2")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn latest_is_that_of_the_shard_furthest_behind() {
     assert_eq!(healthy().1.latest().await.unwrap().period, WINDOW);
 }

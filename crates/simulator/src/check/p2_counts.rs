@@ -30,7 +30,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     for call in &record.windows {
         let (epoch, answer) = &call.answer;
         let about = |what: String| format!("{}: {what}", describe("window", call));
-        if is_undisturbed(script, record, call) {
+        if is_undisturbed(script, record, call) && !record.excuses_old_plan(answer, call.span) {
             let is_complete = answer
                 .as_ref()
                 .is_ok_and(|shown| shown.status == Status::Complete || lacks_only_true_time(record, shown));

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 
 use floodwall_api::Error;
-use floodwall_model::{Epoch, NodeName, Time};
+use floodwall_model::{Epoch, NodeName, Role, Time};
 use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
 
 use super::p2_counts::{describe, state, wrong_count};
 use crate::Outcome;
-use crate::fault::{Disk, Fault};
+use crate::fault::Fault;
 use crate::record::{Period, Record, Shown, Span, seconds};
 use crate::script::Script;
 
 /// Four seconds for the last window to settle, and fifteen more.
 const SAVE_MS: i64 = 19_000;
+/// Long enough for a replica to hear that it lacks a minute, and to fetch it.
+const COPY_MS: i64 = 2000;
 const STALE_MS: i64 = 5000;
 /// How far a controller's idea of true time may be off, on a bad network.
 const CLOCK_MS: i64 = 250;
@@ -52,13 +54,42 @@ fn is_due(script: &Script, record: &Record, call: &Period) -> bool {
     };
     call.span.from > saving.to
         && (0..record.shards(call.span.to)).all(|shard| record.has_majority(shard, is_well))
-        && can_answer(record, call.span, &call.controller)
+        && can_answer(record, call)
 }
 
-fn can_answer(record: &Record, span: Span, controller: &NodeName) -> bool {
+fn can_answer(record: &Record, call: &Period) -> bool {
+    let Period { controller, span, answer: (epoch, answer) } = call;
+    let span = *span;
     let has_disks =
         !record.faults_in(span.widened(3000, 0)).any(|fault| matches!(fault, Fault::SlowDisk(..)));
-    record.has_every_shard(span) && record.is_reachable(controller, span) && has_disks
+    record.has_every_shard(span)
+        && record.is_reachable(controller, span)
+        && has_disks
+        && !record.excuses_old_plan(answer, span)
+        && !only_copy_may_be_away(record, *epoch, span)
+}
+
+/// Whether one replica never had the time to store a minute, a second has lost its disk since, and the third has
+/// been out of reach from then on.
+fn only_copy_may_be_away(record: &Record, minute: Epoch, call: Span) -> bool {
+    let had_time = |name: &NodeName, from: Time, to: Time| {
+        (from.0..to.0 - COPY_MS).step_by(500).map(|at| Span::at(Time(at)).widened(0, COPY_MS)).any(|span| {
+            record.is_reachable(name, span)
+                && !record.faults_in(span).any(|fault| fault.hinders_disk_of(name))
+        })
+    };
+    let settled = Time::start_of(minute + 62);
+    let replicas = || record.with_role(Role::Aggregator);
+    record.faults.iter().filter(|(lost, _)| (settled..call.to).contains(&lost.from)).any(|(lost, fault)| {
+        let Some(loser) = replicas().find(|member| fault.loses_disk_of(&member.name)) else { return false };
+        let others: Vec<_> =
+            replicas().filter(|other| other.shard == loser.shard && *other != loser).collect();
+        [(others[0], others[1]), (others[1], others[0])].into_iter().any(|(holder, absent)| {
+            !had_time(&absent.name, settled, lost.from)
+                && !had_time(&holder.name, lost.from, call.to)
+                && !record.is_reachable(&holder.name, call)
+        })
+    })
 }
 
 fn is_right(script: &Script, record: &Record, call: &Period, shown: &Shown, outcome: &mut Outcome) {
@@ -89,7 +120,7 @@ fn is_kept(record: &Record, call: &Period, since: Time, first: &Shown, outcome: 
         }
         answer => {
             let is_denied = matches!(answer, Err(Error::NotFound(_)));
-            let excused = !is_denied && !can_answer(record, call.span, &call.controller);
+            let excused = !is_denied && !can_answer(record, call);
             return outcome.require(
                 "P4: a saved minute is out of reach only while its replicas are",
                 excused,
@@ -97,10 +128,7 @@ fn is_kept(record: &Record, call: &Period, since: Time, first: &Shown, outcome: 
             );
         }
     }
-    let loses_disk = |fault: &Fault| {
-        matches!(fault, Fault::Crash { nodes, first_disk: Disk::Wiped | Disk::OldCopy, .. }
-            if nodes[0].starts_with("aggregator"))
-    };
+    let loses_disk = |fault: &Fault| record.with_role(Role::Aggregator).any(|m| fault.loses_disk_of(&m.name));
     if record
         .faults
         .iter()
@@ -128,10 +156,11 @@ fn staleness_is_flagged(record: &Record, outcome: &mut Outcome) {
                 outcome.count("P4: answers flagged as stale");
             }
         }
-        let mut collectors = record.with_role(floodwall_model::Role::Collector);
+        let mut collectors = record.with_role(Role::Collector);
         if collectors.any(|member| record.is_reachable(&member.name, call.span))
             && record.has_every_shard(call.span)
             && record.is_reachable(&call.controller, call.span)
+            && !record.excuses_old_plan(&call.answer, call.span)
         {
             let is_fresh = call.answer.as_ref().is_ok_and(|shown| !shown.stale);
             outcome.require("P4: with majorities, the latest window is fresh", is_fresh, about);
