@@ -128,6 +128,11 @@ impl Backlog {
         !self.resent.is_empty() || self.resends_until.is_some_and(|until| now < until)
     }
 
+    /// Whether some collector is waiting for its next helping.
+    pub(crate) fn has_resenders(&self) -> bool {
+        !self.resending.is_empty()
+    }
+
     /// How many bytes each of `collectors` may resend in this beat. Those that are resending share the room, and the
     /// others get enough to show that they want to. Together that is at most twice the room.
     pub(crate) fn helpings(&mut self, collectors: usize, now: Instant) -> impl Fn(&NodeName) -> usize {

@@ -14,6 +14,10 @@ const STEADY: Duration = Duration::from_secs(1);
 /// The least time between two requests for the siblings' flood shares.
 const SHARES_INTERVAL: Duration = Duration::from_secs(3);
 const SHARES_PER_MESSAGE: usize = 64;
+/// With more collectors than this, an acknowledgement in every beat would be a third of the cluster's messages.
+/// They then wait a little, but not so long that a keepalive goes in their place or a collector writes its spool.
+const MANY_COLLECTORS: usize = 100;
+const BETWEEN_MANY_ACKS: Duration = Duration::from_millis(350);
 
 impl Replica {
     pub fn handle_sibling(&mut self, from: &NodeName, exchange: Exchange, now: Now) {
@@ -84,9 +88,15 @@ impl Replica {
     /// Acknowledges deltas, and tells the siblings what is here.
     pub(super) fn beat(&mut self, now: Now) {
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
-        let helpings = self.backlog.helpings(collectors.len(), now.instant);
-        let acks = self.streams.take_acks(self.arbiter.shared(), helpings);
-        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
+        if collectors.len() <= MANY_COLLECTORS
+            || self.backlog.has_resenders()
+            || now.instant >= self.next_acks
+        {
+            self.next_acks = now.instant + BETWEEN_MANY_ACKS;
+            let helpings = self.backlog.helpings(collectors.len(), now.instant);
+            let acks = self.streams.take_acks(self.arbiter.shared(), helpings);
+            self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
+        }
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
         self.metrics.silent_collectors.set(silent.len() as i64);

@@ -78,6 +78,7 @@ struct Crowd {
     cut: Range<u64>,
     /// The most runs in any acknowledgement of the last tick that had some.
     longest_ack: usize,
+    acks: usize,
 }
 
 impl Crowd {
@@ -97,6 +98,7 @@ impl Crowd {
             sent: 0,
             cut: 0..0,
             longest_ack: 0,
+            acks: 0,
         }
     }
 
@@ -111,6 +113,7 @@ impl Crowd {
         while let Some(output) = self.replica.poll_output() {
             if let Output::Ack(name, ack) = output {
                 let number: usize = name.parse().unwrap();
+                self.acks += 1;
                 longest = longest.max(Some(ack.merged.len()));
                 let resent = self.collectors[number].handle_ack(&ack, self.us);
                 self.inbox.extend(resent.into_iter().map(|sequence| (number, sequence)));
@@ -182,4 +185,11 @@ fn deltas_that_are_lost_for_good_do_not_lengthen_later_acknowledgements() {
     }
     crowd.run_to(12, 1);
     assert_eq!(crowd.longest_ack, 1);
+}
+
+#[test]
+fn hundreds_of_collectors_with_nothing_to_resend_are_acknowledged_two_or_three_times_a_second() {
+    let mut crowd = Crowd::new();
+    crowd.run_to(10, 1);
+    assert!((20..=30).contains(&(crowd.acks / COLLECTORS)), "{}", crowd.acks);
 }
