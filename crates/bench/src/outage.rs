@@ -1,6 +1,6 @@
 //! Failures that someone else caused during a run, as they tell the judge of them afterwards.
 //!
-//! An outage excuses delay at the edges that it took away, and unanswered requests. It excuses no wrong
+//! An outage excuses delay at the edges that it took away, and unanswered requests if it says so. It excuses no wrong
 //! count and no false, lost or withdrawn block.
 
 use std::path::Path;
@@ -23,6 +23,9 @@ pub struct Outage {
     /// The enforcers that were down or cut off.
     #[serde(default)]
     pub(crate) enforcers: Vec<String>,
+    /// It left no controller able to answer, as the loss of most of a shard's replicas does.
+    #[serde(default)]
+    pub(crate) stops_answers: bool,
 }
 
 impl Outage {

@@ -114,11 +114,14 @@ impl Judge<'_> {
         }
     }
 
-    /// When the last edge installed a rule, leaving out those that did so as they came back from an outage.
-    fn reached_all_reachable(&self, rule: &Rule) -> Option<Time> {
+    /// When the last edge installed a rule, leaving out those that did so as they came back from an outage
+    /// which began before the block was `due`.
+    fn reached_all_reachable(&self, rule: &Rule, due: Time) -> Option<Time> {
         let was_away = |position: u32, at: Time| {
             let name = &self.seen.enforcers[position as usize];
-            self.outages.iter().any(|outage| outage.touches(at) && outage.enforcers.contains(name))
+            self.outages
+                .iter()
+                .any(|outage| outage.from <= due && outage.touches(at) && outage.enforcers.contains(name))
         };
         rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
     }
@@ -130,8 +133,9 @@ impl Judge<'_> {
         let everywhere = rule.filter(|rule| {
             rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
         });
-        let blocked_at = everywhere.and_then(|rule| self.reached_all_reachable(rule));
         let owed_from = exceeded(1.25).map(|at| if flood.times_limit >= 2.0 { onset } else { at });
+        let due = owed_from.map_or(Time(i64::MAX), |from| from.plus_ms(BLOCK_WITHIN_MS));
+        let blocked_at = everywhere.and_then(|rule| self.reached_all_reachable(rule, due));
         match (rule, blocked_at, owed_from) {
             (Some(rule), ..)
                 if exceeded(0.89).is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS)) =>

@@ -106,8 +106,10 @@ pub(super) fn judge(
         wrong.push("the run is too short for any window to outlast its longest flow".to_owned());
     }
     if seen.fault.is_none() {
-        let unexcused =
-            seen.unanswered.iter().filter(|(at, _)| !outages.iter().any(|outage| outage.touches(*at)));
+        let unexcused = seen
+            .unanswered
+            .iter()
+            .filter(|(at, _)| !outages.iter().any(|outage| outage.stops_answers && outage.touches(*at)));
         wrong.extend(unexcused.map(|(_, error)| error.clone()));
     }
     (score.checked, score.violations) = (findings.checked, findings.violations.len() as u64);

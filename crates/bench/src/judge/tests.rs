@@ -169,7 +169,8 @@ fn a_partial_window_may_be_low_but_not_high() {
 #[test]
 fn an_outage_excuses_only_its_own_edges_and_only_until_they_should_have_caught_up() {
     let (from, to) = (START.plus_ms(6000), START.plus_ms(20_000));
-    let outage = [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()] }];
+    let outage =
+        [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()], stops_answers: true }];
     let installed = |edge: u32, ms: i64| {
         judged_despite(&outage, |seen, _| _ = first_rule(seen).installed_at.insert(edge, START.plus_ms(ms)))
     };
@@ -184,4 +185,15 @@ fn an_outage_excuses_only_its_own_edges_and_only_until_they_should_have_caught_u
     assert!(!passes(|seen| seen.unanswered.push((START.plus_ms(4000), "503".into()))));
     assert!(!passes(|seen| _ = first_rule(seen).installed_at.remove(&1)));
     assert!(!passes(|seen| hosts(seen).total.bytes += 1));
+}
+
+#[test]
+fn an_outage_excuses_no_block_that_was_overdue_before_it_and_no_silence_that_it_did_not_cause() {
+    let (from, to) = (START.plus_ms(15_000), START.plus_ms(20_000));
+    let outage =
+        [Outage { what: "a cut".into(), from, to, enforcers: vec!["far".into()], stops_answers: false }];
+    let passes = |spoil: fn(&mut Observations)| judged_despite(&outage, |seen, _| spoil(seen)).passed();
+    assert!(passes(|_| ()));
+    assert!(!passes(|seen| _ = first_rule(seen).installed_at.insert(1, START.plus_ms(21_000))));
+    assert!(!passes(|seen| seen.unanswered.push((START.plus_ms(16_000), "503".into()))));
 }
