@@ -44,3 +44,58 @@ whole core each for 10 s after the shortage, and had repaired every window by 13
 - A stream kept 256 holes, and dropping every other delta used them up in 26 s. It now keeps 1,024.
 - One seed of the simulator did not finish. A replica judged by all its siblings whether a better window existed,
   but fetched only from those that had caught up. So it copied the same lesser window as fast as it came.
+
+## Overload that outlived the load
+
+With 600 collectors the aggregators never recovered ([scale.md](scale.md)), and after a site came back they were
+busy for a minute. `experiments/recovery.py` shows both with one shard on one machine. There were four causes.
+
+1. **Each collector was paced, and their sum was not.** An acknowledgement allowed 1 MiB, so 200 collectors could
+   send 200 MiB a beat into a queue of 64. The replica read it all, dropped most, and was sent it again.
+2. **Resends and merely late deltas shared a queue,** so mending old windows made the new ones partial.
+3. **Each resend had its window compacted again.** A reopened window was to wait 15 s after its newest record, but
+   that time was taken from the delta, and a resend is old already.
+4. **Its minute was drafted again every 2 s,** which summarises and adds up sixty windows.
+
+| option for the first | verdict |
+| --- | --- |
+| A smaller fixed helping | Not built. What suits 600 collectors takes minutes for one. |
+| Collectors back off, as TCP does | Not built. They learn of a drop only 3 s later, and every probe is wasted work. |
+| The replica shares out a fixed 8 MiB | Built first. In a test with a slow processor, reading that much at once held fresh deltas up for over a second. |
+| It shares out twice what it has just had time for | Kept. |
+
+Acknowledgements also listed every hole in a stream, up to 1,024 and for good. They now list what has changed.
+
+**Starved.** 200 collectors and 1 M records/s. The replicas had a core each, and were let run for 60% of the time,
+but for 8% from second 20 to 40. The rest of the machine was busy. One run each; the last has cheaper merging too.
+
+| | before | first three causes fixed | final |
+| --- | --- | --- | --- |
+| deltas dropped by a replica | 977,000 to 1,169,000 | 19,000 to 40,000 | 26,000 to 30,000 |
+| windows not complete at 4 s, of the 68 after the shortage | 60 | 0 | 6, when the generator stalled |
+| windows complete when asked again 45 s later | 0 | 18 of 18 | 20 of 20 |
+| CPU back to normal after | never | over 55 s | 30 s |
+| floods missed, of 200 | 27 | 26 | 0 |
+| longest time to block | 5.1 s | 5.7 s | 2.2 s |
+
+Two earlier runs of the fix are void: the replicas shared their cores with compilers or with the collectors, never
+got the time that they need even after the shortage, and so could not recover.
+
+**Cut.** A third of 12 collectors and a replica were cut off for 20 s, at 1.5 M records/s. Before, the replicas
+dropped 750 to 4,300 deltas and used up to 1.5 cores each for 35 to 60 s. With the first three causes fixed they
+dropped none, used at most 0.7 of a core for 10 s, and the second window after the cut was complete. The 30 s of
+partial windows that separate machines had shown did not appear here even before, when only two were: these
+replicas had more headroom.
+
+## Floods that overload hid
+
+Fixing recovery left 26 floods missed. A replica that merges a quarter of every second sees a flood at twice the
+limit as half of it, for as long as the overload lasts. That is a missed block, and not only a late one.
+
+Merging only whole stretches would delay every large flood by seconds. Splitting a replica's time between the two
+ways halves both. So the replicas take turns: each merges one stretch of 1.2 s whole in every 9 s, while the other
+two stay with the present. A test shows a flood at 1.3 times the limit proved with a fifth of the time needed.
+Cheaper merging came between the last two columns, so the table does not show how much is owed to which.
+
+This made a test of recovery fail: a replica went on dropping deltas for 2 s after the shortage, while it was
+already catching up. It now drops only when another delta has to wait.
