@@ -265,6 +265,10 @@ impl Exporter {
         self.awaited().map(|stream| stream.lag(&self.router)).max().unwrap_or(0)
     }
 
+    pub(crate) fn lag_of_the_lost(&self) -> Ms {
+        self.awaited().map(|stream| stream.lag_of_the_lost(&self.router)).max().unwrap_or(0)
+    }
+
     /// The longest lag that it has shown lately, whatever it declares.
     pub(crate) fn seen_lag(&self) -> Ms {
         self.awaited().map(|stream| stream.pace.lag.get()).max().unwrap_or(0)
@@ -281,7 +285,9 @@ impl Exporter {
         }
         for stream in self.streams.values() {
             let carrying = stream.carrying(window, &self.router);
-            stream.sequence.lack(carrying, &mut lack);
+            let lost =
+                Span { to: carrying.to.max(window.to + stream.lag_of_the_lost(&self.router)), ..carrying };
+            stream.sequence.lack(lost, &mut lack);
             stream.marks.lack(carrying, &mut lack);
         }
         // The lag of records that could not be read is not known.
@@ -295,7 +301,7 @@ impl Exporter {
     pub(crate) fn take_changed_from(&mut self) -> Option<Ms> {
         let streams = self.streams.values_mut().filter_map(|stream| stream.sequence.take_changed_from());
         let sent = streams.chain(self.changed_from.take()).min()?;
-        Some(sent - self.lag() - 2 * SECOND)
+        Some(sent - self.lag_of_the_lost() - 2 * SECOND)
     }
 }
 

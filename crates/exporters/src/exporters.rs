@@ -299,7 +299,7 @@ impl Exporters {
             if now - window.to < SHORTEST_WAIT || self.exporters.values().any(waiting) {
                 return;
             }
-            let lag = self.exporters.values().map(Exporter::lag).max().unwrap_or(0);
+            let lag = self.exporters.values().map(Exporter::lag_of_the_lost).max().unwrap_or(0);
             let mut own = Lack::default();
             self.marks.lack(Span { from: window.from, to: window.to + lag }, &mut own);
             let lacks =

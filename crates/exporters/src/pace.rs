@@ -8,6 +8,8 @@ use crate::span::{Ms, SECOND};
 const LAG_MEMORY: Ms = 150 * SECOND;
 /// No window waits longer than this for any exporter.
 pub(crate) const LONGEST_LAG: Ms = 150 * SECOND;
+/// Long enough for the windows that a backlog concerns to close.
+const DELAY_MEMORY: Ms = 5 * SECOND;
 const ROUNDS: usize = 8;
 
 /// The greatest of the values seen lately.
@@ -50,6 +52,8 @@ pub(crate) struct Pace {
     /// or two.
     pub(crate) lag: RecentMax,
     pub(crate) present_lag: RecentMax,
+    /// The longest time from a flow's end to the sending of its record, in the last few seconds.
+    pub(crate) delay: RecentMax,
     /// A round lasts until the first datagram a second or more after its start.
     round_began: Ms,
     round: Tally,
@@ -66,6 +70,7 @@ impl Pace {
             last_heard: now,
             lag: RecentMax::new(LAG_MEMORY, now),
             present_lag: RecentMax::new(SECOND, now),
+            delay: RecentMax::new(DELAY_MEMORY, now),
             round_began: now,
             round: Tally::default(),
             round_pause: 0,

@@ -238,6 +238,7 @@ impl Stream {
             self.marks.add(Reason::LooseClock, placer.sent, 0.0);
         }
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
+        let mut first_end = placer.sent.to;
         for record in &datagram.records {
             let Some(rate) = record.sampling_rate else { continue };
             let Some((span, timed)) = placer.place(record.times) else {
@@ -245,7 +246,7 @@ impl Stream {
                 cx.counters.unusable += 1;
                 continue;
             };
-            earliest = earliest.min(span.from);
+            (earliest, first_end) = (earliest.min(span.from), first_end.min(span.to));
             untimed += u64::from(!timed);
             let (stream, first) = (&datagram.header.stream, placed == 0);
             late += u64::from(cx.outlet.emit(stream, &sending, first, record, span, rate.get()));
@@ -260,6 +261,7 @@ impl Stream {
         // What a backlog or a step makes of flows' ages is no reason to wait longer for minutes afterwards.
         if placer.untimed == placer.sent && !placer.follows_a_step() {
             self.pace.observe_lag(lag, arrived);
+            self.pace.delay.observe(placer.sent.to - first_end, arrived);
         }
     }
 
@@ -280,6 +282,13 @@ impl Stream {
         let idle = self.timeouts.idle_s.filter(|_| router.active_timeout_s.is_none());
         let declared = self.active_timeout(router).max(idle.map(|seconds| Ms::from(seconds) * SECOND));
         declared.unwrap_or(0).max(self.pace.lag.get()).min(LONGEST_LAG)
+    }
+
+    /// How old the traffic in a lost datagram may have been. A flow that ran for the whole active timeout is
+    /// then delayed like any other, although none that arrived may have shown so.
+    pub(crate) fn lag_of_the_lost(&self, router: &Router) -> Ms {
+        let longest = self.active_timeout(router).map_or(0, |timeout| timeout + self.pace.delay.get());
+        self.lag(router).max(longest.min(LONGEST_LAG))
     }
 
     pub(crate) fn wait(&self, router: &Router) -> Ms {

@@ -57,6 +57,15 @@ fn a_loss_is_laid_to_the_windows_that_its_records_belong_to() {
 }
 
 #[test]
+fn a_datagram_lost_on_its_late_way_may_have_held_a_flow_as_long_as_the_timeout() {
+    let mut rig = Rig::with(Format::NetflowV5, |router| router.lag = 700);
+    rig.configure(|router| router.active_timeout_s = 10.try_into().ok());
+    rig.network(lose(30_300..30_320)).run_to(45_000);
+    rig.assert_complete(10..19);
+    rig.assert_partial(19..30, "sequence gap");
+}
+
+#[test]
 fn heavy_loss_is_still_loss_once_the_rule_has_held() {
     for format in FORMATS {
         let mut rig = Rig::with(format, |_| ());

@@ -7,6 +7,7 @@ use floodwall_rules::Rule;
 use ipnet::IpNet;
 
 use crate::Outcome;
+use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
 use crate::script::Script;
 
@@ -15,6 +16,8 @@ const HOLD_MS: i64 = 60_000;
 const LAST_SECOND_MS: i64 = 1000;
 /// Sixty-five quiet seconds, after the last broken one and the routers' lag.
 const LONGEST_HOLD_MS: i64 = 67_000;
+/// An enforcer that wakes with an overdue provisional filter gives its commit half a second to be read.
+const WAKING_MS: i64 = 600;
 const RECONCILE_MS: i64 = 10_000;
 
 /// An acknowledged rule.
@@ -122,8 +125,9 @@ fn edges_keep_filters(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: 
                 let never_heard = !record.is_reachable(enforcer, held)
                     || !record.has_controllers(held)
                     || !record.has_every_shard(held);
-                let was_paused =
-                    record.faults_in(Span::at(*at).widened(100, 0)).any(|fault| fault.disables(enforcer));
+                let was_paused = record
+                    .faults_in(Span::at(*at).widened(WAKING_MS, 0))
+                    .any(|fault| matches!(fault, Fault::Pause(name) if name == enforcer));
                 let lapsed = never_heard && (at.ms_since(from) <= RECONCILE_MS || was_paused);
                 outcome.require(
                     "P3: an edge keeps a filter while its rule must stand",
