@@ -112,6 +112,7 @@ impl Sink {
         let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
         if flow.first {
             self.apart.begin(flow.stream.source.ip(), flow.sending);
+            self.examine_due(arrived);
             self.sightings.begin(flow.stream.source.ip(), arrived, end.epoch());
         }
         let trusted = self.trusted.contains(record.src);
@@ -121,6 +122,15 @@ impl Sink {
         self.dealer.add(self.apart.place(flow), &sample);
         if !trusted {
             self.sightings.add(record, start, end, rate);
+        }
+    }
+
+    #[inline(never)]
+    fn examine_due(&mut self, now: Instant) {
+        while let Some(due) = self.sightings.poll_due(now) {
+            if let Some(page) = self.dealer.examine(due) {
+                self.sightings.reuse(page);
+            }
         }
     }
 }
@@ -248,9 +258,10 @@ impl Collector {
             self.released_through = self.released_through.max(verdict.epoch);
             verdicts.push(verdict);
         }
+        self.sink.examine_due(through);
         self.sink.dealer.handle_tick(self.released_through, through);
         let folded = self.sink.apart.poll(self.now.instant, |place, parcel| parcels.push((place, parcel)));
-        self.sink.sightings.poll(through, read_at, |shard, sighting| sightings.push((shard, sighting)));
+        self.sink.sightings.poll_sightings(read_at, |shard, sighting| sightings.push((shard, sighting)));
 
         let (plans, first_window) = (self.plans.clone(), self.exporters.first_window());
         let progress =
@@ -269,7 +280,9 @@ impl Collector {
     }
 
     pub(crate) fn handle_report(&mut self, report: Report) {
-        self.sink.dealer.handle_report(report);
+        if let Some(page) = self.sink.dealer.handle_report(report) {
+            self.sink.sightings.reuse(page);
+        }
     }
 
     fn make_deltas(&mut self, tick: Tick, mut harvest: Harvest) {

@@ -18,6 +18,7 @@ use floodwall_sketch::Sample;
 
 use crate::apart::Place;
 use crate::counter::{Counter, Harvest};
+use crate::sightings::{Due, Page};
 
 /// So many datagrams arriving within so long are about half of what one core can take.
 const HEAVY: (usize, Duration) = (8192, Duration::from_millis(80));
@@ -42,6 +43,7 @@ pub(crate) enum Order {
 
 pub(crate) enum Task {
     Count(Batch),
+    Examine(Due),
     SetPlans(Plans),
     Take { tick: u64, release_through: Epoch },
 }
@@ -49,6 +51,7 @@ pub(crate) enum Task {
 pub(crate) enum Report {
     /// An empty batch, to be filled again.
     Counted(Batch),
+    Examined(Page),
     Taken {
         tick: u64,
         harvest: Harvest,
@@ -63,6 +66,7 @@ impl Task {
                 batch.clear();
                 Some(Report::Counted(batch))
             }
+            Self::Examine(due) => Some(Report::Examined(due.examine())),
             Self::SetPlans(plans) => {
                 counter.set_plans(plans);
                 None
@@ -182,6 +186,16 @@ impl Dealer {
         }
     }
 
+    /// Has a page of sightings examined. Returns it if that is done already.
+    pub(crate) fn examine(&mut self, due: Due) -> Option<Page> {
+        if !self.to_workers {
+            return Some(due.examine());
+        }
+        // Always the same worker, so that the tallies stay in one cache.
+        self.orders.push_back(Order::Give(0, Task::Examine(due)));
+        None
+    }
+
     /// Asks for everything added so far, but for what is held back from windows after `release_through`.
     /// Each call brings one harvest from [`Self::poll_harvest`], in order.
     pub(crate) fn handle_tick(&mut self, release_through: Epoch, now: Instant) {
@@ -199,8 +213,10 @@ impl Dealer {
         }
     }
 
-    pub(crate) fn handle_report(&mut self, report: Report) {
+    /// Returns a page that has been examined.
+    pub(crate) fn handle_report(&mut self, report: Report) -> Option<Page> {
         match report {
+            Report::Examined(page) => return Some(page),
             Report::Counted(batch) => self.spare.extend(self.to_workers.then_some(batch)),
             Report::Taken { tick, harvest } => {
                 let (sum, awaited) = &mut self.ticks[(tick - self.polled_ticks) as usize];
@@ -208,6 +224,7 @@ impl Dealer {
                 *awaited -= 1;
             }
         }
+        None
     }
 
     #[inline]

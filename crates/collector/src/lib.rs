@@ -23,6 +23,7 @@ mod sightings;
 mod socket;
 mod store;
 mod streams;
+mod tallies;
 mod trusted;
 mod udp;
 mod workers;
