@@ -189,6 +189,9 @@ impl Driver {
         let handle = &self.handle;
         handle.0.consensus.handle_event(&event);
         match event {
+            Event::Down(peer) if peer.role == Role::Controller => {
+                handle.decide(Decider::handle_lost_controller);
+            }
             Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
             Event::Message(peer, Message::Answer(answer)) => {
                 handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);

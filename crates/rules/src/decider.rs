@@ -86,6 +86,7 @@ pub(crate) struct Watch {
     id: RuleId,
     /// When this controller learned of the rule, or true time last stepped.
     known_since: Time,
+    lost_touch: Option<Epoch>,
     pub(crate) tally: Tally,
     pub(crate) detail: Detail,
 }
@@ -139,6 +140,11 @@ impl Decider {
                 watch.tally.handle_uncounted(index, enforcer, drops.epoch);
             }
         }
+    }
+
+    /// The connection to another controller has ended.
+    pub fn handle_lost_controller(&mut self, context: Context<'_>) {
+        self.watches.values_mut().for_each(|watch| _ = watch.lost_touch.get_or_insert(context.now.epoch()));
     }
 
     pub fn handle_commit(&mut self, context: Context<'_>) {
@@ -273,7 +279,13 @@ impl Decider {
         let new = || {
             let mut tally = Tally::default();
             tally.start_over(context.now.epoch());
-            Watch { id: rule.id().clone(), known_since: context.now, tally, detail: Detail::default() }
+            Watch {
+                id: rule.id().clone(),
+                known_since: context.now,
+                lost_touch: None,
+                tally,
+                detail: Detail::default(),
+            }
         };
         let watch = self.watches.entry(rule.target()).or_insert_with(new);
         if watch.id != *rule.id() {
@@ -320,7 +332,8 @@ impl Decider {
         let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
             let is_inherited = watch.is_inherited(self.since);
-            let listener = Listener { rule, known_since: watch.known_since.epoch(), is_inherited, now };
+            let (known_since, lost_touch) = (watch.known_since.epoch(), watch.lost_touch);
+            let listener = Listener { rule, known_since, is_inherited, lost_touch, now };
             // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
             let mut last = (Epoch::MIN, &[][..], Unheard::default());
             watch.tally.recount(rule, context.plan, now, |tally, epoch| {

@@ -27,6 +27,8 @@ pub(crate) struct Listener<'a> {
     pub(crate) known_since: Epoch,
     /// The rule is from before the controller started, or from before a step in true time.
     pub(crate) is_inherited: bool,
+    /// When it first lost touch with another controller, since it learned of the rule.
+    pub(crate) lost_touch: Option<Epoch>,
     pub(crate) now: Epoch,
 }
 
@@ -66,7 +68,10 @@ impl Listener<'_> {
         let was_gone_before = last_report < rule.detected_at.epoch() - SLACK
             && !edge.dropped_ahead.contains(&rule.target())
             && self.known_since <= rule.acknowledged_at.epoch() + SLACK;
+        // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard.
+        let is_vouched_for =
+            self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
         let has_shown_share = installed.is_some_and(|at| last_report >= at + SLACK);
-        !has_shown_share && (is_known_to_have_had_it || !was_gone_before)
+        !has_shown_share && (is_known_to_have_had_it || !was_gone_before || !is_vouched_for)
     }
 }

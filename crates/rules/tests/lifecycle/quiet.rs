@@ -168,6 +168,21 @@ fn an_edge_that_died_between_a_provisional_filter_and_its_late_commit_holds_the_
 }
 
 #[test]
+fn a_silent_edge_holds_a_rule_that_a_controller_now_out_of_touch_could_have_given_it() {
+    let without = Second::quiet().dropped([Some(0), None]);
+    let mut rig = Rig::new();
+    rig.pass(4, &without);
+    rig.lose_a_controller();
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(20, &without);
+    assert_eq!(rig.views()[0].held, None);
+    rig.lose_a_controller();
+    rig.pass(100, &without);
+    assert_eq!(rig.views()[0].held, Some(Held::SilentEdges(vec!["edge-1".into()])));
+    assert_goes_on_time(&mut rig, &Second::quiet());
+}
+
+#[test]
 fn what_passes_an_edge_that_is_down_adds_to_what_the_others_drop() {
     let mut rig = Rig::new();
     rig.pass(4, &Second::quiet().dropped([Some(0), None]));

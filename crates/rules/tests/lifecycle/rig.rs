@@ -275,6 +275,10 @@ impl Rig {
         }
     }
 
+    pub(crate) fn lose_a_controller(&mut self) {
+        self.decider.handle_lost_controller(context!(self));
+    }
+
     /// An edge says that it is dropping a target that has no rule.
     pub(crate) fn report_provisional_drops(&mut self, edge: &str, target: &str) {
         let filters = vec![Dropped { target: net(target), rate: packets(LIMIT), added: packets(LIMIT) }];
