@@ -130,15 +130,22 @@ impl Record {
         2 * reachable.count() > self.with_role(Role::Controller).count()
     }
 
-    /// Whether the power has been cut everywhere, and the controllers have not all met since.
+    /// Whether every node has been down at once, and the controllers have not all met since.
     pub(crate) fn is_cold(&self, at: Time) -> bool {
-        let is_everywhere = |fault: &Fault| {
-            let mut roles = [Role::Controller, Role::Aggregator].into_iter();
-            matches!(fault, Fault::Crash { .. })
-                && roles.all(|role| self.with_role(role).any(|m| fault.disables(&m.name)))
-        };
-        let cut = self.faults.iter().rfind(|(span, fault)| span.from <= at && is_everywhere(fault));
-        cut.is_some_and(|(span, _)| self.last_meeting(at) < span.to)
+        self.faults_since_meeting(at).any(|time| {
+            let mut present = self.members.iter().filter(|(_, joined)| *joined <= time);
+            present.all(|(member, _)| self.has_crashed(&member.name, Span::at(time)))
+        })
+    }
+
+    fn has_crashed(&self, node: &NodeName, span: Span) -> bool {
+        self.faults_in(span).any(|fault| matches!(fault, Fault::Crash { .. }) && fault.disables(node))
+    }
+
+    /// When each fault began, from the controllers' last meeting on.
+    fn faults_since_meeting(&self, by: Time) -> impl Iterator<Item = Time> {
+        let unmet = self.last_meeting(by)..=by;
+        self.faults.iter().map(|(span, _)| span.from).filter(move |time| unmet.contains(time))
     }
 
     /// When all the controllers were last in reach together.
@@ -154,22 +161,19 @@ impl Record {
     /// forgot the votes. The collector has started since, a controller with a right clock has not been back, and
     /// another's clock is wrong.
     pub(crate) fn may_lack_true_time(&self, collector: &NodeName, at: Time) -> bool {
-        let crashed = |name: &NodeName, span| {
-            self.faults_in(span).any(|fault| matches!(fault, Fault::Crash { .. }) && fault.disables(name))
-        };
         let controllers = || self.with_role(Role::Controller).map(|member| &member.name);
         let forgot = |time: &Time| {
-            2 * controllers().filter(|name| crashed(name, Span::at(*time))).count() > controllers().count()
+            2 * controllers().filter(|name| self.has_crashed(name, Span::at(*time))).count()
+                > controllers().count()
         };
-        let unmet = self.last_meeting(at)..=at;
-        let mut moments = self.faults.iter().map(|(span, _)| span.from).filter(|time| unmet.contains(time));
-        let Some(since) = moments.find(forgot).map(|from| Span { from, to: at }) else { return false };
+        let Some(from) = self.faults_since_meeting(at).find(forgot) else { return false };
+        let since = Span { from, to: at };
         let is_wrong = |name: &&NodeName| {
             self.controller_set_wrong.as_ref() == Some(name)
                 || self.faults_in(since).any(|fault| matches!(fault, Fault::ClockJump(of, _) if of == *name))
         };
         let (wrong, right): (Vec<_>, Vec<_>) = controllers().partition(is_wrong);
-        crashed(collector, since)
+        self.has_crashed(collector, since)
             && !wrong.is_empty()
             && right.iter().any(|name| !self.is_reachable(name, Span::at(at)))
     }
