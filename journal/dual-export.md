@@ -96,3 +96,14 @@ The rule does not ask whether anything is shared, so it has no case to forget. A
 keeps the strays for detection only. Every answer and saved minute says which plans its counts suit, second by second,
 and the controller applies the same rule to shards. That covers the replica that cannot know. One trap: such a replica
 has *more* packets than its siblings, so its version of a minute would have won the vote. Routing now comes first.
+
+## Held traffic slipped past a refusal
+
+Seed 1000002100 had a partial window with 559 records of at most 538, just after all three replicas restarted. A trace of
+every ruling showed no two copies counted for the same time. But it showed both collectors folding shared routers, and one's
+deltas being refused. Those deltas were not all of that traffic: the common sketch holds light hosts back until their
+window ends, and the delta that released them named only what its own tick had folded. Each delta now names everything
+folded in the windows that are still held.
+
+They should not have folded at all. The 1.5 s without a claim had been measured across the outage, so the first
+acknowledgement, from a replica that had yet to hear the other collector, was enough. Silence no longer counts.

@@ -11,12 +11,17 @@ use std::time::Duration;
 
 use floodwall_exporters::{Flow, Sending};
 use floodwall_flow::{FlowTimes, Record};
-use floodwall_model::{Instant, Time};
+use floodwall_model::{Epoch, Instant, Time};
 use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A source is folded once acknowledgements have come for this long without calling it shared.
 const UNCONTESTED: Duration = Duration::from_millis(1_500);
+/// A longer time between two acknowledgements is an outage, after which a replica may not have heard the other
+/// collector yet.
+const OUTAGE: Duration = Duration::from_secs(1);
+/// The common sketch holds back no more windows than this.
+const MOST_HELD: Epoch = 4;
 /// A source that has brought no record for this long starts afresh.
 const IDLE: Duration = Duration::from_secs(30);
 
@@ -48,13 +53,22 @@ pub(crate) struct Apart {
     index: BTreeMap<Source, usize>,
     /// The place of the source whose records are coming, if it is kept apart.
     current: Option<usize>,
+    /// What has been folded and may still be held back, by the newest window that it can be in.
+    unreleased: BTreeMap<Epoch, Folded>,
     acknowledged_at: Instant,
     now: Instant,
 }
 
 impl Apart {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
+        Self {
+            sources: Vec::new(),
+            index: BTreeMap::new(),
+            current: None,
+            unreleased: BTreeMap::new(),
+            acknowledged_at: now,
+            now,
+        }
     }
 
     /// Notes a record, and says where it goes if its source is kept apart. Otherwise it belongs in the common
@@ -90,26 +104,39 @@ impl Apart {
 
     /// `shared` lists the sources that a replica also has from another collector.
     pub(crate) fn handle_ack(&mut self, shared: &[Source], now: Instant) {
-        self.acknowledged_at = now;
+        let silence = now - std::mem::replace(&mut self.acknowledged_at, now);
+        if silence > OUTAGE {
+            for (_, tracked) in &mut self.sources {
+                tracked.contested_at = now.min(tracked.contested_at + silence);
+            }
+        }
         for place in shared.iter().filter_map(|source| self.index.get(source)) {
             self.sources[*place].1.contested_at = now;
         }
     }
 
     /// Ends a tick. Each parcel comes without its blocks.
-    pub(crate) fn poll(&mut self, now: Instant, mut send: impl FnMut(Place, Parcel)) -> Option<Folded> {
+    ///
+    /// Returns all that the common sketch's blocks may hold. That reaches back past this tick, since the sketch
+    /// holds light traffic until its window is released.
+    pub(crate) fn poll(
+        &mut self,
+        now: Instant,
+        released_through: Epoch,
+        mut send: impl FnMut(Place, Parcel),
+    ) -> Option<Folded> {
         self.now = now;
         // An exporter's sources are folded together. A replica that sees one of them must know of the others,
         // to tell whether a gap was in a copy that it leaves out.
         let all = self.sources.iter().map(|(_, tracked)| tracked);
         let contested = all.filter(|tracked| self.acknowledged_at - tracked.contested_at < UNCONTESTED);
         let contested: BTreeSet<IpAddr> = contested.map(|tracked| tracked.exporter).collect();
-        let mut folded: Option<Folded> = None;
         for (place, (source, tracked)) in (0..).zip(&mut self.sources) {
             if let Some(sent) = tracked.sent.take() {
                 tracked.active_at = now;
                 if tracked.folded {
-                    let all = folded.get_or_insert(Folded { sources: [].into(), sent });
+                    let window = sent.to.epoch().min(released_through.saturating_add(MOST_HELD));
+                    let all = self.unreleased.entry(window).or_insert(Folded { sources: [].into(), sent });
                     all.sources.insert(*source);
                     all.sent = all.sent.cover(sent);
                 } else {
@@ -127,6 +154,9 @@ impl Apart {
             self.index =
                 self.sources.iter().enumerate().map(|(place, (source, _))| (*source, place)).collect();
         }
+        let mut each = self.unreleased.values();
+        let folded = each.next().cloned().map(|first| each.fold(first, Folded::join));
+        self.unreleased.retain(|window, _| *window > released_through);
         folded
     }
 }
@@ -167,8 +197,6 @@ fn keep_least(prints: &mut Vec<u32>, print: u32) {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::Epoch;
-
     use super::*;
 
     #[test]
@@ -185,8 +213,40 @@ mod tests {
             }
             apart.handle_ack(&[10], now);
             in_parcels.clear();
-            apart.poll(now, |_, parcel| in_parcels.push(parcel.source));
+            apart.poll(now, Epoch::MAX, |_, parcel| in_parcels.push(parcel.source));
         }
         assert_eq!(in_parcels, [10, 11]);
+    }
+
+    /// A tick in which a replica, which has no other copy, acknowledges. One source may have sent.
+    fn tick(apart: &mut Apart, ms: i64, sends: bool) -> Option<Folded> {
+        let (now, sent) = (Instant(ms * 1000), Time(ms));
+        if sends {
+            apart.begin(
+                [192, 0, 2, 1].into(),
+                &Sending { source: 7, sequence: 0, earliest: sent, latest: sent },
+            );
+        }
+        apart.handle_ack(&[], now);
+        apart.poll(now, sent.epoch() - 1, |_, _| {})
+    }
+
+    #[test]
+    fn folded_records_are_named_in_every_delta_up_to_the_one_that_releases_their_window() {
+        let mut apart = Apart::new(Instant(0));
+        (0..=5_200).step_by(100).for_each(|ms| drop(tick(&mut apart, ms, true)));
+        let held = Folded { sources: [7].into(), sent: Stretch { from: Time(5_000), to: Time(5_200) } };
+        for ms in (5_300..=6_000).step_by(100) {
+            assert_eq!(tick(&mut apart, ms, false).as_ref(), Some(&held), "{ms}");
+        }
+        assert_eq!(tick(&mut apart, 6_100, false), None);
+    }
+
+    #[test]
+    fn time_without_acknowledgements_does_not_count_towards_folding() {
+        let mut apart = Apart::new(Instant(0));
+        tick(&mut apart, 0, true);
+        let first_folded = (9_000..).step_by(100).find(|ms| tick(&mut apart, *ms, true).is_some());
+        assert_eq!(first_folded, Some(10_600));
     }
 }

@@ -260,7 +260,10 @@ impl Collector {
         }
         self.sink.examine_due(through);
         self.sink.dealer.handle_tick(self.released_through, through);
-        let folded = self.sink.apart.poll(self.now.instant, |place, parcel| parcels.push((place, parcel)));
+        let folded = self
+            .sink
+            .apart
+            .poll(self.now.instant, self.released_through, |place, parcel| parcels.push((place, parcel)));
         self.sink.sightings.poll_sightings(read_at, |shard, sighting| sightings.push((shard, sighting)));
 
         let (plans, first_window) = (self.plans.clone(), self.exporters.first_window());

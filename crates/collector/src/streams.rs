@@ -105,13 +105,9 @@ impl Streams {
 
     pub(crate) fn add_folded(&mut self, folded: &Folded) {
         for stream in self.shards.values_mut() {
-            match &mut stream.exports.folded {
-                Some(earlier) => {
-                    earlier.sources.extend(&folded.sources);
-                    earlier.sent = earlier.sent.cover(folded.sent);
-                }
-                None => stream.exports.folded = Some(folded.clone()),
-            }
+            let earlier = stream.exports.folded.take();
+            stream.exports.folded =
+                Some(earlier.map_or_else(|| folded.clone(), |earlier| earlier.join(folded)));
         }
     }
 

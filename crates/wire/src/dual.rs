@@ -46,6 +46,13 @@ pub struct Folded {
     pub sent: Stretch,
 }
 
+impl Folded {
+    pub fn join(mut self, other: &Self) -> Self {
+        self.sources.extend(&other.sources);
+        Self { sent: self.sent.cover(other.sent), ..self }
+    }
+}
+
 /// One source's traffic over one tick, kept apart so that a replica can leave it out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
