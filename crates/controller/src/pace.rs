@@ -10,7 +10,7 @@ use std::time::Duration;
 use floodwall_model::{Instant, Plan, Role, Time};
 
 /// The time between one controller's turns, for each edge.
-const ROUND_PER_EDGE: Duration = Duration::from_micros(100);
+const ROUND_PER_EDGE: Duration = Duration::from_micros(150);
 const LONGEST_ROUND: Duration = Duration::from_millis(150);
 /// How many writes may go out of turn after a lull.
 const BURST: u32 = 6;

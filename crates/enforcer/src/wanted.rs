@@ -6,7 +6,7 @@
 //! a flood that goes on is blocked again at once, and repeating old evidence keeps nothing alive. A provisional
 //! widening of a committed filter lapses in the same way, back to that filter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use floodwall_node::RuleSet;
 use floodwall_rules::policy::{self, Forbidden};
 use floodwall_rules::{is_fresh, version};
 use floodwall_wire::rules::Provisional;
+use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
 
@@ -26,6 +27,8 @@ const GRACE: Duration = Duration::from_millis(500);
 const LAPSED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
+/// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
+type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
 /// How far a set can be trusted to be the current one, and so what may be done to a real edge for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,12 +66,12 @@ pub(crate) struct Wanted {
     plan: Arc<Plan>,
     committed: Option<Arc<RuleSet>>,
     authority: Authority,
-    provisional: BTreeMap<IpNet, Awaiting>,
+    provisional: ByTarget<Awaiting>,
     /// The targets whose provisional filters lapsed, and when. Each held a place in the budget for 9 s.
     lapsed: BTreeMap<IpNet, Instant>,
     /// Nothing in `provisional` or `lapsed` is due before this.
     due: Option<Instant>,
-    filters: Filters,
+    filters: ByTarget<Arc<Filter>>,
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     changed: bool,
@@ -80,10 +83,10 @@ impl Wanted {
             plan: plan.clone(),
             committed: saved,
             authority: Authority::Saved,
-            provisional: BTreeMap::new(),
+            provisional: ByTarget::default(),
             lapsed: BTreeMap::new(),
             due: None,
-            filters: Filters::new(),
+            filters: ByTarget::default(),
             changes: Vec::new(),
             refused: BTreeMap::new(),
             changed: false,
@@ -175,8 +178,7 @@ impl Wanted {
         for awaiting in self.provisional.values_mut().filter(|it| it.until <= instant && !it.is_overdue) {
             (awaiting.until, awaiting.is_overdue) = (instant + GRACE, true);
         }
-        let lapsed: Vec<_> =
-            self.provisional.extract_if(.., |_, awaiting| awaiting.until <= instant).collect();
+        let lapsed: Vec<_> = self.provisional.extract_if(|_, awaiting| awaiting.until <= instant).collect();
         let committed = self.committed.clone();
         for (target, awaiting) in lapsed {
             match committed.as_ref().and_then(|set| set.filters.get(&awaiting.filter.rule_id)) {

@@ -49,9 +49,9 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
         return Err(Forbidden::TooWide);
     }
 
-    let others = plan
-        .customers
-        .inside(target)
+    // No other row can lie inside a host, and the search for them is most of the cost of a permit.
+    let is_host = target.prefix_len() == target.max_prefix_len();
+    let others = ((!is_host).then(|| plan.customers.inside(target)).into_iter().flatten())
         .filter(|inner| inner.customer != row.customer || (inner.alert_only && !row.alert_only))
         .map(|inner| inner.prefix);
     let never = plan.policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
