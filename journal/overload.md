@@ -72,7 +72,7 @@ but for 8% from second 20 to 40. The rest of the machine was busy. One run each;
 | | before | first three causes fixed | final |
 | --- | --- | --- | --- |
 | deltas dropped by a replica | 977,000 to 1,169,000 | 19,000 to 40,000 | 26,000 to 30,000 |
-| windows not complete at 4 s, of the 68 after the shortage | 60 | 0 | 6, when the generator stalled |
+| windows not complete at 4 s, of the 68 after the shortage | 63 | 0 | 6, when the generator stalled |
 | windows complete when asked again 45 s later | 0 | 18 of 18 | 20 of 20 |
 | CPU back to normal after | never | over 55 s | 30 s |
 | floods missed, of 200 | 27 | 26 | 0 |
