@@ -22,6 +22,10 @@ const RECONCILING: f64 = 10.0;
 const CLOCK_DOUBT: f64 = 0.05;
 /// How far `acknowledged_at` may be from the commit.
 const COMMIT_DOUBT: f64 = 0.1;
+/// The time that news of a commit may take to reach an edge.
+const SPREADING: f64 = 0.5;
+/// The least time from seeing a filter that is never committed to its lapse.
+const PROVISIONAL: f64 = 8.0;
 /// The longest that a healthy node may leave its client without a listing: one timeout, and the next request.
 const LONGEST_SILENCE: f64 = 5.0;
 /// With so many collectors, no one of them carries enough of a flood to hold its rule.
@@ -270,12 +274,30 @@ impl Judge<'_> {
         }
     }
 
+    /// Whether an edge was out of reach as the rule was committed. It cannot tell its filter from an orphan, and
+    /// must remove it.
+    fn missed_the_commit(&self, edge: &View) -> bool {
+        let committed = self.views.iter().find_map(|view| view.sightings.first()?.rule.acknowledged_at);
+        let Some(at) = committed.map(|unix_ms| Clock { origin: self.record.origin }.at_unix_ms(unix_ms))
+        else {
+            return false;
+        };
+        let mut faults = self.record.faults.iter().filter(|fault| fault.node == edge.of.node);
+        faults.any(|fault| overlap(&fault.during, &(at..at + SPREADING)))
+    }
+
     fn kept(&mut self) {
         let Some(acknowledged) = self.acknowledged() else { return };
         for view in self.views {
             let from = if view.is_edge { view.first_seen().unwrap_or(f64::INFINITY) } else { acknowledged };
             let mut lacking = view.polls(from.max(acknowledged)..self.needed_until(), false);
-            if let Some(poll) = lacking.find(|poll| !view.recovering(self.record, poll, &[Harm::Down])) {
+            let lapses = self.missed_the_commit(view).then_some(from + PROVISIONAL);
+            let is_excused = |poll: &Range<f64>| {
+                view.recovering(self.record, poll, &[Harm::Down])
+                    || lapses.is_some_and(|at| poll.end > at)
+                        && view.recovering(self.record, poll, &UNREACHABLE)
+            };
+            if let Some(poll) = lacking.find(|poll| !is_excused(poll)) {
                 let text =
                     format!("listed at {acknowledged:.2}, but not by {} at {:.2}", view.of.node, poll.start);
                 self.say(Kind::Wrong, "P3: a rule is neither lost nor withdrawn early", text);

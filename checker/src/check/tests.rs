@@ -218,3 +218,17 @@ fn only_a_failover_during_the_quiet_count_excuses_a_late_withdrawal() {
     assert_eq!(late_beside("controller-0", 85.0).len(), 1);
     assert_eq!(late_beside("aggregator-0-0", 30.0).len(), 1);
 }
+
+#[test]
+fn a_filter_may_lapse_at_a_cut_off_edge_only_if_the_cut_came_before_the_commit() {
+    let cut_at = |at: f64| {
+        broken_by(|plan, record| {
+            record.rules[0].sightings[0].rule.acknowledged_at = Some(2900.0);
+            record.filters = listings(plan, 3..12);
+            record.filters[0].sightings.extend(listings(plan, 21..67).remove(0).sightings);
+            record.faults.push(Fault { node: String::new(), harm: Harm::Cut, during: at..20.0 });
+        })
+    };
+    assert!(cut_at(3.0).is_empty());
+    assert_eq!(cut_at(4.0), ["P3: a rule is neither lost nor withdrawn early"]);
+}
