@@ -3,9 +3,9 @@
 use anyhow::Result;
 
 use crate::check::Report;
-use crate::cluster::Disk;
+use crate::cluster::{Disk, output};
 use crate::customers::{HOST_LIMIT, net};
-use crate::plan::{Plan, UDP};
+use crate::plan::{Plan, Stream, UDP};
 use crate::record::{Breakdown, Status};
 use crate::routers::address;
 use crate::run::{Run, Setting};
@@ -163,5 +163,38 @@ pub(super) fn late_templates(setting: &Setting) -> Result<Report> {
     run.record.disturbed.push(0.0..25.0);
     let both = |body: &Breakdown| (0..2).all(|router| names(body, &address(router).to_string()));
     run.at(19.0).expect_windows(7..15, "an unknown template names its exporter", both);
+    run.finish()
+}
+
+/// One collector goes from 0.2 to 2.7 M records a second and back, is paused until it drops, and gets a reload.
+pub(super) fn surges(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 64.0, 24, 1);
+    plan.background(2_700_000.0, 1000);
+    for family in 0..2 {
+        let Stream { table, rate, routers, .. } = &plan.streams[family];
+        let surge = |from: f64| Stream {
+            table: table.clone(),
+            rate: rate * 25.0 / 27.0,
+            during: from..from + 6.0,
+            routers: routers.clone(),
+            ..plan.streams[family]
+        };
+        let surges = [10.0, 32.0, 48.0].map(surge);
+        plan.streams[family].rate *= 2.0 / 27.0;
+        plan.streams.extend(surges);
+    }
+    plan.customers.add("large", net("198.18.0.0/24"), Some([10_000.0, 100_000.0, 100_000.0]));
+    plan.traffic(net("198.18.0.1"), UDP, 8_500.0, 0.0..64.0).inner = true;
+    plan.flood(net("198.18.0.2"), 20_500.0, 12.3..15.0).prompt = true;
+    for from in [9.0, 10.0, 13.0, 15.0, 25.0, 32.0, 35.0, 53.0] {
+        plan.host_flood(from, 64.0);
+        let innocent = plan.victim();
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..64.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    run.cluster.edit_settings("never_block = []", r#"never_block = ["172.23.255.255/32"]"#)?;
+    output(&mut run.at(30.0).cluster.command("reload"))?;
+    run.at(49.0).pause("collector-0")?;
+    run.at(50.5).resume("collector-0")?;
     run.finish()
 }

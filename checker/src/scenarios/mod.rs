@@ -42,6 +42,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("clock-steps", collectors::clock_steps),
     ("exporters-come-and-go", collectors::come_and_go),
     ("bad-datagrams", collectors::bad_datagrams),
+    ("surges", collectors::surges),
     ("socket-drops", collectors::socket_drops),
     ("unruly-routers", interface::unruly_routers),
     ("one-second-timeouts", interface::one_second_timeouts),
