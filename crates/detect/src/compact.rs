@@ -4,18 +4,36 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Count, Row};
+use floodwall_model::{Count, Plan, Row, RowId};
 use floodwall_sketch::{ByKind, Cell, Frozen, Line, Summary, WINDOW_BOUND};
 use foldhash::fast::FixedState;
+use ipnet::IpNet;
 
 use crate::hosts::BUCKETS;
-use crate::live::{Contents, is_host};
-use crate::log::Trail;
+use crate::log::{Log, Newest, Trail};
 use crate::packed::Packed;
+use crate::room::is_host;
 
 /// A host with over one part in this many of its limit stays listed, so it is counted exactly, and a late
 /// record can still prove a span at 1.25 times the limit.
 const LIMIT_SHARE: u64 = 4;
+
+/// What a window's live part held at one moment.
+pub(crate) struct Contents {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) log: Log,
+    /// The place, the row and the target of each cell that has entries, in order of target.
+    pub(crate) cells: Vec<(u32, RowId, IpNet)>,
+}
+
+impl Contents {
+    /// The entries of each cell that has any.
+    fn trails(&self) -> impl Iterator<Item = (&Row, Trail<'_>)> {
+        self.cells.iter().map(|&(cell, row, target)| {
+            (self.plan.customers.row(row), Trail { log: &self.log, cell, newest: Newest::default(), target })
+        })
+    }
+}
 
 /// The summary of a window's frozen part and its live one. `floor` is the sum of its blocks' floors.
 ///

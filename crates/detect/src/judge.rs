@@ -12,11 +12,10 @@ use floodwall_sketch::LIMIT_SHARE;
 use ipnet::IpNet;
 
 use crate::hosts::{BUCKETS, Judged};
-use crate::live::{host_limit, is_host};
 use crate::own::{Own, Standing, Suspects};
 use crate::packed::bucket_of;
 use crate::profile::{Amount, JUDGED, Piece, Profile, SPANS, Series};
-use crate::room::{Room, Scale};
+use crate::room::{Room, Scale, host_limit, is_host};
 use crate::vectors::{classes_to_match, is_over, prove};
 use crate::view::{SPAN_SECONDS, View};
 

@@ -2,9 +2,9 @@
 //!
 //! Two million hosts cannot each have a sliding window, and almost none needs one. So merging only appends
 //! each entry to its window's log (`log`) and takes its weight off the room that the host, the subnet and the
-//! row have left under their limits (`live`). When some room runs out, the logs are read and the target is
-//! judged exactly (`judge`), which also says how much room there really is. Rooms decide only when to look:
-//! every verdict is a function of the logs alone.
+//! row have left under their limits (`live`). When some room runs out and coarse sums cannot renew it (`watch`),
+//! the logs are read and the target is judged exactly (`judge`), which also says how much room there really is.
+//! Rooms decide only when to look: every verdict is a function of the logs alone.
 
 mod batch;
 mod compact;

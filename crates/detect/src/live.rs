@@ -6,16 +6,17 @@ use std::hint::black_box;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Level, Limit, NO_ROW, Plan, Row, RowId, Time, subnet_key};
+use floodwall_model::{Level, NO_ROW, Plan, RowId, Time, subnet_key};
 use floodwall_sketch::Slices;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use ipnet::IpNet;
 
 use crate::batch::{Batch, Decoded};
+use crate::compact::Contents;
 use crate::hosts::{Berth, HostRooms, Judged};
 use crate::log::{Log, Newest, Trail};
-use crate::room::{Room, Scale};
+use crate::room::{Room, Scale, host_limit, is_host};
 use crate::watch::{Alarm, Quarters, Watch};
 
 /// Entries are placed this many at a time, so that what they touch stays in the nearest cache.
@@ -373,29 +374,4 @@ impl Live {
         let cells = self.used_cells().into_iter().map(with_row).collect();
         Contents { plan: self.plan.clone(), log: self.log.sorted_copy(self.cells.len()), cells }
     }
-}
-
-/// What a [`Live`] held at one moment.
-pub(crate) struct Contents {
-    pub(crate) plan: Arc<Plan>,
-    log: Log,
-    cells: Vec<(u32, RowId, IpNet)>,
-}
-
-impl Contents {
-    /// The entries of each cell that has any.
-    pub(crate) fn trails(&self) -> impl Iterator<Item = (&Row, Trail<'_>)> {
-        self.cells.iter().map(|&(cell, row, target)| {
-            (self.plan.customers.row(row), Trail { log: &self.log, cell, newest: Newest::default(), target })
-        })
-    }
-}
-
-pub(crate) fn is_host(target: IpNet) -> bool {
-    target.prefix_len() == target.max_prefix_len()
-}
-
-/// The limit on all the traffic of any one of a row's hosts.
-pub(crate) fn host_limit(row: &Row) -> Limit {
-    row.limit(row.prefix.addr().into())
 }

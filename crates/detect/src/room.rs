@@ -1,6 +1,7 @@
 //! How much more traffic a target can take before it must be looked at.
 
-use floodwall_model::{Class, ClassLimit, Limit, Volume};
+use floodwall_model::{Class, ClassLimit, Limit, Row, Volume};
+use ipnet::IpNet;
 
 /// Turns traffic into a part of one second's limit.
 #[derive(Clone, Copy, Debug)]
@@ -71,4 +72,13 @@ impl Room {
         self.0 = self.0.saturating_sub(needed);
         had_room
     }
+}
+
+pub(crate) fn is_host(target: IpNet) -> bool {
+    target.prefix_len() == target.max_prefix_len()
+}
+
+/// The limit on all the traffic of any one of a row's hosts.
+pub(crate) fn host_limit(row: &Row) -> Limit {
+    row.limit(row.prefix.addr().into())
 }

@@ -83,7 +83,9 @@ fn check(summary: &Summary, truth: &Truth) {
             *hosts.entry(*host).or_default() += *count;
             *subnets.entry(subnet_of(*host).to_string()).or_default() += *count;
         }
-        let rows = |by| summary.breakdown(by, protocol, &Scope::All).into_iter().collect::<BTreeMap<_, _>>();
+        let rows = |by| {
+            summary.breakdown(by, protocol, &Scope::All, usize::MAX).0.into_iter().collect::<BTreeMap<_, _>>()
+        };
         assert_eq!(rows(By::Subnet), subnets);
         let (listed, slack) = (rows(By::Host), total.map(|amount| amount / 1000));
         for (host, exact) in &hosts {

@@ -261,10 +261,8 @@ impl View {
         let load = |_| {
             let (counts, Breakdown { by, protocol, scope, limit }) = (self.counts.clone(), breakdown.clone());
             offload(move || {
-                let rows = counts.summary.breakdown(by, protocol, &scope);
-                let sum = rows.iter().map(|(_, count)| *count).sum();
-                let shown = rows.into_iter().take(limit);
-                (Arc::new(Rows { json: as_json(shown), sum }), Life::FOREVER)
+                let (shown, sum) = counts.summary.breakdown(by, protocol, &scope, limit);
+                (Arc::new(Rows { json: as_json(shown.into_iter()), sum }), Life::FOREVER)
             })
         };
         self.counts.breakdowns.get(breakdown, load).await

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
 use floodwall_model::{Count, Protocol, subnet_of};
 use ipnet::IpNet;
@@ -40,33 +39,44 @@ pub struct Peak {
 }
 
 impl Summary {
-    /// The rows that have traffic, the most packets first. By host, those are the listed hosts, which
-    /// include every heavy hitter.
-    pub fn breakdown(&self, by: By, protocol: Option<Protocol>, scope: &Scope) -> Vec<(String, Count)> {
+    /// The first `limit` rows that have traffic, the most packets first, and the sum of all of them. By host,
+    /// those are the listed hosts, which include every heavy hitter.
+    pub fn breakdown(
+        &self,
+        by: By,
+        protocol: Option<Protocol>,
+        scope: &Scope,
+        limit: usize,
+    ) -> (Vec<(String, Count)>, Count) {
         let parts = self.parts(scope);
         let counts = |(cell, part)| self.part_count(cell, part, protocol).0;
-        let mut rows = match by {
-            By::Customer => grouped(parts.map(|part| (&*part.0.customer, counts(part)))),
-            By::Prefix => grouped(parts.map(|part| (part.0.prefix(), counts(part)))),
-            By::Subnet => self.subnets(parts, protocol),
+        match by {
+            By::Customer => heaviest(sums(parts.map(|part| (&*part.0.customer, counts(part)))), limit),
+            By::Prefix => heaviest(sums(parts.map(|part| (part.0.prefix(), counts(part)))), limit),
+            By::Subnet => heaviest(self.subnets(parts, protocol), limit),
             By::Host => {
                 let listed = parts.flat_map(|(cell, part)| cell.listed_in(part)).filter_map(|line| line.host);
-                let mut hosts: Vec<IpAddr> = listed.collect();
-                hosts.sort();
-                hosts.dedup();
-                grouped(hosts.into_iter().map(|host| (host, self.bounds(host.into(), protocol).0)))
+                let mut hosts = sums(listed.map(|host| (host, Count::ZERO)));
+                hosts.iter_mut().for_each(|(host, count)| *count = self.bounds((*host).into(), protocol).0);
+                heaviest(hosts, limit)
             }
             By::Protocol => {
-                let parts: Vec<_> = parts.collect();
-                let total =
-                    |each| parts.iter().map(|(cell, part)| self.part_count(cell, *part, Some(each)).0).sum();
-                let wanted =
-                    Protocol::ALL.into_iter().filter(|each| protocol.is_none_or(|only| only == *each));
-                grouped(wanted.map(|each| (each, total(each))))
+                let mut totals = Protocol::ALL.map(|each| (each, Count::ZERO));
+                for (cell, part) in parts {
+                    if part == cell.subnet {
+                        cell.lines.iter().for_each(|line| {
+                            totals[line.kind.class().protocol() as usize].1 += line.tally.count
+                        });
+                    } else {
+                        totals
+                            .iter_mut()
+                            .for_each(|(each, total)| *total += self.part_count(cell, part, Some(*each)).0);
+                    }
+                }
+                let wanted = totals.into_iter().filter(|(each, _)| protocol.is_none_or(|only| only == *each));
+                heaviest(wanted.collect(), limit)
             }
-        };
-        rows.sort_by_key(|(_, count)| Reverse(count.packets));
-        rows
+        }
     }
 
     /// The traffic to the customers' addresses in `target`.
@@ -111,7 +121,7 @@ impl Summary {
         &'a self,
         parts: impl Iterator<Item = (&'a Cell, IpNet)>,
         protocol: Option<Protocol>,
-    ) -> Vec<(String, Count)> {
+    ) -> Vec<(IpNet, Count)> {
         let key = |cell: &Cell| if cell.is_spray() { cell.subnet } else { subnet_of(cell.subnet.addr()) };
         let mut rows = sums(parts.map(|(cell, part)| (key(cell), self.part_count(cell, part, protocol).0)));
         if self.cells.iter().any(Cell::is_spray) {
@@ -119,7 +129,7 @@ impl Summary {
                 *count += self.around(*subnet).map(|spray| self.part_count(spray, *subnet, protocol).0).sum();
             }
         }
-        grouped(rows.into_iter())
+        rows
     }
 
     /// The upper end for `target`, and how far the truth may be below it.
@@ -205,20 +215,30 @@ impl Summary {
     }
 }
 
+/// Each key's sum, in order of key.
 fn sums<K: Ord>(counts: impl Iterator<Item = (K, Count)>) -> Vec<(K, Count)> {
+    let add_neighbours = |rows: &mut Vec<(K, Count)>| {
+        rows.dedup_by(|later, earlier| {
+            let same = later.0 == earlier.0;
+            if same {
+                earlier.1 += later.1;
+            }
+            same
+        });
+    };
+    // Cells are in order of address, so most of a key's are neighbours before the sort.
     let mut rows: Vec<_> = counts.collect();
+    add_neighbours(&mut rows);
     rows.sort_by(|a, b| a.0.cmp(&b.0));
-    rows.dedup_by(|later, earlier| {
-        let same = later.0 == earlier.0;
-        if same {
-            earlier.1 += later.1;
-        }
-        same
-    });
+    add_neighbours(&mut rows);
     rows
 }
 
-fn grouped<K: Ord + ToString>(counts: impl Iterator<Item = (K, Count)>) -> Vec<(String, Count)> {
-    let rows = sums(counts).into_iter().filter(|(_, count)| *count != Count::ZERO);
-    rows.map(|(key, count)| (key.to_string(), count)).collect()
+/// Rows with as many packets keep their order.
+fn heaviest<K: ToString>(rows: Vec<(K, Count)>, limit: usize) -> (Vec<(String, Count)>, Count) {
+    let with_traffic = rows.iter().enumerate().filter(|(_, (_, count))| *count != Count::ZERO);
+    let mut order: Vec<_> = with_traffic.map(|(at, (_, count))| (Reverse(count.packets), at)).collect();
+    order.sort_unstable();
+    let shown = order.into_iter().take(limit).map(|(_, at)| (rows[at].0.to_string(), rows[at].1));
+    (shown.collect(), rows.iter().map(|(_, count)| *count).sum())
 }
