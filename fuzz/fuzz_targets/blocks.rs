@@ -32,7 +32,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         for target in prefixes() {
             traffic.reading(target, epoch);
         }
-        let summary = Summary::decode(&traffic.snapshot(epoch).summary()).expect("a replica makes sound summaries");
+        let summary =
+            Summary::decode(&traffic.snapshot(epoch).summary()).expect("a replica makes sound summaries");
         assert!(summary.total().within(traffic.total(epoch)));
         question(&summary);
     }

@@ -3,9 +3,9 @@
 
 use floodwall_aggregator::{Metrics, Now, Replica};
 use floodwall_fuzz::{START, plans, prefixes, steps};
-use floodwall_model::{ClassSet, Instant};
+use floodwall_model::{ClassSet, Epoch, Instant};
 use floodwall_wire::Message;
-use floodwall_wire::query::Request;
+use floodwall_wire::query::{Reply, Request};
 
 const PAUSES_MS: [i64; 4] = [0, 100, 900, 3_000];
 
@@ -20,8 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             Ok(Message::Replica(exchange)) => replica.handle_sibling(&"b".into(), exchange, now),
             Ok(Message::Query(query)) => match query.request {
-                Request::Window(epoch) => drop(replica.window(epoch, now)),
-                Request::Minute(start) => drop(replica.draft(start, now)),
+                Request::Window(epoch) => ask_for_window(&mut replica, epoch, now),
                 _ => drop(replica.latest(now)),
             },
             Ok(other) => drop(postcard::to_stdvec(&other).expect("what was decoded can be encoded")),
@@ -33,5 +32,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         replica.handle_tick(now);
         while replica.poll_output().is_some() {}
     }
-    replica.window(START.epoch(), now);
+    ask_for_window(&mut replica, START.epoch(), now);
 });
+
+fn ask_for_window(replica: &mut Replica, epoch: Epoch, now: Now) {
+    if let Reply::Standing(_) = replica.standing(epoch, now) {
+        replica.snapshot(epoch).summary();
+    }
+}

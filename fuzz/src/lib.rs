@@ -64,8 +64,8 @@ pub fn question(summary: &Summary) {
     assert_eq!(Summary::decode(&summary.encode()).as_ref(), Ok(summary));
     let [wide, narrow, ..] = prefixes();
     for by in [By::Customer, By::Prefix, By::Subnet, By::Host, By::Protocol] {
-        summary.breakdown(by, None, &Scope::All);
-        summary.breakdown(by, Some(Protocol::Udp), &Scope::Network(narrow));
+        summary.breakdown(by, None, &Scope::All, usize::MAX);
+        summary.breakdown(by, Some(Protocol::Udp), &Scope::Network(narrow), 10);
     }
     for target in [wide, narrow, narrow.network().into()] {
         summary.count(target, None);
