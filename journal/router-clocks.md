@@ -192,5 +192,11 @@ The same trace showed records held for 3.8 s, as one wait followed another. No r
 ## On a running cluster
 
 A script played 116 routers, one for each known fault and format, at three local clusters for 32 s. Most sent 0.8
-times the limit. It found the false block above and no other fault. A flood that began with its router's first
+times the limit. It found the false block above. Two more totals differed from the script's, by 2 and 35 samples, where the
+router's times are only good to a second. The black-box checker then found what the script had shared with the code:
+both assumed that a flow is stamped as it passes, and not as it is exported. A flood that began with its router's first
 datagram was blocked in 521 to 537 ms, or 1,013 ms for IPFIX, and one with a clock step in it in 1,532 ms.
+
+Old and new builds of `cargo bench -p floodwall-exporters`, run side by side under `perf` on a busy machine, took
+within 1% of the same CPU time. Run in turn, the best of five was up to 66% slower or 6% faster, so a cost of some
+nanoseconds a record is not ruled out.

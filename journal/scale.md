@@ -50,8 +50,8 @@ under 600 duplicates and ended at 0.7 GiB or less. Their main threads were still
 
 **Run 3.** Nine of 24 generators were saturated, so their routers sent IPFIX in bursts up to 340 ms apart. With
 whole-second headers that hides a router's clock, yet all 72 windows were complete, and an audited one was 0.25%
-under the truth. The generator provoked it, but the window should have been partial. No run has repeated that load
-since, so this is **open**.
+under the truth. The generator provoked it, but the window should have been partial. In simulation such windows now
+[are](router-clocks.md#bursts-from-the-start). No run has repeated that load since.
 
 **Run 8.** No more machines could be had, so 500 cores also carried the routers and the tunnels, and 70 of 124
 generators fell behind. Aggregators that were sampled used 0.7 to 0.85 of a core, and one tunnel 0.77. Then 150
