@@ -13,7 +13,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_flow::Record;
+use floodwall_flow::{Datagram, Record};
 
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -30,6 +30,11 @@ const MEMORY: f32 = 2_000.0;
 const LEEWAY: Ms = 60;
 /// A stream has caught up once it has kept to its pace for this long.
 const CAUGHT_UP: Ms = 600;
+/// Catching up takes at most this many times as long as the stall. An excess that needs longer is a new usual pace,
+/// and too small to lift 0.9 times a limit over it.
+const SLOWEST_CATCH_UP: Ms = 10;
+/// A datagram whose number is further behind than this comes from a restarted agent.
+const OVERTAKEN: i32 = 1_000;
 /// Traffic that was under 0.9 times a limit needs this many times its rate to be over twice the limit.
 const FLOOD_PACE: f32 = 2.2;
 /// Such a flood must be blocked if it lasts two seconds, and takes the rest of them to prove itself.
@@ -55,12 +60,16 @@ struct Stall {
 
 pub(crate) struct Backlog {
     sent: Option<Ms>,
+    /// The newest datagram's number.
+    sequence: u32,
     /// As it was before the present run of stalls, and how long that has lasted.
     usual_pause: Ms,
     stalling: Span,
     /// Decaying sums. A stall is added once it is over.
     samples: f32,
     elapsed: f32,
+    /// A moving average of the samples in a datagram.
+    datagram_samples: f32,
     destinations: [Option<IpAddr>; REMEMBERED],
     datagrams: usize,
     stall: Option<Stall>,
@@ -70,10 +79,12 @@ impl Backlog {
     pub(crate) fn new() -> Self {
         Self {
             sent: None,
+            sequence: 0,
             usual_pause: 0,
             stalling: Span::at(LONG_AGO),
             samples: 0.0,
             elapsed: 0.0,
+            datagram_samples: 0.0,
             destinations: [None; REMEMBERED],
             datagrams: 0,
             stall: None,
@@ -86,17 +97,19 @@ impl Backlog {
     }
 
     /// Takes a datagram's samples. If they are part of a backlog, returns the silence in which they were taken.
-    pub(crate) fn observe(&mut self, records: &[Record], sent: Span, usual_pause: Ms) -> Option<Span> {
+    pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, usual_pause: Ms) -> Option<Span> {
+        let records = &datagram.records[..];
+        let lost = self.lost_before(datagram);
         let last = self.sent.unwrap_or(sent.to);
         let now = last.max(sent.to);
         self.sent = Some(now);
         if now - self.stalling.to > SETTLED || now - self.stalling.from > HABIT {
             self.usual_pause = usual_pause;
         }
-        self.watch_silence(last, sent.from);
+        let is_loss = self.watch_silence(last, sent.from, lost);
         let (rate, usual_pause) = (self.rate(), self.usual_pause);
         let Some(stall) = &mut self.stall else {
-            self.learn(records.len() as f32, now - last);
+            self.learn(records.len() as f32, if is_loss { 0 } else { now - last });
             self.remember_destination(records);
             return None;
         };
@@ -125,15 +138,31 @@ impl Backlog {
         if self.elapsed >= MEMORY / 4.0 { self.samples / self.elapsed } else { 0.0 }
     }
 
-    /// Begins a stall if the pause between two datagrams was one, and ends one that is over.
-    fn watch_silence(&mut self, last: Ms, now: Ms) {
+    /// About how many samples were in the datagrams that this one's number has skipped.
+    fn lost_before(&mut self, datagram: &Datagram) -> f32 {
+        let ahead = datagram.header.sequence.wrapping_sub(self.sequence).cast_signed();
+        if !(-OVERTAKEN..=0).contains(&ahead) {
+            self.sequence = datagram.header.sequence;
+        }
+        self.datagram_samples += (datagram.records.len() as f32 - self.datagram_samples) / 16.0;
+        (ahead.max(1) - 1) as f32 * self.datagram_samples
+    }
+
+    /// Begins a stall if the pause between two datagrams was one, and ends one that is over. Returns whether the
+    /// pause was as long as a stall, but its samples were sent and lost.
+    fn watch_silence(&mut self, last: Ms, now: Ms, lost: f32) -> bool {
         let mut silence = Span { from: last.max(now - LONGEST_STALL), to: now };
         let expected = self.rate() * (now - silence.from) as f32;
-        let is_stall = now - last > SHORTEST_STALL + self.usual_pause * 3 / 2 && expected >= LEAST_DEBT;
+        let is_long = now - last > SHORTEST_STALL + self.usual_pause * 3 / 2 && expected >= LEAST_DEBT;
+        let is_stall = is_long && lost < expected / 3.0;
         let mut owed = expected * GENEROSITY + LEAST_DEBT;
         let patience = CAUGHT_UP + self.usual_pause;
         let is_over = |stall: &mut Stall| {
-            is_stall || stall.owed <= 0.0 || now - stall.spread_at.unwrap_or(stall.silence.to) > patience
+            let longest = SLOWEST_CATCH_UP * (stall.silence.to - stall.silence.from) + patience;
+            is_long
+                || stall.owed <= 0.0
+                || now - stall.spread_at.unwrap_or(stall.silence.to) > patience
+                || now - stall.silence.to > longest
         };
         if let Some(over) = self.stall.take_if(is_over) {
             let unsent = self.rate() * (last - over.silence.from) as f32 - over.samples;
@@ -141,13 +170,16 @@ impl Backlog {
                 // It stalled again while it was catching up.
                 (silence.from, owed) = (over.silence.from.max(now - LONGEST_STALL), owed + over.owed);
             } else {
-                self.learn(over.samples, last - over.silence.from);
+                // A silence that nothing made up for says nothing of the pace.
+                let since = if over.spread_at.is_some() { over.silence.from } else { over.silence.to };
+                self.learn(over.samples, last - since);
             }
         }
         if is_stall {
             self.stall =
                 Some(Stall { silence, owed, samples: 0.0, paced: 0.0, spread_at: None, leader: None });
         }
+        is_long && !is_stall
     }
 
     fn learn(&mut self, samples: f32, elapsed: Ms) {

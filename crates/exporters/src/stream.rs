@@ -213,7 +213,7 @@ impl Stream {
         if self.timeline.has_stamps() {
             return None;
         }
-        let stall = self.backlog.observe(&datagram.records, sent, self.pace.usual_pause())?;
+        let stall = self.backlog.observe(datagram, sent, self.pace.usual_pause())?;
         self.marks.add(Reason::Stall, stall.cover(sent), 0.0);
         Some(stall)
     }

@@ -96,3 +96,12 @@ fn a_flood_at_the_usual_destination_that_ends_a_real_silence_shows_within_two_se
     // Steady traffic of 200 was under 0.9 times the limit, and this is twice the limit, which is 300.
     assert!(most_in_a_second(rig.run_to(32_000), 30_000) > 300);
 }
+
+#[test]
+fn datagrams_that_were_lost_are_no_stall_even_if_the_traffic_has_grown_since() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    let is_lost = |sent| (10_000..14_000).contains(&sent) || (14_020..40_000).contains(&sent);
+    rig.network(move |sent| if is_lost(sent) { vec![] } else { vec![1] });
+    rig.run_to(30_000).router().packets = 2;
+    rig.run_to(60_000).assert_complete(42..56);
+}
