@@ -324,6 +324,16 @@ impl Run {
         }
     }
 
+    /// Expects the filter on `target` to match two protocols by now.
+    pub(crate) fn expect_widened(&mut self, target: IpNet) {
+        let (_, listing) = self.get("enforcer-0", "/api/v1/filters");
+        let mut filters = listing["filters"].as_array().into_iter().flatten();
+        let filter = filters.find(|filter| filter["target"] == target.to_string());
+        if filter.and_then(|filter| filter["protocols"].as_array()).is_none_or(|names| names.len() != 2) {
+            self.report.add(Kind::Late, "a rule widens within a second", format!("{filter:?}"));
+        }
+    }
+
     /// Waits for the end of the plan, keeps the record, and checks it.
     pub(crate) fn finish(self) -> Result<Report> {
         Ok(self.finish_timed()?.0)

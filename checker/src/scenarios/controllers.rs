@@ -5,8 +5,8 @@ use serde_json::json;
 
 use crate::check::Report;
 use crate::cluster::Disk;
-use crate::customers::net;
-use crate::plan::{PROTOCOLS, Plan};
+use crate::customers::{HOST_LIMIT, net};
+use crate::plan::{PROTOCOLS, Plan, TCP};
 use crate::run::{Run, Setting};
 
 /// The leader is killed, paused, cut off, and cut off in each one direction, each time as floods start.
@@ -148,5 +148,31 @@ pub(super) fn five_controllers(setting: &Setting) -> Result<Report> {
     run.pause(&second)?;
     run.at(46.0).heal(&leader)?;
     run.resume(&second)?;
+    run.finish()
+}
+
+/// Floods add a protocol as the leader is killed, and then as the next is paused. Their rules widen within a second.
+pub(super) fn widening(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 36.0);
+    let switches = [14.0, 28.0].map(|time| (time, plan.victim()));
+    for (time, victim) in switches {
+        plan.flood(victim, HOST_LIMIT * 2.05, 8.0..36.0).protocols = vec!["tcp", "udp"];
+        plan.traffic(victim, TCP, HOST_LIMIT * 2.05, time..36.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    for (turn, (time, victim)) in switches.into_iter().enumerate() {
+        let [leader, ..] = run.at(time - 0.2).controllers::<3>()?;
+        if turn == 0 {
+            run.at(time + 0.3).kill(&leader)?
+        } else {
+            run.at(time + 0.3).pause(&leader)?
+        }
+        run.at(time + 1.5).expect_widened(victim);
+        if turn == 0 {
+            run.at(time + 4.0).restart(&leader, Disk::Own)?
+        } else {
+            run.at(time + 4.0).resume(&leader)?
+        }
+    }
     run.finish()
 }

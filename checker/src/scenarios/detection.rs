@@ -223,12 +223,7 @@ pub(super) fn protocols(setting: &Setting) -> Result<Report> {
     }
     let mut run = Run::start(setting, plan)?;
     // What the rule leaves is over the limit from 15.5.
-    let (_, listing) = run.at(16.5).get("enforcer-0", "/api/v1/filters");
-    let mut filters = listing["filters"].as_array().into_iter().flatten();
-    let filter = filters.find(|filter| filter["target"] == shifting.to_string());
-    if filter.and_then(|filter| filter["protocols"].as_array()).is_none_or(|names| names.len() != 2) {
-        run.report.add(Kind::Late, "a rule widens within a second", format!("{filter:?}"));
-    }
+    run.at(16.5).expect_widened(shifting);
     run.finish()
 }
 

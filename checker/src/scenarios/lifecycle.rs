@@ -5,7 +5,7 @@ use ipnet::IpNet;
 use serde_json::{Value, json};
 
 use crate::check::Report;
-use crate::cluster::output;
+use crate::cluster::{Disk, output};
 use crate::customers::{HOST_LIMIT, net};
 use crate::plan::{PROTOCOLS, Plan, UDP};
 use crate::run::{Run, Setting};
@@ -55,6 +55,26 @@ pub(super) fn dead_collector(setting: &Setting) -> Result<Report> {
     }
     let mut run = Run::start(setting, plan)?;
     run.at(15.0).kill("collector-0")?;
+    run.finish()
+}
+
+/// Floods that came through twenty collectors have ended. Those die one after another, and no count restarts.
+pub(super) fn minor_collectors(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 90.0, 40, 20);
+    plan.background(40_000.0, 40);
+    for _ in 0..8 {
+        plan.host_flood(7.0, 14.0);
+    }
+    let deaths: Vec<f64> = (0..6).map(|turn| plan.phase(24.0 + 8.0 * f64::from(turn))).collect();
+    let mut run = Run::start(setting, plan)?;
+    for (turn, time) in deaths.into_iter().enumerate() {
+        let (collector, replica) = (format!("collector-{turn}"), format!("aggregator-0-{}", turn % 3));
+        // Its last deltas reach only some of the replicas.
+        run.at(time).cut(&collector, Some(&replica), None)?;
+        run.at(time + 0.2).kill(&collector)?;
+        run.heal(&collector)?;
+        run.at(time + 4.0).restart(&collector, if turn % 2 == 0 { Disk::Own } else { Disk::Empty })?;
+    }
     run.finish()
 }
 
