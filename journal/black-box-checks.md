@@ -1,10 +1,101 @@
 # Black-box checks
 
 [`checker/`](../checker/README.md) was written from the promises and the user docs, without reading floodwall's
-code. All runs were on a 32-vCPU virtual machine. Before the final ones, other work held it at a load average of 50
-to 220, and most were run 16 to 20 at a time.
+code. Runs on separate machines say so. All others were on one 32-vCPU virtual machine that other work kept busy,
+at a load average of 30 to 220. The newest runs come first.
 
-## The final runs, on b9899dd
+## The carrier on separate machines
+
+Nine hosts and an observer, each a virtual machine of 8 AMD EPYC cores, in three sites with 80 ms round trips and
+0.1% loss between them. Their network is a tunnel that uses their cores. The observer had no added delay, and the
+hosts' clocks followed its own to about a millisecond. Each run had 12 M everyday records a second in all four formats
+from 400 routers, which ran on their collectors' hosts; 60 collectors, 6 shards, 400 enforcers (9 of them listened
+to), 50 dashboards, 7,800 customers with 2 M addresses in use, and ten new floods a second.
+
+| run | commit, seed | seconds | faults | result |
+| --- | --- | --- | --- | --- |
+| 1 | 7dad37b, 8101 | 735 | 7 from outside, 40 seeded | **Failed**, as `Late`: M, N. No wrong answer. |
+| 2 | e34cbed, 8102 | 355 | 2 from outside, 29 seeded | Passed. Its withdrawals still show M, which its controllers' faults excused. |
+
+Time to block is to the slowest reachable edge, by `installed_at`, which the listings bore out.
+
+| run | stretch | floods | p50, p99, longest (ms) | complete windows |
+| --- | --- | --- | --- | --- |
+| 1 | no fault | 2,763 | 563, 640, 727 | 351 of 359 |
+| 1 | power cut: the host of controller 0 | 224 | 594, 655, 682 | 7 of 22 |
+| 1 | the same for controller 1 | 220 | 599, 660, 691 | 7 of 22 |
+| 1 | the same for controller 2 | 220 | 614, 706, 723 | 7 of 22 |
+| 1 | power cut: a host with no controller | 215 | 612, 697, 705 | 7 of 22 |
+| 1 | 20 disk operations a second on a controller's host, for 30 s | 423 | 565, 683, 704 | 42 of 42 |
+| 1 | a host destroyed, and replaced 48 s later | 610 | 631, 689, 763 | 7 of 61 |
+| 1 | a site cut off for 20 s | 331 | 784, 849, 856 | 26 of 33 |
+| 1 | seeded faults | 1,486 | 590, 686, 806 | 100 of 149 |
+| 2 | no fault | 1,000 | 555, 597, 646 | 183 of 185 |
+| 2 | power cut: a host with no controller | 208 | 559, 652, 663 | 6 of 20 |
+| 2 | a site cut off for 20 s | 321 | 780, 833, 839 | 25 of 32 |
+| 2 | seeded faults | 1,071 | 567, 624, 683 | 93 of 106 |
+
+A stretch runs from 2 s before its fault to 10 s after. Every host has six or seven collectors, so a dead host makes
+every window partial, and so do the five seconds in which its routers warm up. The few others lie just before a
+collector's death. A cut-off site takes a third of each flood with it, so what is left needs 730 ms to cross its
+limit. In run 2, new windows were complete 5 s after the cut healed, and all but the cut's first seven were mended;
+those still lacked deltas of the cut-off collectors two minutes later. Run 1's cut came 18 s later than planned, and the seeded faults began 3 s after it healed.
+
+### How a run of that size is judged
+
+| problem | choice | instead of |
+| --- | --- | --- |
+| Machines must act together. | Each derives the traffic and the faults from one seed and one start time. | A coordinator, which the partitions would cut off too. |
+| A breakdown by subnet is megabytes, and there is about one a second. | The observer audits each answer as it comes, and keeps a digest of its rows. Listings are kept as differences. It used 600 MiB. | Keeping the rows: an estimated 3 GB for half an hour. |
+| A thousand floods near each boundary would leave 0.7% of doubt in every total. | A flood is even only for its first one or two seconds, and then keeps clear of the boundaries. | Floods that always keep clear, which would bias time to block. |
+| Asking an edge for 1,600 filters every 10 ms would be the main load. | It asks four times a second, and takes `installed_at` if the listings on either side agree. | Polling alone, which adds up to 250 ms. |
+| A power cut kills a host's routers too. | They resume with the sequence numbers that they would have reached, before their collectors listen. | Routers on other machines, whose tunnel lost 0.2% of the export in [earlier runs](scale.md). |
+
+## What the newer checks found
+
+| | promise | what happened | state |
+| --- | --- | --- | --- |
+| I | `complete` is final | In `fleet` at 0.8 M records/s on a starved machine, a window that one controller had called complete was partial and 2% lower on the others 3 s later. Another was partial once its complete copies had expired. Both answers came from a lagging replica. | fixed by d9d477d |
+| J | No false block | `unordered-steps`: five of twelve targets at 0.85 times were blocked when IPFIX clocks stepped. Two complete windows were revised. | open |
+| K | No false block | `restamped-backlog`: a target at 0.8 times was blocked after a stall of 1 s. | open |
+| L | Whole-second headers are exact at 50 datagrams a second | `bursty-exporters` passed on 8233fc2. On e0b4bfa no window was ever complete with routers on a 100 or 250 ms timer. | open |
+| M | A rule goes after 60 to 65 quiet seconds | The death of one collector in 60 restarted the count of every rule, so 500 to 800 went together a minute later. `minor-collectors` repeats it. | open |
+| N | A node is ready within 10 s | Three restarts of the busiest shard's replicas took 10.3, 15.0 and 15.3 s, across sites at the carrier load. | open |
+
+The runs on one machine before the final ones, with seed 1 unless one is given:
+
+| commit | runs | result |
+| --- | --- | --- |
+| near 1e34a55 | `fleet`, `coming-back`, `collector-cut`, `bad-datagrams`, `skewed-bursts`, `tiny-load` | passed |
+| 8233fc2 | `fleet`, seed 8001, 400 routers, 0.8 M records/s | **Failed**: I. Also void, with routers 9.6 s late, and so most deadlines were missed. |
+| 8233fc2 | `five-controllers`, `dual-growth`, `late-records`, `bursty-exporters`, `new-limits`, `api`, `growth`, `hot-victim` | passed |
+| e0b4bfa | `dual-old-shard`, `hidden-flood`, `dual-loss`, `clock-steps`, `dual-growth`, `dual-export`, `leader-faults` | passed |
+| e0b4bfa, and again e34cbed | `unordered-steps`, `restamped-backlog`, `bursty-exporters` | **Failed** both times: J, K, L |
+| e34cbed | `surges`, `widening` | passed |
+| e34cbed | `minor-collectors` | **Failed**: M |
+
+Two of the checker's own checks were wrong. Run 1 first reported six rules as lost at the cut-off site's edges. Each was
+a filter that had arrived just before the cut, and whose commit had not. Such an edge must remove it within 10 s, so
+that case alone is now excused, and a test shows that a cut a second later is not. And `unordered-steps` first held a
+partial window to the bound although flows that were 700 ms late could reach it after the step.
+
+One check had been too lenient: any fault anywhere in a run put off every rule's withdrawal to after it. A long soak
+therefore checked withdrawals only at its end. M showed as soon as that was narrowed.
+
+## Reviews of changed tests
+
+| change | verdict |
+| --- | --- |
+| The hook tests came to ignore every repeated event. | Looser. They now allow a repeat only for each new leader. |
+| `old_folders.rs` expected a complete window 9 s after its router returned. | Looser than the promise. It now expects one after 5 s. |
+| The shard-tick test uses 17 shards and not 40. | As strict: 17 is the boundary itself. |
+| The benchmark's `--outages` excused any unanswered request during any outage, and late installs that were due before it. | Narrowed in b4bf2e1. |
+| The simulator's excuse for uncertain true time. | Too wide in three ways; narrowed in afeaaf3. |
+| The simulator's orphans, open windows under a wrong time, cold starts, and waking enforcers. | Accepted. |
+| The tests of clock steps allow 1.25 times for bursts and for whole-second flow times. | Looser than the promise, which needs 1.11. Listed under [known gaps](../docs/guarantees.md#known-gaps). |
+| The replaced tests of routing, of provisional filters and of the budget. | As strict. |
+
+## The runs on b9899dd
 
 The whole suite ran twice, with deadlines on and new seeds, 14 runs at a time. Builds and tests shared the machine,
 at a load average of up to 110, but the routers were never more than 181 ms late. Nothing was repeated on the same
@@ -142,9 +233,6 @@ the same moment, and one's connections were reset while it was still stopped. On
 counted no out-of-memory kill, so it most likely came from outside the runs. `pauses` was written to chase it, and its 96 pauses
 lost none. The checker now prints how a node ended.
 
-The carrier load has not been run, and the routers have not been shown to reach it. The most they have played is
-about a million records a second.
-
 ## The checker can fail
 
 One build had three of the bugs in `experiments/mutations/` together. `bad-datagrams` passed on it.
@@ -157,7 +245,7 @@ One build had three of the bugs in `experiments/mutations/` together. `bad-datag
 
 The fourth, no sync before a save, was not tried: killing a process loses no unsynced write.
 
-## After the last fixes
+## On 6d198ae
 
 On 6d198ae, with seed 7301 and deadlines on, 43 of 43 scenarios passed. No soak was run on that commit.
 
