@@ -14,8 +14,10 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Steps in a row that prove the rule.
 const PROOF: u32 = 24;
-/// Steps after which a stream on trial fails, if half of them or more left holes.
+/// Steps after which a stream on trial fails, if seven in eight left holes.
 const TRIAL: u32 = 16;
+/// Steps after which half will do. Over fewer, a fifth lost at random can look like that.
+const LONG_TRIAL: u32 = 64;
 /// This many restarts, each within `PROOF` steps of the last, are not restarts.
 const STRIKES: u32 = 3;
 /// A longer jump forwards is a restart at a random number.
@@ -253,7 +255,9 @@ impl Sequence {
         self.run = 0;
         if let Rule::OnTrial { steps, holes } = &mut self.rule {
             (*steps, *holes) = (steps.saturating_add(1), holes.saturating_add(1));
-            if *steps >= TRIAL && *holes >= *steps / 2 {
+            if (*steps >= TRIAL && *holes >= *steps - *steps / 8)
+                || (*steps >= LONG_TRIAL && *holes >= *steps / 2)
+            {
                 self.give_up();
             }
         }

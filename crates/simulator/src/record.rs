@@ -157,23 +157,28 @@ impl Record {
         times.take_while(|time| *time > self.members[0].1).find(have_met).unwrap_or(World::START)
     }
 
-    /// Whether a collector has had nobody to learn true time from. Most controllers were down together, and so
-    /// forgot the votes. The collector has started since, a controller with a right clock has not been back, and
-    /// another's clock is wrong.
+    /// Whether a collector has had nobody to learn true time from. Most controllers have restarted, one of them with
+    /// most of the rest out of reach, and so the votes are forgotten. The collector has started since, a controller
+    /// with a right clock has not been back, and another's clock is wrong.
     pub(crate) fn may_lack_true_time(&self, collector: &NodeName, at: Time) -> bool {
         let controllers = || self.with_role(Role::Controller).map(|member| &member.name);
+        let most = |holds: &dyn Fn(&NodeName) -> bool| {
+            2 * controllers().filter(|name| holds(name)).count() > controllers().count()
+        };
         let forgot = |time: &Time| {
-            2 * controllers().filter(|name| self.has_crashed(name, Span::at(*time))).count()
-                > controllers().count()
+            let then = Span::at(*time);
+            controllers().any(|name| self.has_crashed(name, then))
+                && most(&|name| self.faults_in(then).any(|fault| fault.disables(name)))
         };
         let Some(from) = self.faults_since_meeting(at).find(forgot) else { return false };
-        let since = Span { from, to: at };
+        let (since, unmet) = (Span { from, to: at }, Span { from: self.last_meeting(at), to: at });
         let is_wrong = |name: &&NodeName| {
             self.controller_set_wrong.as_ref() == Some(name)
                 || self.faults_in(since).any(|fault| matches!(fault, Fault::ClockJump(of, _) if of == *name))
         };
         let (wrong, right): (Vec<_>, Vec<_>) = controllers().partition(is_wrong);
         self.has_crashed(collector, since)
+            && most(&|name| self.has_crashed(name, unmet))
             && !wrong.is_empty()
             && right.iter().any(|name| !self.is_reachable(name, Span::at(at)))
     }

@@ -251,3 +251,15 @@ fn a_socket_drop_is_the_collectors_own_gap_and_reaches_back_by_the_lag() {
     assert_eq!(rig.verdicts[&7][0].1[0].exporter, None);
     rig.assert_undisturbed(9..11);
 }
+
+#[test]
+fn bad_luck_in_a_young_stream_does_not_make_its_losses_pass_for_a_broken_sequence() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    let mut count = 0;
+    rig.network(move |sent| {
+        count += 1;
+        let is_lost = if count < 40 { count % 3 == 0 } else { count % 10 == 0 && sent < 10_000 };
+        if is_lost { vec![] } else { vec![1] }
+    });
+    rig.run_to(15_000).assert_partial(6..10, "sequence gap");
+}

@@ -29,6 +29,8 @@ const CONGESTED_US: i64 = 20_000;
 /// path that is merely long is taken to be even.
 const DOUBTFUL_WIDTH_US: i64 = 40_000;
 const DOUBTFUL_JITTER_US: i64 = 40_000;
+/// Fewer congested round trips can be alike by chance.
+const CALM_SAMPLES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Gauge {
@@ -105,7 +107,8 @@ impl Gauge {
     /// Whether the middle of an intersection this wide can be trusted, going by the recent round trips.
     fn is_calm(&self, width: i64) -> bool {
         let slow = self.samples.iter().filter(|sample| sample.width() > width + DOUBTFUL_JITTER_US);
-        width <= DOUBTFUL_WIDTH_US || 3 * slow.count() < self.samples.len()
+        width <= DOUBTFUL_WIDTH_US
+            || (self.samples.len() >= CALM_SAMPLES && 3 * slow.count() < self.samples.len())
     }
 
     /// Gives no estimate until there are new round trips. What the old ones proved still narrows those.
@@ -170,14 +173,23 @@ mod tests {
     #[test]
     fn jitter_on_a_long_path_leaves_doubt_unless_the_path_was_measured_before() {
         let (mut fresh, mut measured) = (Gauge::default(), Gauge::default());
-        for ping in 0..4 {
+        for ping in 0..8 {
             trip(&mut measured, ping * 500, 40, 40, 7000);
         }
-        for ping in 4..40 {
+        for ping in 8..40 {
             trip(&mut fresh, ping * 500, 80 + ping % 3 * 60, 10, 7000);
             trip(&mut measured, ping * 500, 45 + ping % 3 * 60, 40, 7000);
         }
         assert!(!fresh.is_sure && measured.is_sure);
+    }
+
+    #[test]
+    fn four_congested_trips_that_happen_to_be_alike_leave_doubt() {
+        let mut gauge = Gauge::default();
+        for ping in 0..4 {
+            trip(&mut gauge, ping * 400, 250 + ping * 5, 50, 7000);
+        }
+        assert!(gauge.reading().is_some_and(|reading| !reading.is_sure));
     }
 
     #[test]

@@ -127,7 +127,7 @@ fn doubts_times(missing: &Missing) -> bool {
 /// Whether all that a window lacks is true time, when that was not to be had.
 fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
     let is_excused = |missing: &Missing| {
-        missing.reason.starts_with("true time is uncertain")
+        missing.reason.starts_with("true time")
             && record.may_lack_true_time(&missing.name.as_str().into(), Time::start_of(shown.epoch))
     };
     shown.status == Status::Partial && !shown.missing.is_empty() && shown.missing.iter().all(is_excused)
