@@ -163,7 +163,10 @@ uneven bursts bring the two within 50 ms, and until then a busy router's windows
 windows 20 to 34 are then complete, and every complete one is within 50 ms.
 
 Bursts on a timer never converge. Calling all their windows partial would have hit every router that exports once a
-second. So their estimate is believed if it is also true time, which takes a clock error equal to the lag to fool.
+second. The first attempt believed their estimate only if it was also true time. The black-box checker then had 0 of 38
+windows complete, for ever, from a prompt router on a 100 ms timer whose clock was merely wrong. The second also
+believed flows that seemed to end as they were sent, but a 300 ms lag on a 1 s timer seems just like that. No evidence
+separates the two routers, so both are now complete, and as exact as their health says.
 The gap weighs nothing in a rule's allowance, since no traffic is missing.
 
 ## A delay that became the clock
@@ -188,6 +191,21 @@ ended the delay at one phase of the second, with flows in order. Twenty phases a
 | A second fall forgot how far the first had filled. | 1.245 |
 
 The same trace showed records held for 3.8 s, as one wait followed another. No record now waits over 2.2 s.
+
+## Flows that are stamped as they leave
+
+A router that keeps flow times by its uptime turns them into times of day at export, so after a step even older
+flows carry the new clock. That reading had been ruled out as impossible. The black-box checker got false blocks at
+0.85 times the limit for five of twelve steps, and with such a router in the tests the fullest span was 1.80.
+
+| change | result |
+| --- | --- |
+| Always allow the new reading | No span over 1.11, but the end of a delay rose to 1.28: its flows went into time already filled. |
+| After a step ahead, let it only cast doubt on the old one | Both pass. The checker still blocked one target of twelve. |
+| Learn lags from every flow of a datagram, not from its first | None blocked. Rare late flows had never come first. |
+| A test router with half its flows prompt | 1.15 for a step back of 150 ms. The surplus is counted only past the 80 ms leeway, but was compared with the whole step. Fixed. |
+
+Leaving out half a second more around the step did almost nothing for routers that send in bursts, which stay at 1.17.
 
 ## On a running cluster
 

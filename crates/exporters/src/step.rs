@@ -1,8 +1,9 @@
 //! Reads flow times that may have been stamped on either side of a step of their clock.
 //!
 //! A flow cache goes on exporting old stamps after a step, and a step back uses some stamps twice. Each flow
-//! has three readings: all before the step, all after it, or across it. Those that put a stamp on the wrong
-//! side of the step are impossible. Of the rest, one wins if only it gives the flow a lag that is usual for
+//! has three readings: by the old clock, by the new one, or one end by each. The new clock may have stamped
+//! any flow, since some routers work out times of day only as they export. The old one cannot have stamped
+//! anything after the step. Of the possible readings, one wins if only it gives the flow a lag that is usual for
 //! its exporter. Otherwise the flow is left out, since either guess could pile it on other traffic.
 
 use crate::span::{Ms, SECOND, Span};
@@ -61,8 +62,10 @@ impl Step {
         let believable = |moment: Ms| BELIEVABLE.contains(moment - sent.to);
         // The front would have been ahead if an old flow had been younger than usual.
         let aged = sent.to - old.to >= self.lags.end.from - SLIGHT;
+        // So few flows are misread for a small step that it is not worth leaving out those that may be.
+        let may_be_restamped = sent.to >= self.when.from && !(-2 * SLIGHT..=SLIGHT).contains(&self.size);
         let readings = [
-            (flow, after(flow.from)),
+            (flow, after(flow.from) || may_be_restamped),
             (old, before(old.to) && aged),
             (Span { from: old.from, to: flow.to }, before(old.from) && after(flow.to) && old.from <= flow.to),
         ];
@@ -77,6 +80,8 @@ impl Step {
         // The seconds on either side of the step may be short, or start less than a second apart.
         let is_cut = self.whole_seconds
             && self.when.overlaps(Span { from: best.from - SECOND / 2, to: best.to + grain });
-        ((is_clear && !is_cut) || self.size.abs() <= SLIGHT).then_some(best)
+        // What looks like a step ahead may be the end of a delay, which has filled the time before it already.
+        let is_filled = self.size > 0 && best == flow && !after(flow.from);
+        ((is_clear || self.size.abs() <= SLIGHT) && !is_cut && !is_filled).then_some(best)
     }
 }

@@ -234,7 +234,7 @@ impl Stream {
             latest: Time(placer.sent.to + shift),
         };
         placer.untimed = self.stall_of(datagram, placer.sent).unwrap_or(placer.sent);
-        if self.timeline.is_loose(self.pace.per_second().datagrams >= BUSY, shift) {
+        if self.timeline.is_loose(self.pace.per_second().datagrams >= BUSY) {
             self.marks.add(Reason::LooseClock, placer.sent, 0.0);
         }
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);

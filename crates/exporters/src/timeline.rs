@@ -91,17 +91,13 @@ impl Timeline {
         self.stamps_uptime || self.stamps_wall
     }
 
-    /// Whether records may land further from their true times than its windows promise. `shift` is true time
-    /// less monotonic time.
+    /// Whether records may for now land further from their true times than they will once the clock is known.
     ///
-    /// Bursts on the router's own timer never pin its clock. But if the estimate, which takes its latest flows
-    /// to have only just ended, is also true time, then each bears out the other.
-    pub(crate) fn is_loose(&self, is_busy: bool, shift: Ms) -> bool {
-        let is_borne_out =
-            |clock: &Clock| clock.is_on_a_timer() && (clock.offset() + shift).abs() <= TOLERANCE;
+    /// Bursts on the router's own timer never pin its clock, so its estimate is as good as it will get.
+    pub(crate) fn is_loose(&self, is_busy: bool) -> bool {
         let is_loose = |clock: &Clock| match clock.precision() {
             ..=EXACT => clock.is_slewing(),
-            _ => is_busy && (clock.is_slewing() || !is_borne_out(clock)),
+            _ => is_busy && (clock.is_slewing() || !clock.is_on_a_timer()),
         };
         self.fine_stamps && self.clocks().any(is_loose)
     }
@@ -282,9 +278,11 @@ fn stamps(
     let sane = BELIEVABLE.from..SECOND;
     let mut flows = datagram.records.iter().filter_map(times).filter(|flow| sane.contains(&flow.to));
     let first = flows.next()?;
-    let latest_end = flows.fold(first.to, |latest, flow| latest.max(flow.to));
-    let first = Span { from: header + first.from, to: header + first.to };
-    Some(Stamps { latest_end: header + latest_end, first, records: datagram.records.len() })
+    let (oldest, latest_end) = flows.fold((first, first.to), |(oldest, latest), flow| {
+        (Span { from: oldest.from.min(flow.from), to: oldest.to.min(flow.to) }, latest.max(flow.to))
+    });
+    let oldest = Span { from: header + oldest.from, to: header + oldest.to };
+    Some(Stamps { latest_end: header + latest_end, oldest, records: datagram.records.len() })
 }
 
 fn uptime_at(unix_ms: i64, boot_unix_ms: i64) -> u32 {

@@ -28,8 +28,8 @@ const SIGNIFICANT: f32 = 2.0;
 #[derive(Clone, Copy)]
 pub(crate) struct Stamps {
     pub(crate) latest_end: i64,
-    /// Its first flow, which stands for the others.
-    pub(crate) first: Span,
+    /// The earliest start and the earliest end.
+    pub(crate) oldest: Span,
     pub(crate) records: usize,
 }
 
@@ -88,10 +88,10 @@ impl Front {
 
     pub(super) fn observe(&mut self, stamps: Stamps, arrived: Ms) {
         let lags = Lags {
-            end: Span::between(arrived - stamps.latest_end, arrived - stamps.first.to),
-            longest_start: arrived - stamps.first.from,
+            end: Span::between(arrived - stamps.latest_end, arrived - stamps.oldest.to),
+            longest_start: arrived - stamps.oldest.from,
         };
-        let from = if self.end == LONG_AGO { stamps.first.to } else { self.end };
+        let from = if self.end == LONG_AGO { stamps.oldest.to } else { self.end };
         let second = self.second.get_or_insert(Second { lags, records: 0, from });
         (second.lags, second.records) = (second.lags.cover(lags), second.records + stamps.records);
         if stamps.latest_end > self.end {
@@ -151,7 +151,8 @@ impl Front {
         let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
         let surplus = records / self.records_per_ms - moved as f32;
         if tick_is_late {
-            return surplus >= step.min(self.behind) as f32 / 3.0;
+            // The part of the step that the leeway hid is not in the surplus.
+            return surplus >= (step.min(self.behind) - sure.behind.max(0)).max(LEEWAY / 2) as f32 / 3.0;
         }
         let chance = SIGNIFICANT * records.sqrt() / self.records_per_ms;
         (0.5..=1.5).contains(&(surplus / self.behind as f32))

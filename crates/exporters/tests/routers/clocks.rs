@@ -323,15 +323,20 @@ fn a_busy_router_that_sends_in_bursts_from_its_start_has_no_complete_window_unti
 }
 
 #[test]
-fn bursts_on_a_timer_never_pin_a_clock_so_their_windows_are_complete_only_if_it_agrees_with_true_time() {
-    for pause in [200, 1_000] {
-        in_bursts(0, 0, |_| pause).assert_undisturbed(7..36);
-        for phase in (50..1000).step_by(200) {
+fn bursts_on_a_timer_are_exact_if_their_flows_end_as_they_leave_and_otherwise_as_exact_as_health_says() {
+    for pause in [100, 200, 250, 1_000] {
+        for phase in (50..1000).step_by(200).chain([0]) {
             println!("pause {pause}, phase {phase}");
-            let rig = in_bursts(phase, 300, |_| pause);
-            rig.assert_never_silently_wrong(50);
-            // Nothing is missing, so no rule is held for it.
-            assert!(rig.verdicts[&30].last().unwrap().1.iter().all(|gap| gap.part == 0.0));
+            let prompt = in_bursts(phase, 0, |_| pause);
+            prompt.assert_undisturbed(7..36);
+            prompt.assert_never_silently_wrong(50);
+
+            // To a collector, this router looks exactly like a prompt one whose clock is slower.
+            let lagging = in_bursts(phase, 300, |_| pause);
+            lagging.assert_undisturbed(7..36);
+            let precision = lagging.health().clock_precision_ms;
+            assert!(precision <= pause + 20, "{precision} ms");
+            lagging.assert_never_silently_wrong(precision.max(50));
         }
     }
 }

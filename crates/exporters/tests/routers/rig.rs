@@ -35,6 +35,10 @@ pub(crate) struct Router {
     /// Each record waits up to this much longer, so that they leave out of order.
     pub(crate) disorder: i64,
     pub(crate) flow_ms: i64,
+    /// It keeps flow times by its uptime, and turns them into times of day as they leave.
+    pub(crate) stamps_at_export: bool,
+    /// Every other record leaves without disorder, and ahead of the late ones in its datagram.
+    pub(crate) half_are_prompt: bool,
     /// How many packets it samples at a time, and the most records that it sends at a time.
     pub(crate) packets: usize,
     pub(crate) most_at_once: usize,
@@ -63,6 +67,8 @@ impl Router {
             lag: 0,
             disorder: 0,
             flow_ms: 0,
+            stamps_at_export: false,
+            half_are_prompt: false,
             packets: 1,
             most_at_once: usize::MAX,
             sampling: true,
@@ -86,19 +92,26 @@ impl Router {
 
     fn sample(&mut self, now: i64, number: u32) {
         let (wall, uptime) = self.clocks(now);
-        let end = if self.format == Format::Ipfix { wall } else { uptime };
+        let end = if self.format == Format::Ipfix && !self.stamps_at_export { wall } else { uptime };
         self.stamps.insert(now, end);
         // A flow's start was stamped by the clock as it stood then.
         let start = self.stamps.get(&(now - self.flow_ms)).copied().unwrap_or(end - self.flow_ms);
         let [start, end] = [start, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
-        let ready = now + noise(now, self.disorder + 1);
+        let is_prompt = self.half_are_prompt && number.is_multiple_of(2);
+        let ready = now + if is_prompt { 0 } else { noise(now, self.disorder + 1) };
         self.cache.push((ready, Item { number, start, end, input: self.input, egress: self.egress }));
     }
 
     fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
         let due = self.cache.extract_if(.., |(ready, _)| *ready + self.lag <= now);
-        let items: Vec<_> = due.take(self.most_at_once).map(|(_, item)| item).collect();
+        let mut items: Vec<_> = due.take(self.most_at_once).map(|(_, item)| item).collect();
         let (wall, uptime) = self.clocks(now);
+        if self.half_are_prompt {
+            items.reverse();
+        }
+        for item in items.iter_mut().filter(|_| self.stamps_at_export) {
+            (item.start, item.end) = (item.start + wall - uptime, item.end + wall - uptime);
+        }
         self.head.unix_ms = wall - wall.rem_euclid(self.grain);
         self.head.uptime_ms = (uptime - uptime.rem_euclid(self.grain)) as u32;
         let batches = if items.is_empty() { vec![&items[..]] } else { items.chunks(25).collect() };

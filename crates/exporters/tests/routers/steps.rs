@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_flow::Format;
 
-use crate::rig::{Rig, Router};
+use crate::rig::{Rig, Router, noise};
 
 const STEPS: [i64; 15] =
     [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 500, 800, 1_000, 3_000];
@@ -43,6 +43,29 @@ fn a_step_among_flows_that_leave_out_of_order_is_no_burst_and_no_complete_window
 }
 
 #[test]
+fn a_step_in_a_router_that_stamps_flows_as_they_leave_is_no_burst_and_revises_no_window() {
+    for (lag, disorder, flow_ms) in
+        [(0, 300, 0), (0, 700, 0), (700, 300, 0), (300, 3_000, 0), (0, 300, 1_000)]
+    {
+        println!("lag {lag}, disorder {disorder}, flows of {flow_ms} ms");
+        for (step, half_are_prompt) in STEPS.into_iter().flat_map(|step| [(step, false), (step, true)]) {
+            stepped(
+                step,
+                |router| {
+                    (router.lag, router.disorder, router.flow_ms) = (lag, disorder, flow_ms);
+                    (router.stamps_at_export, router.half_are_prompt) = (true, half_are_prompt);
+                },
+                |rig| {
+                    rig.assert_no_burst();
+                    let revised = rig.verdicts.iter().find(|(_, all)| all.len() > 1 && all[0].1.is_empty());
+                    assert!(revised.is_none(), "{revised:?}");
+                },
+            );
+        }
+    }
+}
+
+#[test]
 fn a_step_in_the_middle_of_one_second_flows_is_no_burst() {
     for disorder in [0, 300] {
         for step in STEPS {
@@ -56,9 +79,9 @@ fn a_step_in_the_middle_of_one_second_flows_is_no_burst() {
 }
 
 #[test]
-fn a_step_among_flows_stamped_in_whole_seconds_never_lifts_traffic_at_four_fifths_of_a_limit_over_it() {
+fn a_step_among_flows_stamped_in_whole_seconds_is_no_burst() {
     for step in STEPS {
-        stepped(step, |router| router.stamp_grain = 1_000, assert_four_fifths_stay_under);
+        stepped(step, |router| router.stamp_grain = 1_000, Rig::assert_no_burst);
     }
 }
 
@@ -72,7 +95,12 @@ fn a_step_leaves_out_only_flows_whose_stamps_it_used_twice_or_may_have() {
             // The step's moment is known to within the second between two ticks.
             let reach = step.abs().min(1_000) + 1_000;
             for (number, time) in rig.truth.iter().enumerate().filter(|(_, time)| **time < 24_000) {
-                assert!(counted.contains(&number) || (time - at).abs() <= reach, "{step} at {at}: {time}");
+                // Or it left at about that moment, and might have been stamped as it did.
+                let left_then = (time + noise(*time, 1_001) - at).abs() <= 500;
+                assert!(
+                    counted.contains(&number) || (time - at).abs() <= reach || left_then,
+                    "{step} at {at}: {time}"
+                );
             }
         }
     }
