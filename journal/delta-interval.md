@@ -54,11 +54,9 @@ The guess was that fewer shards would be cheaper, having fewer messages. But two
 failed with one wrong answer, whose kind was not recorded. Six cost the same as four and leave over half of
 each core free, so the benchmark makes one shard for each 2 M records a second.
 
-## What is missed
-
-The goals at the 99th percentile (600 ms, 200 ms, and 100 ms after the truth) are missed in all these runs.
-The tail is 200 to 300 ms whatever the tick and the shards, so neither causes it. These runs start 300 floods
-within five seconds; one with 100 floods, in sFlow, had 631 ms. The cause was not found here.
+The tail in these runs is 200 to 300 ms whatever the tick and the shards, so neither causes it. It was the
+collector holding records ([detection.md](detection.md#wrong-guesses)). Aggregators have since become cheap enough
+for a shard to take 4 M records a second.
 
 ## 25 against 50 ms again, with six shards
 
@@ -70,4 +68,22 @@ Alternately at `baseline`, 36 s and 400 floods a run, seeds 11 to 13.
 | 25 ms | 527, 527, 526 | 693, 648, 629 | 14.7, 15.5, 16.3 |
 
 The shorter tick takes 23 ms off the median, leaves the 99th percentile within the noise, and costs 15% more CPU.
-50 ms stays until the tail is gone.
+
+## All at once, or in turn
+
+With all ticks at one moment, a flood's last record waits behind a whole tick's merging, some 20 ms. One run each,
+three shards, 24 s and 300 floods, just after 0634e9c:
+
+| tick | groups | block p50, p99 (ms) | collectors (cores) | aggregators | bytes a record |
+| --- | --- | --- | --- | --- | --- |
+| 50 ms | 1 | 545, 569 and 544, 569 | 5.2 and 5.2 | 4.5 and 4.3 | 3.89 |
+| 50 ms | **4** | 531, 540 | 4.5 | 4.5 | 3.96 |
+| 50 ms | 60 | 531, 556 | 4.7 | 5.2 | 3.97 |
+| 75 ms | 60 | 541, 582 | 4.1 | 4.8 | 3.89 |
+
+Four groups won on every count but bytes, since a tick that is not aligned splits a slice. Collectors got cheaper,
+probably because they no longer all compete for one machine's cores at once. Why sixty groups have a longer tail
+than four was not traced.
+
+With high limits the same queue formed once a second, when every collector released what it had held: a p99 of
+627 ms. Each now waits up to 400 ms more, by its own random amount.

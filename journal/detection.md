@@ -16,7 +16,7 @@ within milliseconds. A ring of 40 slices for each of 2 M hosts, in two units and
 
 Only the last was built; the others fail on paper.
 
-Merging appends each entry to its subnet's log, and takes its weight off the *room* that the host, the subnet and
+Merging appends each entry to a log, and takes its weight off the *room* that the host, the subnet and
 the row have left. When a room runs out, the logs are read and the target is judged exactly, which also gives the
 true room. A verdict is a pure function of the logs, so late records, failover and rule changes need no special
 case. The rooms can only be wrong about when to look, and a randomised test compares them with brute force.
@@ -38,7 +38,7 @@ Classes had the same trap. At the crossing, the largest class is often the innoc
 their rise over the second before. Projecting a class's rate forward, to cover a second vector sooner, was
 rejected: an exporter that stamps a whole batch with one time makes any class look ten times too fast.
 
-## What it costs
+## What the first version cost
 
 The design was estimated at 35 ns an entry, and measured at about 450 at the carrier load. It is bound by memory.
 An entry touches the owners' table, a hash bucket, its cell, the log's tail and a room. Twelve replicas and sixty
@@ -63,6 +63,84 @@ A spray over an IPv6 /32 was the other surprise. Each of its 65,536 light subnet
 seconds at every judgement and reading, which froze all three replicas for seconds. Light subnets are now passed
 through in one sweep.
 
-What is left in the profile: the log's tail and the room (about a third of a replica's time), finding the owner
-and the cell (a quarter), compaction and its allocations (an eighth). Having collectors send the row's number
-would remove most of the second.
+## One log for a window
+
+At 1e34a55 the aggregators still took 8.2 to 8.9 cores. Of a replica's time, 39% was appending to the subnets' logs
+and taking rooms, 13% finding owners, 13% summaries with their allocations, and 9% judging targets that were innocent.
+
+A small program timed the memory of this kind of machine, with 16,384 reads:
+
+| read | ns |
+| --- | --- |
+| each waits for the last, within 1 MiB that was just read | 39 |
+| the same after sleeping for 50 ms | 118 |
+| the same over 64 MiB | 287 |
+| independent, within 1 MiB and over 64 MiB | 11 and 30 |
+| the next line | 4 |
+| first touch of a page | 2,851 |
+
+So nothing stays cached from one tick to the next, and the cost is the number of scattered lines that an entry
+touches. A list for each subnet is the worst case: 67,000 tails, each on its own page.
+
+| option | verdict |
+| --- | --- |
+| Keep the blocks as they came, and search them when a target must be judged | Some 2,400 blocks to search for each judgement, or about 1 ms. A thousand floods in one second would queue. Not built. |
+| One array, with each subnet's entries linked | Adding is cheap, but reading is a chain of dependent misses, and floods are read several times a second. |
+| **The same, sorted into runs now and then** | Chosen. Only the newest few entries of a subnet are linked. A run never changes, so another thread can summarise it. |
+| A third replica that only stores blocks | A third off, but it would have to copy every summary, and a failure would cost time. Not built. |
+
+Three more changes went with it.
+
+- **Rooms regain what the second before took.** A room only shrank, so an innocent host at 0.36 of its limit was judged
+  about twice a second. Now each keeps that part as a credit for the next second.
+- **Quarters.** Subnets, rows and hosts with their own row also sum their load by quarters of a second. Five quarters
+  bound any span, so even traffic under 0.8 of a limit is never judged. Judging fell from 9% to under 1%.
+- **Cells in order of address.** Each second takes over the last one's cells, sorted, so a block walks through them.
+
+Carrier load for 26 s, 300 floods, alternately, with the same generator:
+
+| build | shards | block p50, p99 (ms) | aggregators (cores) | cluster |
+| --- | --- | --- | --- | --- |
+| 1e34a55 | 6 | 553, 672; 553, 678; 552, 659 | 8.2, 8.3, 8.9 | 14.2, 14.3, 14.9 |
+| one log, as in 0634e9c | 6 | 539, 563 | 5.3 | 11.2 |
+| | 3 | 544, 568 | 4.1 | 9.6 |
+| | 2 | 551, 682 | 4.4 | 9.6 |
+
+Fewer shards are cheaper until a replica nears a whole core, so the benchmark now has one for each 4 M records a second.
+
+Summaries were most of the memory: 5.8 MB for each second of the carrier, kept for three minutes on three replicas.
+Naming a host once and dividing out the sampling rate made that 2.7 MB.
+
+### Wrong guesses
+
+- **That summaries on the detection thread caused the tail.** Slow blocks came every 5 s, in step with the
+  benchmark's audits. Moving summaries to another thread left the tail where it was: 613 ms in a smaller run. The
+  slow floods' delays all stopped near 110 ms, which is no queue. Near an audited window's edge the benchmark gives
+  100 ms of flows one end time, and the collector took that for a possible clock step and held the records
+  ([router-clocks.md](router-clocks.md)). The 99th percentile above fell with that fix, not with this design.
+- **That an entry would now cost 45 ns.** It costs about 90 in one process, and about 180 in a cluster on one
+  machine, where even decoding takes twice as long.
+- **That the allocator or the page size mattered.** Two runs each at ae7eb69:
+
+  | | cluster (cores) | memory (MiB) |
+  | --- | --- | --- |
+  | glibc | 9.9, 9.2 | 6,700, 6,536 |
+  | glibc with huge pages | 9.1, 9.8 | 6,879, 6,864 |
+  | mimalloc | 10.1, 9.0 | 7,997, 8,194 |
+  | mimalloc without huge pages | 9.2, 8.9 | 6,621, 6,648 |
+
+  Compiling for x86-64-v3 changed nothing either.
+
+### What is left
+
+| part | share of a replica's time |
+| --- | --- |
+| finding the cell, and taking its rooms | 43%, over half of it waiting for memory |
+| decoding blocks | 11% |
+| finding owners | 8% |
+| sorting runs, and copying | 10% |
+| summaries and their allocations | 10% |
+| the kernel | 6% |
+
+An entry still touches four to six lines: the owners' leaf, two of the index, its cell, a host's room and its row.
+Those of one shard take about 4 MiB, and a core's own cache has one. No single part is worth more than a tenth.

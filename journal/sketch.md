@@ -87,8 +87,8 @@ deltas, all three units, real encoding and real detection). The delay is from on
 Nominating sends a quarter fewer entries at the carrier's skew and half as many on flatter traffic, which
 matters, because entries are what aggregators spend their time on. It lost on the number that comes first: its
 worst delay is 170 to 250 ms longer. Its figures are also flattered, since it would need a faster stream for
-subnets, and its proofs would depend on a path back to the collectors that a partition can cut. A longer look at
-its tail, with a lower nomination threshold, is the most promising way left to cut aggregator CPU.
+subnets, and its proofs would depend on a path back to the collectors that a partition can cut. A lower
+nomination threshold might shorten its tail; that was not tried.
 
 ## Wrong guesses
 
@@ -99,3 +99,9 @@ its tail, with a lower nomination threshold, is the most promising way left to c
 - **That held traffic could be dated like whatever released it.** With one router 700 ms late, that piled a
   prompt router's traffic onto the late one's slices, and 0.8 times the limit read as 1.04. The simulator found
   it; see [simulator.md](simulator.md).
+- **That overlapping its cache misses would make the hold cheap.** With limits worth 10,000 records a second,
+  sketching costs about 170 ns a record against 50 with low ones. Reading the gate's and the hold's lines ahead took
+  off about a fifth. An entry still touches five scattered lines, and that costs a collector more than it saves the
+  three replicas. It is kept for the bytes, and because a spray reaches the aggregators as subnets.
+- **That a byte a record was in reach at high limits.** It is 1.6 in one process and 2.1 in a cluster. A collector
+  sees some 17,000 subnets a second, and one counter for each and each class is by itself an estimated 0.85.
