@@ -92,7 +92,7 @@ touches. A list for each subnet is the worst case: 67,000 tails, each on its own
 Three more changes went with it.
 
 - **Rooms regain what the second before took.** A room only shrank, so an innocent host at 0.36 of its limit was judged
-  about twice a second. Now each keeps that part as a credit for the next second.
+  every two seconds. Now each keeps that part as a credit for the next second.
 - **Quarters.** Subnets, rows and hosts with their own row also sum their load by quarters of a second. Five quarters
   bound any span, so even traffic under 0.8 of a limit is never judged. Judging fell from 9% to under 1%.
 - **Cells in order of address.** Each second takes over the last one's cells, sorted, so a block walks through them.
