@@ -107,3 +107,14 @@ folded in the windows that are still held.
 
 They should not have folded at all. The 1.5 s without a claim had been measured across the outage, so the first
 acknowledgement, from a replica that had yet to hear the other collector, was enough. Silence no longer counts.
+
+## A copied window took the other copy
+
+Seed 1000003339 had a *complete* window with exactly twice its records. Every ruling was right. A partition had left one
+replica counting one collector's folded deltas, and the other two the other's parcels. The first then copied their window
+and added its own deltas to it, since the copy did not list them. Parcels were already kept out of copied windows for this
+reason. Folded deltas had been thought safe, as if a folded source could have no second copy.
+
+Keeping those out too would leave every restart with short windows. So a copy now says whose copy of each source may be in
+it, and takes a folded delta only if none of its sources came from another collector. The same seed also had the fault of
+held traffic above, and passes on its own commit with the two fixes.

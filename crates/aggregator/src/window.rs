@@ -4,12 +4,13 @@
 //! merged from that stream. That test does not depend on the order of arrival, and it fails alike for a lost
 //! delta, a lost spool and a replica that was not there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Instant, Missing, MissingKind, ShardId};
 use floodwall_sketch::Block;
 use floodwall_wire::delta::{Close, Gap, Incarnation};
+use floodwall_wire::dual::Source;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::{Contribution, Standing};
 use rangemap::RangeSet;
@@ -112,6 +113,8 @@ pub(crate) struct Window {
     pub(crate) ends_at: Instant,
     pub(crate) contributions: BTreeMap<StreamId, Contribution>,
     pub(crate) counts: Counts,
+    /// Whose copy of each source a sibling had counted, if the counts began as its.
+    pub(crate) copied_sources: BTreeSet<(Source, CollectorId)>,
     pub(crate) total: Count,
     /// The part of `total` that this replica's detection has seen.
     pub(crate) detected: Count,
@@ -136,6 +139,7 @@ impl Window {
             ends_at,
             contributions: BTreeMap::new(),
             counts: Counts::Live,
+            copied_sources: BTreeSet::new(),
             total: Count::ZERO,
             detected: Count::ZERO,
             status: Status::Open,
@@ -158,6 +162,11 @@ impl Window {
     /// A stream's deltas that came with a sibling's counts.
     pub(crate) fn copied(&self, stream: StreamId) -> Option<&RangeSet<u64>> {
         if let Counts::Copied(included) = &self.counts { included.get(&stream) } else { None }
+    }
+
+    /// Whether a sibling's counts came with a source from a collector other than this one.
+    pub(crate) fn has_other_copy(&self, source: Source, id: CollectorId) -> bool {
+        self.copied_sources.range((source, 0)..=(source, CollectorId::MAX)).any(|(_, other)| *other != id)
     }
 
     /// The lowest and the highest version of the plans under which its blocks were counted.

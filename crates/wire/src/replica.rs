@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::delta::{Close, Incarnation};
+use crate::dual::Source;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Exchange {
@@ -51,6 +52,8 @@ pub struct WindowCopy {
     pub complete: bool,
     pub revised: bool,
     pub streams: Vec<StreamCopy>,
+    /// Each source that may be in it, with the collector whose copy that is.
+    pub sources: Vec<(Source, NodeName)>,
     /// An encoded `floodwall_sketch::Summary`.
     pub summary: Bytes,
 }

@@ -183,6 +183,14 @@ impl Arbiter {
         sources.peek().is_some() && sources.all(|receivers| receivers.is_spare(id, window))
     }
 
+    /// Each source that may have been counted in a window, with the collector whose copy that is.
+    pub(crate) fn counted_in(&self, epoch: Epoch) -> impl Iterator<Item = (Source, CollectorId)> {
+        let since = Time::start_of(epoch.saturating_sub(2)).0..i64::MAX;
+        let all = self.sources.iter().flat_map(|(source, each)| each.0.iter().map(move |one| (source, one)));
+        all.filter(move |(_, (_, receiver))| receiver.counted.overlaps(&since))
+            .map(|(source, (id, _))| (*source, *id))
+    }
+
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
         self.rulings.pop_front()
     }

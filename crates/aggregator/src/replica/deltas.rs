@@ -3,7 +3,6 @@
 use floodwall_model::NodeName;
 use floodwall_sketch::Block;
 use floodwall_wire::delta::Delta;
-use floodwall_wire::dual::Exports;
 use floodwall_wire::evidence::Evidence;
 
 use super::{Output, Replica};
@@ -48,8 +47,8 @@ impl Replica {
         }
         self.metrics.deltas.inc();
         self.heard_epoch = self.heard_epoch.max(Some(delta.read_at.min(now.time).epoch()));
-        let Exports { folded, parcels } = std::mem::take(&mut delta.exports);
-        if folded.is_some_and(|folded| !self.arbiter.handle_folded(collector, from, &folded, now.instant)) {
+        let (folded, parcels) = (delta.exports.folded.as_ref(), std::mem::take(&mut delta.exports.parcels));
+        if folded.is_some_and(|folded| !self.arbiter.handle_folded(collector, from, folded, now.instant)) {
             self.metrics.blocks_refused.inc_by(delta.blocks.len() as u64);
             delta.blocks.clear();
         }
@@ -106,7 +105,11 @@ impl Replica {
             match ruling {
                 Ruling::Count(Delivery { stream, read_at, parcel }) => {
                     for block in &parcel.blocks {
-                        self.merge_block(Origin { stream, sequence: None, read_at }, block, now);
+                        self.merge_block(
+                            Origin { stream, sequence: None, read_at, folded: None },
+                            block,
+                            now,
+                        );
                     }
                 }
                 Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {

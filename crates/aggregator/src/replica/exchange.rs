@@ -27,7 +27,7 @@ impl Replica {
         match exchange {
             Exchange::Beat(beat) => self.siblings.handle_beat(from, beat, &mut self.windows, now),
             Exchange::FetchWindow(epoch) => {
-                let copy = self.windows.export(epoch, &self.streams);
+                let copy = self.windows.export(epoch, &self.streams, &self.arbiter);
                 self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Window(epoch, copy)));
             }
             Exchange::Window(epoch, copy) => {

@@ -1,6 +1,6 @@
 //! Handing a window to a sibling, and taking one from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Count, Epoch};
 use floodwall_wire::delta::Delta;
@@ -9,13 +9,20 @@ use floodwall_wire::replica::{StreamCopy, WindowCopy};
 
 use super::{Origin, Windows, count, has_strays};
 use crate::Now;
+use crate::dual::Arbiter;
 use crate::streams::{CollectorId, StreamId, Streams};
 use crate::window::Counts;
 
 impl Windows {
     /// The window with the identities of all the deltas that may be in it.
-    pub(crate) fn export(&mut self, epoch: Epoch, streams: &Streams) -> Option<WindowCopy> {
+    pub(crate) fn export(
+        &mut self,
+        epoch: Epoch,
+        streams: &Streams,
+        arbiter: &Arbiter,
+    ) -> Option<WindowCopy> {
         let window = self.ledgers.get(&epoch)?;
+        let sources: BTreeSet<_> = arbiter.counted_in(epoch).chain(window.copied_sources.clone()).collect();
         let copy_stream = |(&stream, contribution): (&StreamId, &_)| {
             let mut included = streams.merged(stream).cloned().unwrap_or_default();
             if let Some(copied) = window.copied(stream) {
@@ -33,6 +40,7 @@ impl Windows {
             complete: window.status == Status::Complete,
             revised: window.revised,
             streams: window.contributions.iter().map(copy_stream).collect(),
+            sources: sources.into_iter().map(|(source, id)| (source, streams.name(id).clone())).collect(),
             summary: self.snapshot(epoch).summary(),
         })
     }
@@ -67,6 +75,8 @@ impl Windows {
             window.contributions.insert(id, stream.contribution);
         }
         window.counts = Counts::Copied(copied);
+        window.copied_sources =
+            copy.sources.iter().map(|(source, name)| (*source, streams.id(name))).collect();
         window.total = total;
         window.revised = copy.revised || was_complete;
         if copy.complete {

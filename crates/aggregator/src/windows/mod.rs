@@ -14,6 +14,7 @@ use floodwall_detect::Traffic;
 use floodwall_model::{Count, Epoch, Instant, Plans, Time};
 use floodwall_sketch::{Block, Snapshot, Summary};
 use floodwall_wire::delta::{Close, Delta};
+use floodwall_wire::dual::Folded;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
@@ -46,19 +47,22 @@ pub(crate) enum Merged {
 
 /// Where a block came from.
 #[derive(Clone, Copy)]
-pub(crate) struct Origin {
+pub(crate) struct Origin<'a> {
     pub(crate) stream: StreamId,
     /// Its delta's. `None` for a parcel's block, which a replica that has the delta need not have counted.
     pub(crate) sequence: Option<u64>,
     pub(crate) read_at: Time,
+    /// The sources that are summed in it, unless it is a parcel's.
+    pub(crate) folded: Option<&'a Folded>,
 }
 
-impl Origin {
-    pub(crate) fn of(collector: CollectorId, delta: &Delta) -> Self {
+impl<'a> Origin<'a> {
+    pub(crate) fn of(collector: CollectorId, delta: &'a Delta) -> Self {
         Self {
             stream: (collector, delta.incarnation),
             sequence: Some(delta.sequence),
             read_at: delta.read_at,
+            folded: delta.exports.folded.as_ref(),
         }
     }
 }
@@ -258,12 +262,15 @@ fn set_apart(live: &mut Traffic, apart: &mut Traffic, epoch: Epoch, window: &mut
 
 /// Enters a block in a window's ledger, and in its counts if those are apart.
 fn count(window: &mut Window, apart: &mut Traffic, origin: Origin, block: &Block, stray: bool, now: Instant) {
-    let Origin { stream, sequence, read_at } = origin;
-    let is_in_copy = match sequence {
-        Some(sequence) => window.copied(stream).is_some_and(|included| included.contains(&sequence)),
-        // The sibling may have counted another collector's copy. The window falls short, and is copied again.
-        None => matches!(window.counts, Counts::Copied(_)),
-    };
+    let Origin { stream, sequence, read_at, folded } = origin;
+    // A sibling may have counted another collector's copy. The window then falls short, and is copied again.
+    let is_in_copy = matches!(window.counts, Counts::Copied(_))
+        && sequence.is_none_or(|sequence| {
+            window.copied(stream).is_some_and(|included| included.contains(&sequence))
+                || folded.is_some_and(|folded| {
+                    folded.sources.iter().any(|source| window.has_other_copy(*source, stream.0))
+                })
+        });
     if is_in_copy {
         return;
     }

@@ -47,3 +47,17 @@ async fn a_sequence_gap_in_a_copy_that_has_taken_over_makes_it_partial() {
     shard.run(5.0).await;
     assert_eq!(shard.part("a", Window(epoch)).await.missing[0].reason, Gap::SEQUENCE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_does_not_add_one_collectors_copy_to_a_siblings_window_that_has_the_others() {
+    let mut shard = Shard::start().await;
+    (shard.collectors[0].folded, shard.collectors[0].reaches) = (Some(1), Vec::new());
+    shard.collectors[1].sources = vec![1];
+    shard.run(8.0).await;
+    let epoch = shard.epoch() - 5;
+    shard.restart("a");
+    shard.run(1.0).await;
+    shard.collectors[0].resend_all();
+    shard.run(3.0).await;
+    assert_eq!(packets(&shard.part("a", Window(epoch)).await), BACKGROUND / 2);
+}

@@ -14,7 +14,7 @@ use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Sample, Sketcher, Summary};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Close, Delta, Detail, Gap, Sighting};
-use floodwall_wire::dual::{Parcel, Source, Stretch};
+use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::query::{Part, Query, Reply, Request};
 use ipnet::IpNet;
@@ -74,6 +74,8 @@ pub(crate) struct Collector {
     plans: Plans,
     /// Its blocks go in parcels of the last of these sources, as those of a router with two destinations do.
     pub(crate) sources: Vec<Source>,
+    /// The source that its own blocks are said to hold.
+    pub(crate) folded: Option<Source>,
 }
 
 impl Collector {
@@ -93,6 +95,7 @@ impl Collector {
             gaps: Vec::new(),
             plans: plans.clone(),
             sources: Vec::new(),
+            folded: None,
         }
     }
 
@@ -157,6 +160,9 @@ impl Collector {
             closes: closing.iter().map(close).collect(),
             sightings: Vec::from_iter((self.flood > 0 && now.slice() == 0).then_some(sighting)),
         };
+        delta.exports.folded = self
+            .folded
+            .map(|source| Folded { sources: [source].into(), sent: Stretch { from: now, to: now } });
         for source in self.sources.iter().rev() {
             delta.exports.parcels.push(Parcel {
                 source: *source,
