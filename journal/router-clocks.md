@@ -140,6 +140,22 @@ stalls, for up to a minute.
 One case cannot be decided: a single busy destination, a total silence, and then several times the rate. The
 promise to block two seconds at twice the limit wins there, after 1.4 s.
 
+### The pace of all is not the pace of one
+
+The black-box checker then had a target at 0.8 times its limit blocked after a stall of 1 s. Every test had used one
+destination. With a steady one beside thirteen times as much traffic that pauses for 110 ms a second, the fullest span
+was 1.27. Stalls of 150 and 200 ms were not noticed at all, and gave 1.15 and 1.20.
+
+| fault | remedy |
+| --- | --- |
+| Each datagram was judged as it came, so a backlog's first 70 ms, by count, stayed at their stamp. Where the others had paused, that was all one destination's, which could also pass for a new flood. | The first 20 ms after a silence are held and judged together. A proved backlog gets no allowance. |
+| The debt is generous, so traffic that grew after the backlog went on being moved into the silence. | A stall ends when 80% of it is made up and the pace has fallen halfway back. |
+| The shortest stall was chosen for 0.8 times a limit, and the promise is 0.9. | 80 ms. That alone failed 10 of 50 simulator seeds, whose agents hold their samples for 50 ms on each side of an edge. A short backlog now stays in the window of its stamp, if that adds at most 105 ms to it. |
+| A missed turn of a 250 ms timer, spread evenly, shares a span with four whole turns: 1.17. | The backlog is dealt out to the missed turns in order: 1.05. |
+
+The worst of all these cases is now 1.10. Holding was rejected above because it lasted as long as the burst. This
+hold is 20 ms, and only an agent that has just been silent pays it.
+
 ## Late bursts moved a clock that was already known
 
 With the load generator starved, IPFIX came in rare, late bursts, and `complete` windows were 1.5 to 6% low.

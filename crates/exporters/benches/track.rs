@@ -27,7 +27,7 @@ fn tick(format: Format, routers: u32, per_tick: u32, tick: i64) -> Vec<(SocketAd
         let (unix_ms, uptime_ms) = (START + now, now as u32);
         let head = Head { sequence, unix_ms, uptime_ms, rate: 1000, template: sent == 0, ..Head::default() };
         let end = if format == Format::Ipfix { unix_ms } else { now };
-        let items = [Item { number, start: end, end, input: 1, egress: false }; RECORDS as usize];
+        let items = [Item { number, start: end, end, input: 1, egress: false, host: 0 }; RECORDS as usize];
         (([127, 1, (router >> 8) as u8, router as u8], 4000).into(), micros, encode(format, &head, &items))
     };
     (0..per_tick).map(datagram).collect()

@@ -6,7 +6,11 @@
 //!
 //! So a silence is taken to *owe* the samples that it would usually have held. Afterwards, datagrams that fit the
 //! usual pace stay where they are stamped, and those beyond it are spread over the silence until the debt is
-//! paid. Nothing is held back, and a stream that has not been silent is never touched.
+//! paid or the rush is over. A stream that has not been silent is never touched.
+//!
+//! The pace is that of all destinations together, so whatever is left in place or moved by mistake may all be one
+//! destination's. The first few milliseconds after a silence are therefore held and judged together: a backlog
+//! that comes at once is then moved whole.
 //!
 //! A real flood can also end a silence. It is told by one destination having most of the samples, and either
 //! being new or going on at a rate that no block may wait for.
@@ -17,8 +21,16 @@ use floodwall_flow::{Datagram, Record};
 
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
-/// A shorter stall cannot lift traffic at 0.8 times a limit over it.
-const SHORTEST_STALL: Ms = 200;
+/// A shorter stall cannot lift traffic at 0.9 times a limit over it.
+const SHORTEST_STALL: Ms = 80;
+/// How long the datagrams that end a silence are held.
+pub(crate) const FIRST_LOOK: Ms = 20;
+/// A stream that pauses for longer sends in turns, and one turn's samples belong at its stamp.
+const SMOOTH: Ms = 40;
+/// The pace of catching up is measured over this much more than the usual pause.
+const STRETCH: Ms = 80;
+/// This much of what was due is taken for all of it.
+const MOSTLY: f32 = 0.8;
 const LONGEST_STALL: Ms = 120 * SECOND;
 /// A silence that owes fewer samples may be chance, and could not prove a crossing.
 const LEAST_DEBT: f32 = 10.0;
@@ -28,7 +40,7 @@ const GENEROSITY: f32 = 1.5;
 const MEMORY: f32 = 2_000.0;
 /// How far a stream may run ahead of its usual pace by chance.
 const LEEWAY: Ms = 60;
-/// A stream has caught up once it has kept to its pace for this long.
+/// A stream has caught up once it has kept to its pace for this long, or for twice as long as it stalled.
 const CAUGHT_UP: Ms = 600;
 /// Catching up takes at most this many times as long as the stall. An excess that needs longer is a new usual pace,
 /// and too small to lift 0.9 times a limit over it.
@@ -50,10 +62,15 @@ const LEAD: u32 = 8;
 struct Stall {
     silence: Span,
     owed: f32,
-    /// Samples since the silence: all of them, and those that fitted the usual pace.
+    /// Samples since the silence: all of them, those that fitted the usual pace, and those judged so far.
     samples: f32,
     paced: f32,
+    placed: f32,
+    /// More has come than chance allows, so none of it is given the benefit of the doubt.
+    is_proved: bool,
     spread_at: Option<Ms>,
+    /// When the present stretch began, and `samples` then.
+    stretch: (Ms, f32),
     /// The majority vote of Boyer and Moore.
     leader: Option<(IpAddr, u32)>,
 }
@@ -70,6 +87,8 @@ pub(crate) struct Backlog {
     elapsed: f32,
     /// A moving average of the samples in a datagram.
     datagram_samples: f32,
+    /// The same for the pause in which a random moment falls. On a timer, that is the usual pause.
+    mean_pause: f32,
     destinations: [Option<IpAddr>; REMEMBERED],
     datagrams: usize,
     stall: Option<Stall>,
@@ -85,19 +104,24 @@ impl Backlog {
             samples: 0.0,
             elapsed: 0.0,
             datagram_samples: 0.0,
+            mean_pause: 0.0,
             destinations: [None; REMEMBERED],
             datagrams: 0,
             stall: None,
         }
     }
 
-    /// The start of a silence into which samples may still be spread.
-    pub(crate) fn open_since(&self) -> Option<Ms> {
-        self.stall.as_ref().map(|stall| stall.silence.from)
+    /// A silence into which samples may still be spread.
+    pub(crate) fn silence(&self) -> Option<Span> {
+        self.stall.as_ref().map(|stall| stall.silence)
     }
 
-    /// Takes a datagram's samples. If they are part of a backlog, returns the silence in which they were taken.
-    pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, usual_pause: Ms) -> Option<Span> {
+    /// Whether a datagram is one of the first after a silence, which must all be observed before any is placed.
+    pub(crate) fn is_first_look(&self, sent: Span) -> bool {
+        self.stall.as_ref().is_some_and(|stall| sent.to - stall.silence.to < FIRST_LOOK)
+    }
+
+    pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, usual_pause: Ms) {
         let records = &datagram.records[..];
         let lost = self.lost_before(datagram);
         let last = self.sent.unwrap_or(sent.to);
@@ -107,30 +131,47 @@ impl Backlog {
             self.usual_pause = usual_pause;
         }
         let is_loss = self.watch_silence(last, sent.from, lost);
-        let (rate, usual_pause) = (self.rate(), self.usual_pause);
-        let Some(stall) = &mut self.stall else {
+        if let Some(stall) = &mut self.stall {
+            stall.samples += records.len() as f32;
+            stall.vote(records);
+        } else {
             self.learn(records.len() as f32, if is_loss { 0 } else { now - last });
             self.remember_destination(records);
-            return None;
-        };
+            let pause = (now - last) as f32;
+            self.mean_pause += (pause - self.mean_pause) * (pause / MEMORY * 4.0).min(1.0);
+        }
+    }
 
-        let (count, elapsed) = (records.len() as f32, now - stall.silence.to);
-        stall.samples += count;
-        if let Some(leader) = stall.vote(records) {
+    /// If samples that have been observed are part of a backlog, returns when they were taken.
+    pub(crate) fn place(&mut self, records: &[Record], sent: Span) -> Option<Span> {
+        let (rate, usual_pause, newest) = (self.rate(), self.usual_pause, self.sent?);
+        let stall = self.stall.as_mut()?;
+        let (count, elapsed) = (records.len() as f32, newest - stall.silence.to);
+        if let Some(leader) = stall.leader_in(records) {
             let is_new = !self.destinations.contains(&Some(leader));
             let is_urgent = elapsed > FLOOD_PATIENCE && stall.samples > FLOOD_PACE * rate * elapsed as f32;
             if is_new || is_urgent {
                 return None;
             }
         }
-        if stall.paced + count / 2.0 <= rate * (elapsed + usual_pause + LEEWAY) as f32 || records.is_empty() {
+        let by_chance = rate * (elapsed + usual_pause + LEEWAY) as f32;
+        let come = if elapsed < FIRST_LOOK { stall.samples } else { stall.paced + count / 2.0 };
+        stall.is_proved |= come > by_chance;
+        let is_on_a_timer = usual_pause > SMOOTH && self.mean_pause > MOSTLY * usual_pause as f32;
+        let missed =
+            stall.turn_of(count, rate, usual_pause).filter(|_| is_on_a_timer && elapsed < FIRST_LOOK);
+        let turn = (usual_pause - SMOOTH).max(0);
+        let due = rate * ((sent.to - stall.silence.to).max(0) + turn) as f32;
+        let fits = missed.map_or(stall.paced + count / 2.0 <= due, |moment| moment == stall.silence.to);
+        if !stall.is_proved || fits || stall.owed <= 0.0 || records.is_empty() {
             stall.paced += count;
             return None;
         }
-        (stall.owed, stall.spread_at) = (stall.owed - count, Some(now));
-        let from = if now - self.stalling.to > SETTLED { now } else { self.stalling.from };
-        self.stalling = Span { from, to: now };
-        Some(stall.silence)
+        (stall.owed, stall.spread_at) = (stall.owed - count, Some(newest));
+        let from = if newest - self.stalling.to > SETTLED { newest } else { self.stalling.from };
+        self.stalling = Span { from, to: newest };
+        let spread = Span { from: (stall.silence.from + turn).min(stall.silence.to), ..stall.silence };
+        Some(missed.map_or(spread, Span::at))
     }
 
     /// Samples in a millisecond, or none while that is unknown.
@@ -153,13 +194,16 @@ impl Backlog {
     fn watch_silence(&mut self, last: Ms, now: Ms, lost: f32) -> bool {
         let mut silence = Span { from: last.max(now - LONGEST_STALL), to: now };
         let expected = self.rate() * (now - silence.from) as f32;
-        let is_long = now - last > SHORTEST_STALL + self.usual_pause * 3 / 2 && expected >= LEAST_DEBT;
+        let is_long = now - last > SHORTEST_STALL + self.usual_pause * 9 / 8 && expected >= LEAST_DEBT;
         let is_stall = is_long && lost < expected / 3.0;
         let mut owed = expected * GENEROSITY + LEAST_DEBT;
-        let patience = CAUGHT_UP + self.usual_pause;
+        let (rate, usual_pause) = (self.rate(), self.usual_pause);
         let is_over = |stall: &mut Stall| {
-            let longest = SLOWEST_CATCH_UP * (stall.silence.to - stall.silence.from) + patience;
+            let length = stall.silence.to - stall.silence.from;
+            let patience = CAUGHT_UP.min(2 * length) + usual_pause;
+            let longest = SLOWEST_CATCH_UP * length + patience;
             is_long
+                || stall.has_slackened(now, rate, usual_pause)
                 || stall.owed <= 0.0
                 || now - stall.spread_at.unwrap_or(stall.silence.to) > patience
                 || now - stall.silence.to > longest
@@ -176,8 +220,7 @@ impl Backlog {
             }
         }
         if is_stall {
-            self.stall =
-                Some(Stall { silence, owed, samples: 0.0, paced: 0.0, spread_at: None, leader: None });
+            self.stall = Some(Stall::new(silence, owed));
         }
         is_long && !is_stall
     }
@@ -198,8 +241,50 @@ impl Backlog {
 }
 
 impl Stall {
-    /// The destination that has had most samples since the silence, and has most of these.
-    fn vote(&mut self, records: &[Record]) -> Option<IpAddr> {
+    fn new(silence: Span, owed: f32) -> Self {
+        let stretch = (silence.to, 0.0);
+        Self {
+            silence,
+            owed,
+            samples: 0.0,
+            paced: 0.0,
+            placed: 0.0,
+            is_proved: false,
+            spread_at: None,
+            stretch,
+            leader: None,
+        }
+    }
+
+    /// Whether the backlog has been sent, and the stream has fallen back towards its usual pace. Any excess after
+    /// that is new traffic, which would overfill the silence.
+    fn has_slackened(&mut self, now: Ms, rate: f32, usual_pause: Ms) -> bool {
+        let (began, before) = self.stretch;
+        if now - began < STRETCH + usual_pause {
+            return false;
+        }
+        self.stretch = (now, self.samples);
+        let elapsed = (now - self.silence.to) as f32;
+        let (lately, overall) = ((self.samples - before) / (now - began) as f32, self.samples / elapsed);
+        let made_up = self.samples - rate * elapsed;
+        made_up >= MOSTLY * rate * (self.silence.to - self.silence.from) as f32
+            && lately < (rate + overall) / 2.0
+    }
+
+    /// Takes the next samples of a backlog from an agent on a timer, and returns the turn at which they were due.
+    /// Spread evenly, they would share a span with a whole second's turns. `None` unless the backlog has come
+    /// whole, and in datagrams small enough to deal out.
+    fn turn_of(&mut self, count: f32, rate: f32, period: Ms) -> Option<Ms> {
+        let length = self.silence.to - self.silence.from;
+        let turns = ((length + period / 2) / period.max(1)).max(1);
+        let turn = ((self.placed + count / 2.0) / self.samples * turns as f32) as Ms + 1;
+        self.placed += count;
+        let is_whole = self.samples >= MOSTLY * rate * length as f32;
+        (is_whole && 4.0 * count <= self.samples / turns as f32)
+            .then_some(self.silence.from + length * turn.min(turns) / turns)
+    }
+
+    fn vote(&mut self, records: &[Record]) {
         for record in records {
             self.leader = match self.leader {
                 Some((leader, lead)) if leader == record.dst => Some((leader, lead + 1)),
@@ -207,6 +292,10 @@ impl Stall {
                 None => Some((record.dst, 1)),
             };
         }
+    }
+
+    /// The destination that has had most samples since the silence, if it has most of these.
+    fn leader_in(&self, records: &[Record]) -> Option<IpAddr> {
         let (leader, _) = self.leader.filter(|(_, lead)| *lead >= LEAD)?;
         (2 * records.iter().filter(|record| record.dst == leader).count() > records.len()).then_some(leader)
     }

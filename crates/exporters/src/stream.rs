@@ -6,7 +6,7 @@ use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
 use floodwall_model::{ExporterCounters, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, FIRST_LOOK};
 use crate::gaps::{Lack, Marks, Reason};
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::sequence::{Numbers, Order, Sequence};
@@ -29,6 +29,10 @@ const MARGIN: Ms = 50;
 const BUSY: f32 = 45.0;
 /// One wait for a clock can follow another, but a flood must still be blocked within three seconds.
 const LONGEST_HOLD: Ms = 2_200;
+/// A stall up to this long may be no more than a busy agent's scheduling.
+const HICCUP: Ms = 250;
+/// This much of one window's traffic, left in the next, cannot lift 0.9 times a limit over it.
+const HARMLESS: Ms = 105;
 /// Records that a collector holds while clocks settle, about 10 MiB. Beyond that they are placed as they come.
 const MAX_HELD_RECORDS: usize = 100_000;
 /// sFlow data sources whose drop counters are watched, in one stream.
@@ -60,6 +64,8 @@ pub(crate) struct Stream {
     stepped_at: Ms,
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
+    /// The first datagrams after a silence.
+    awaiting_look: Vec<(Datagram, Ms)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
 }
 
@@ -86,6 +92,7 @@ impl Stream {
             stepped_at: LONG_AGO,
             backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
+            awaiting_look: Vec::new(),
             agent_drops: BTreeMap::new(),
         }
     }
@@ -177,14 +184,14 @@ impl Stream {
         if datagram.records.is_empty() {
             // Interface counters show that an agent with no samples has not stalled.
             if !self.timeline.is_settling() {
-                self.stall_of(datagram, self.timeline.sent(&datagram.header, arrived));
+                self.watch_backlog(datagram, arrived, cx);
             }
         } else if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
             *cx.outlet.held_records += datagram.records.len();
             self.awaiting_clock.push_back((datagram.clone(), arrived));
         } else {
-            self.release(cx);
-            self.place(datagram, arrived, cx);
+            self.release_settled(cx);
+            self.look_and_place(datagram, arrived, cx);
         }
     }
 
@@ -194,27 +201,78 @@ impl Stream {
         }
         let overdue = self.awaiting_clock.front().is_some_and(|(_, arrived)| now - arrived >= LONGEST_HOLD);
         if overdue || !self.timeline.is_settling() {
-            self.release(cx);
+            self.release_settled(cx);
+        }
+        if self.awaiting_look.first().is_some_and(|(_, arrived)| now - arrived >= FIRST_LOOK) {
+            self.release_looked_at(cx);
         }
     }
 
     pub(crate) fn release<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+        self.release_settled(cx);
+        self.release_looked_at(cx);
+    }
+
+    fn release_settled<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         if self.awaiting_clock.is_empty() {
             return;
         }
         for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
             *cx.outlet.held_records -= datagram.records.len();
+            self.look_and_place(&datagram, arrived, cx);
+        }
+    }
+
+    fn release_looked_at<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+        for (datagram, arrived) in std::mem::take(&mut self.awaiting_look) {
+            *cx.outlet.held_records -= datagram.records.len();
             self.place(&datagram, arrived, cx);
         }
     }
 
+    /// Returns whether a datagram must wait to be judged with the others that end a silence.
+    fn watch_backlog<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> bool
+    where
+        F: FnMut(&Flow<'_>),
+    {
+        if self.timeline.has_stamps() {
+            return false;
+        }
+        let sent = self.timeline.sent(&datagram.header, arrived);
+        let has_room = *cx.outlet.held_records < MAX_HELD_RECORDS;
+        if !(has_room && self.backlog.is_first_look(sent)) {
+            self.release_looked_at(cx);
+        }
+        self.backlog.observe(datagram, sent, self.pace.usual_pause());
+        has_room && self.backlog.is_first_look(sent)
+    }
+
+    fn look_and_place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
+    where
+        F: FnMut(&Flow<'_>),
+    {
+        if self.watch_backlog(datagram, arrived, cx) {
+            *cx.outlet.held_records += datagram.records.len();
+            self.awaiting_look.push((datagram.clone(), arrived));
+        } else {
+            self.place(datagram, arrived, cx);
+        }
+    }
+
     /// The stall in which a datagram's samples were taken, if they are a backlog with no times of its own.
-    fn stall_of(&mut self, datagram: &Datagram, sent: Span) -> Option<Span> {
+    /// `shift` is true time less monotonic time.
+    fn stall_of(&mut self, datagram: &Datagram, sent: Span, shift: Ms) -> Option<Span> {
         if self.timeline.has_stamps() {
             return None;
         }
-        let stall = self.backlog.observe(datagram, sent, self.pace.usual_pause())?;
-        self.marks.add(Reason::Stall, stall.cover(sent), 0.0);
+        let stall = self.backlog.place(&datagram.records, sent)?;
+        let silence = self.backlog.silence()?;
+        let edge = Time::start_of(Time(sent.to + shift).epoch()).0 - shift;
+        if silence.to - silence.from <= HICCUP && edge - silence.from <= HARMLESS {
+            // It stays in the window of its stamp, so no count is in doubt.
+            return Some(Span { from: stall.from.max(edge), to: stall.to.max(edge) });
+        }
+        self.marks.add(Reason::Stall, silence.cover(sent), 0.0);
         Some(stall)
     }
 
@@ -233,7 +291,7 @@ impl Stream {
             earliest: Time(placer.sent.from + shift - precision),
             latest: Time(placer.sent.to + shift),
         };
-        placer.untimed = self.stall_of(datagram, placer.sent).unwrap_or(placer.sent);
+        placer.untimed = self.stall_of(datagram, placer.sent, shift).unwrap_or(placer.sent);
         if self.timeline.is_loose(self.pace.per_second().datagrams >= BUSY) {
             self.marks.add(Reason::LooseClock, placer.sent, 0.0);
         }
@@ -306,7 +364,11 @@ impl Stream {
 
     /// Whether it has shown that nothing more of a window is to come.
     fn has_passed(&self, window: Span, router: &Router) -> bool {
-        let doubts = self.timeline.doubted_since().into_iter().chain(self.backlog.open_since());
+        let doubts = self
+            .timeline
+            .doubted_since()
+            .into_iter()
+            .chain(self.backlog.silence().map(|silence| silence.from));
         let through = doubts.fold(self.sent_through, Ms::min);
         let carrying = self.carrying(window, router);
         through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
@@ -341,7 +403,8 @@ impl Stream {
 
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
     pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
-        let through = self.awaiting_clock.front().map_or(self.sent_through, |(_, arrived)| *arrived);
+        let held = self.awaiting_look.first().or(self.awaiting_clock.front());
+        let through = held.map_or(self.sent_through, |(_, arrived)| *arrived);
         (self.carries_flows && !self.is_silent(now)).then(|| through - self.pace.present_lag.get())
     }
 }

@@ -99,7 +99,7 @@ fn a_flow_may_end_just_after_its_header_but_one_a_week_ahead_falls_back_on_the_t
         let mut rig = Rig::with(Format::NetflowV9, |_| ());
         let router = rig.run_to(8_000).router();
         let now = router.uptime + 8_000;
-        let item = Item { number: 0, start: now + ahead, end: now + ahead, input: 1, egress: false };
+        let item = Item { number: 0, start: now + ahead, end: now + ahead, input: 1, egress: false, host: 0 };
         let (source, payload) =
             (router.source, encode(router.format, &Head { uptime_ms: now as u32, ..router.head }, &[item]));
         rig.inject(source, payload);
@@ -141,7 +141,7 @@ proptest! {
         let mut rig = Rig::new([]);
         for (pause, sequence, [unix_ms, uptime, start, end], template) in datagrams {
             let head = Head { sequence, unix_ms, uptime_ms: uptime as u32, rate: 10, template, ..Head::default() };
-            let item = Item { number: 0, start, end, input: 1, egress: false };
+            let item = Item { number: 0, start, end, input: 1, egress: false, host: 0 };
             rig.inject("127.0.0.2:9".parse().unwrap(), encode(FORMATS[format], &head, &[item]));
             rig.run_to(rig.now + pause);
         }

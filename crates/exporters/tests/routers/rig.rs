@@ -11,7 +11,7 @@ use floodwall_flow::{Decoder, Format};
 use floodwall_model::{ExporterHealth, Instant, Time};
 use floodwall_wire::delta::Gap;
 
-use crate::wire::{Head, Item, encode};
+use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
 pub(crate) const FLOW_FORMATS: [Format; 3] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix];
@@ -42,6 +42,8 @@ pub(crate) struct Router {
     /// How many packets it samples at a time, and the most records that it sends at a time.
     pub(crate) packets: usize,
     pub(crate) most_at_once: usize,
+    /// sFlow: packets that it samples besides, for a thousand other destinations.
+    pub(crate) others: usize,
     pub(crate) sampling: bool,
     pub(crate) sending: bool,
     pub(crate) input: u16,
@@ -71,6 +73,7 @@ impl Router {
             half_are_prompt: false,
             packets: 1,
             most_at_once: usize::MAX,
+            others: 0,
             sampling: true,
             sending: true,
             input: 1,
@@ -90,7 +93,7 @@ impl Router {
         (self.wall + elapsed, self.uptime + elapsed)
     }
 
-    fn sample(&mut self, now: i64, number: u32) {
+    fn sample(&mut self, now: i64, number: u32, host: u64) {
         let (wall, uptime) = self.clocks(now);
         let end = if self.format == Format::Ipfix && !self.stamps_at_export { wall } else { uptime };
         self.stamps.insert(now, end);
@@ -99,7 +102,7 @@ impl Router {
         let [start, end] = [start, end].map(|stamp| stamp - stamp.rem_euclid(self.stamp_grain));
         let is_prompt = self.half_are_prompt && number.is_multiple_of(2);
         let ready = now + if is_prompt { 0 } else { noise(now, self.disorder + 1) };
-        self.cache.push((ready, Item { number, start, end, input: self.input, egress: self.egress }));
+        self.cache.push((ready, Item { number, start, end, input: self.input, egress: self.egress, host }));
     }
 
     fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
@@ -137,6 +140,7 @@ pub(crate) struct Counted {
     pub(crate) end: i64,
     pub(crate) rate: u32,
     pub(crate) at: i64,
+    pub(crate) is_for_victim: bool,
 }
 
 pub(crate) struct Rig {
@@ -213,8 +217,10 @@ impl Rig {
         let now = self.now;
         for router in &mut self.routers {
             if router.sampling && now % SAMPLE_MS == 2 {
-                for _ in 0..router.packets {
-                    router.sample(now, self.truth.len() as u32);
+                for packet in 0..router.packets + router.others {
+                    let number = self.truth.len();
+                    let host = if packet < router.packets { 0 } else { 1 + noise(number as i64, 1_000) };
+                    router.sample(now, number as u32, host as u64);
                     self.truth.push(now + self.time_step);
                 }
             }
@@ -239,6 +245,7 @@ impl Rig {
                 end,
                 rate: flow.rate,
                 at: now,
+                is_for_victim: flow.record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
             });
         };
         for (source, payload) in self.in_flight.remove(&now).unwrap_or_default() {

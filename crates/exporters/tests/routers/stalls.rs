@@ -1,5 +1,7 @@
 //! An sFlow agent that stalls, and stamps its backlog with the time of catching up.
 
+use std::ops::Range;
+
 use floodwall_flow::Format;
 
 use crate::rig::Rig;
@@ -104,4 +106,89 @@ fn datagrams_that_were_lost_are_no_stall_even_if_the_traffic_has_grown_since() {
     rig.network(move |sent| if is_lost(sent) { vec![] } else { vec![1] });
     rig.run_to(30_000).router().packets = 2;
     rig.run_to(60_000).assert_complete(42..56);
+}
+
+/// The fullest span of one steady destination, on an agent whose other traffic comes as `others` says.
+fn fullest_among_others(stall: Range<i64>, period: i64, others: impl Fn(i64) -> usize) -> f64 {
+    let mut rig = Rig::with(Format::Sflow, |router| router.period = period);
+    for now in (500..stall.end + 4_000).step_by(10) {
+        let router = rig.run_to(now).router();
+        (router.others, router.sending) = (others(now), !stall.contains(&now));
+    }
+    rig.counted.retain(|flow| flow.is_for_victim);
+    rig.fullest_span().0
+}
+
+#[test]
+fn a_backlog_does_not_inflate_a_steady_destination_whose_neighbours_pause() {
+    let others = |now: i64| if (now + 50) % 1_000 < 110 { 0 } else { 13 };
+    let mut worst = 0.0f64;
+    for length in [100, 150, 200, 500, 1_000, 2_000] {
+        for from in (6_000..7_000).step_by(100).chain([6_920, 6_950, 6_980]) {
+            let fullest = fullest_among_others(from..from + length, 10, others);
+            println!("{length} ms from {from}: {fullest:.3}");
+            worst = worst.max(fullest);
+        }
+    }
+    assert!(worst <= 1.11, "{worst}");
+}
+
+#[test]
+fn traffic_that_grows_after_a_backlog_does_not_push_a_steady_destination_into_the_stall() {
+    for length in [200, 1_000, 3_000] {
+        let stall = 6_300..6_300 + length;
+        let fullest = fullest_among_others(stall.clone(), 10, |now| if now < stall.end { 9 } else { 14 });
+        println!("{length} ms: {fullest:.3}");
+        assert!(fullest <= 1.11);
+    }
+}
+
+#[test]
+fn a_short_stall_is_no_burst_however_fast_it_drains() {
+    let mut worst = 0.0f64;
+    for grain in [1, 1_000] {
+        for stall in (60..=260).step_by(20) {
+            for speed in [2, 4, 1_000] {
+                let fullest = stalled(grain, stall, speed).run_to(14_000).fullest_span().0;
+                println!("{stall} ms at {speed} times, grain {grain}: {fullest:.3}");
+                worst = worst.max(fullest);
+            }
+        }
+    }
+    assert!(worst <= 1.11, "{worst}");
+}
+
+#[test]
+fn an_agent_on_a_timer_that_misses_some_turns_is_no_burst() {
+    for period in [50, 100, 250] {
+        for missed in [1, 2, 4] {
+            let fullest = fullest_among_others(8_000..8_000 + missed * period, period, |_| 4);
+            println!("{missed} of {period} ms: {fullest:.3}");
+            assert!(fullest <= 1.11);
+        }
+    }
+}
+
+#[test]
+fn a_short_stall_inside_one_window_leaves_it_complete() {
+    let mut rig = stalled(1, 160, 1_000);
+    rig.run_to(16_000).assert_undisturbed(5..13);
+    assert!(rig.counted.iter().all(|flow| flow.start / 1_000 == flow.end / 1_000));
+}
+
+#[test]
+fn a_short_stall_across_an_edge_is_no_burst_and_costs_its_windows_only_if_it_must() {
+    for before in (20..=200).step_by(20) {
+        for speed in [2, 1_000] {
+            let mut rig = Rig::with(Format::Sflow, |_| ());
+            rig.run_to(10_000 - before).router().sending = false;
+            let router = rig.run_to(10_040).router();
+            (router.sending, router.most_at_once) = (true, 4 * speed);
+            rig.run_to(16_000).assert_no_burst();
+            if before <= 80 {
+                rig.assert_undisturbed(5..13);
+                assert!(rig.counted.iter().all(|flow| flow.at < 10_000 || flow.start >= 10_000));
+            }
+        }
+    }
 }

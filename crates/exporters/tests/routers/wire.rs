@@ -29,9 +29,11 @@ pub(crate) struct Item {
     pub(crate) end: i64,
     pub(crate) input: u16,
     pub(crate) egress: bool,
+    /// sFlow: added to the destination.
+    pub(crate) host: u64,
 }
 
-const VICTIM: u64 = 0xc612_0007;
+pub(crate) const VICTIM: u64 = 0xc612_0007;
 
 #[derive(Default)]
 struct Bytes(Vec<u8>);
@@ -120,7 +122,7 @@ fn sflow(head: &Head, items: &[Item]) -> Bytes {
         let (number, input) = (item.number.into(), item.input.into());
         let source = if item.egress { 2 } else { input };
         out.each(4, &[1, 72, number, source, head.rate.into(), 0, head.agent_drops.into(), input, 2, 1]);
-        out.each(4, &[3, 32, 100, 17, number, VICTIM + head.victim, 4000, 80, 0, 0]);
+        out.each(4, &[3, 32, 100, 17, number, VICTIM + head.victim + item.host, 4000, 80, 0, 0]);
     }
     out
 }
