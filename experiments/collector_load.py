@@ -78,7 +78,7 @@ def measure():
     rate = sent["records"] / sent["secs"]
     ms = {role: (after[role] - before[role]) / (ended - began) * 1000 for role in after}
     metrics = get(collector["http"] + "/metrics")
-    counted = sum(map(float, re.findall(r"^floodwall_exporter_records_total\S* (\S+)", metrics, re.M)))
+    counted = sum(map(float, re.findall(r"^floodwall_exporter_records_total\S* (\S+)", metrics, re.MULTILINE)))
     peak = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{collector['process'].pid}/status").read_text())[1])
     print(f"{args.format} {rate / 1e6:.1f}M/s lost {1 - counted / sent['records']:.2%} ms/s", end=" ")
     print(*(f"{role[:3]} {value:.1f}" for role, value in ms.items()), end=" ")

@@ -26,7 +26,7 @@ FAR_GROUP, NEAR_GROUP = 60001, 60002
 
 
 def floodwall(*args, **options):
-    return subprocess.run([binary, *map(str, args)], text=True, stdout=subprocess.PIPE, **options).stdout
+    return subprocess.run([binary, *map(str, args)], text=True, stdout=subprocess.PIPE, **options, check=False).stdout
 
 
 def is_far(node):

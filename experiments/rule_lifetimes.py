@@ -5,7 +5,14 @@
 
 A network of its own keeps the ports free and the machine's own packet filter untouched.
 """
-import json, os, statistics, subprocess, sys, tempfile, time, urllib.request
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
 from pathlib import Path
 
 BINARY, CASE = sys.argv[1:]
@@ -78,7 +85,7 @@ def quiet(folder, routers, flood, kill):
     after = sorted(round((rule["ended_at"] - rule["detected_at"]) / 1000 + proof - FLOOD_SECONDS, 1) for rule in ended)
     print(f"{CASE}: {len(after)} withdrawn {after[:1]} to {after[-1:]} s after their floods")
     if len(after) != 20:
-        print(f"  {len(held)} held: {set(rule['live']['held'] for rule in held)}")
+        print(f"  {len(held)} held: { {rule['live']['held'] for rule in held} }")
 
 
 def cost(folder, kind, enforcers, rules):
