@@ -25,8 +25,8 @@ PERIOD = 0.05
 FAR_GROUP, NEAR_GROUP = 60001, 60002
 
 
-def floodwall(*args, **options):
-    return subprocess.run([binary, *map(str, args)], text=True, stdout=subprocess.PIPE, **options, check=False).stdout
+def floodwall(*args, check=False, **options):
+    return subprocess.run([binary, *map(str, args)], text=True, stdout=subprocess.PIPE, check=check, **options).stdout
 
 
 def is_far(node):
