@@ -60,3 +60,25 @@ and the body of RFC 7999 were not at hand; BIRD's parsing is the only check of t
   and the docs now say so.
 - `ListPath` returns a whole table. An edge without blackholes read both unicast tables each second all the same,
   and now reads them only until it has seen that none of its routes is left there.
+
+## A thousand floods in a second, at 400 edges
+
+`floodwall bench --floods 1000 --floods-within 1 --enforcers 400 --rate 50000`, on a shared 32-core machine with a
+load average of 30 to 95. With two edges the same storm has a p99 of 571 ms, so the rest is the cost of the edges.
+
+| found | change |
+| --- | --- |
+| Finding a target's row was a binary search for each prefix length: 13% of the controllers' samples and 18% of the enforcers'. | The index of owners, and each row's parent. 1% at the controllers. |
+| Each proof and each commit was a write to 400 edges, from three controllers. | Six writes at once, and then turns. |
+| An enforcer copied and compared its whole set for each message. | It passes on changes. |
+| Edges' reports all come as a second ends, and evidence queued behind them. | They wait until no evidence does. |
+| 400 processes share caches, so every tree lookup was cold. | Hash tables, and no search for rows inside a host. With turns half as long again, the storm took 5.9 CPU-seconds for 8.4. |
+
+The p99 was 1,509 and 1,644 ms before, and 1,090, 1,471, 757 and 790 ms after, the last with every change. The generator
+fell behind in all six runs, so they show the direction and little more. With 100 edges and 200 floods around a killed
+or paused leader, the p99 was 577 and 574 ms.
+
+A flood that switched vector while the leader was paused was covered after 1.38 s, since only new rules went ahead of
+their commit. Widenings now do too: 0.59 s, against 0.57 s with no fault.
+
+One malloc arena cut a controller from 179 to 132 MiB at 1.5 M records a second, for 12% more CPU. It was not kept.

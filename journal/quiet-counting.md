@@ -147,3 +147,11 @@ the flood. Replicas now also say which *part* of the flood came through the miss
 applies that to the most that the edges have dropped. The part is taken net of each collector's traffic from before
 the flood, or one that carried only the victim's ordinary traffic would hold a large flood's rule. Lost datagrams are
 not scaled this way: steady loss must not keep a rule.
+
+## Any collector's death restarted every count
+
+At the carrier's load on separate machines, 500 to 800 rules went together a minute after each death of a collector
+that carried a sixtieth of their floods. The first guess, deltas that reached only some replicas, did not reproduce it
+in 30 variations. Printing each reading did. A replica trusts a collector's silence only when its siblings confirm it,
+and that takes a beat. The last second that the collector had not closed was read in that gap, as "cannot tell", by all
+three, and never again. It is now read again once the silence is confirmed.

@@ -1,7 +1,7 @@
 //! Tells the controllers how every ruled target of the shard fared in each second.
 //!
 //! A second is read about two seconds after its end, whether or not its window has settled, and again each
-//! time that the settled window changes.
+//! time that the settled window changes or the siblings confirm a collector's silence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -41,8 +41,22 @@ pub(crate) struct Sources<'a> {
     pub(crate) now: Instant,
 }
 
+impl Sources<'_> {
+    /// If only this replica is cut off from a collector, it may never have seen its share of a flood.
+    fn is_unconfirmed(&self, lack: &Lack) -> bool {
+        matches!(lack, Lack::Unclosed(collector, Unclosed::Silent)
+            if !self.siblings.confirm_silence(self.streams.name(*collector), self.now))
+    }
+
+    fn awaits_siblings(&self, window: &Window) -> bool {
+        window.lacks.iter().any(|lack| self.is_unconfirmed(lack))
+    }
+}
+
 struct Read {
     version: u64,
+    /// Replicas notice a death at about the same moment, and hear each other say so only a beat later.
+    awaited_siblings: bool,
     at: Instant,
 }
 
@@ -121,12 +135,17 @@ impl Readings {
         self.watches.values_mut().for_each(|watch| watch.forget_before(windows.horizon()));
     }
 
-    fn is_due(&self, epoch: Epoch, window: &Window, now: Instant) -> bool {
+    fn is_due(&self, epoch: Epoch, window: &Window, sources: &Sources) -> bool {
+        let now = sources.now;
         match self.read.get(&epoch) {
             None if window.is_pending() => now - window.ends_at >= READ_OPEN,
             None => now - window.ends_at >= READ_SETTLED,
             Some(_) if window.is_pending() => false,
-            Some(read) => read.version != window.version && now - read.at >= READ_AGAIN,
+            Some(read) => {
+                now - read.at >= READ_AGAIN
+                    && (read.version != window.version
+                        || (read.awaited_siblings && !sources.awaits_siblings(window)))
+            }
         }
     }
 
@@ -136,7 +155,7 @@ impl Readings {
             .iter()
             .rev()
             .filter(|(epoch, window)| {
-                window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources.now)
+                window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources)
             })
             .map(|(epoch, _)| *epoch)
             .take(SECONDS_PER_POLL)
@@ -144,8 +163,17 @@ impl Readings {
         let mut evidence = Vec::new();
         for epoch in due.into_iter().rev() {
             let window = &ledgers[&epoch];
-            let first_time =
-                self.read.insert(epoch, Read { version: window.version, at: sources.now }).is_none();
+            let first_time = self
+                .read
+                .insert(
+                    epoch,
+                    Read {
+                        version: window.version,
+                        awaited_siblings: sources.awaits_siblings(window),
+                        at: sources.now,
+                    },
+                )
+                .is_none();
             let mut readings = Vec::new();
             for (target, watch) in &mut self.watches {
                 if watch.first_read.is_none() && first_time {
@@ -204,12 +232,7 @@ fn allowance(watch: &Watch, window: &Window, sources: &Sources) -> (Option<Volum
     for lack in &window.lacks {
         let worth = match lack {
             Lack::Unclosed(_, Unclosed::Waiting) => late.take().unwrap_or(Some(Volume::ZERO)),
-            // If only this replica is cut off from the collector, it may never have seen the flood's share.
-            Lack::Unclosed(collector, Unclosed::Silent)
-                if !sources.siblings.confirm_silence(sources.streams.name(*collector), sources.now) =>
-            {
-                None
-            }
+            _ if sources.is_unconfirmed(lack) => None,
             _ => watch.worth(lack, sources.streams),
         };
         if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {

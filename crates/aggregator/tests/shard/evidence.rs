@@ -164,3 +164,17 @@ async fn seconds_lived_twice_after_a_step_back_are_no_flood_and_a_real_one_is_st
         assert!(!shard.crossings.is_empty(), "a step of {step_ms} ms");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_that_was_read_before_the_siblings_had_noticed_a_death_is_read_again() {
+    for phase in [0.1, 0.6] {
+        let mut shard = after_flood().await;
+        shard.collectors[1].wait = 2;
+        shard.run(3.0 + phase).await;
+        shard.collectors[1].running = false;
+        shard.run(8.0).await;
+        for seconds_ago in 5..=12 {
+            assert_eq!(shard.allowance(seconds_ago), Some(0), "{seconds_ago} s ago, at phase {phase}");
+        }
+    }
+}
