@@ -14,6 +14,8 @@ pub(crate) struct Scale {
     /// The header's reading in monotonic time.
     pub(crate) header: Ms,
     pub(crate) grain: Ms,
+    /// How much later than the estimate says its records are being placed. Cut off at their sending, they would pile up.
+    pub(crate) slew: Ms,
     pub(crate) step: Option<Step>,
 }
 
@@ -46,7 +48,7 @@ impl Placer {
         if !BELIEVABLE.contains(flow.to - self.sent.to) {
             return Some((self.ending_now(length), false));
         }
-        let to = if stamped.to <= scale.grain { flow.to.min(self.sent.to) } else { flow.to };
+        let to = if stamped.to <= scale.grain { flow.to.min(self.sent.to + scale.slew) } else { flow.to };
         if length == 0 && !self.fine_stamps {
             return Some((self.within_second(to), true));
         }

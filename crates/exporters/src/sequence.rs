@@ -18,6 +18,8 @@ const PROOF: u32 = 24;
 const TRIAL: u32 = 16;
 /// Steps after which half will do. Over fewer, a fifth lost at random can look like that.
 const LONG_TRIAL: u32 = 64;
+/// After this many steps that only the format's rule fits, a step that fits the other one is a loss.
+const FORMAT_PROOF: u8 = 4;
 /// This many restarts, each within `PROOF` steps of the last, are not restarts.
 const STRIKES: u32 = 3;
 /// A longer jump forwards is a restart at a random number.
@@ -96,8 +98,12 @@ pub(crate) struct Sequence {
     rule: Rule,
     includes_own: bool,
     own_votes: u8,
+    /// Steps since its last restart that fitted the format's rule and not the other.
+    format_votes: u8,
     /// It has shown that templates take up no numbers. Some exporters count them.
     skips_templates: bool,
+    /// The first hole that templates would explain. One may be a loss, and a second shows that neither was.
+    template_hole: Option<u32>,
     first: (u32, Ms),
     last: Option<Numbers>,
     next: u32,
@@ -117,7 +123,9 @@ impl Sequence {
             rule: Rule::OnTrial { steps: 0, holes: 0 },
             includes_own: false,
             own_votes: 0,
+            format_votes: 0,
             skips_templates: false,
+            template_hole: None,
             first: (first, arrived),
             last: None,
             next: first,
@@ -178,6 +186,7 @@ impl Sequence {
     fn votes_own(&self, numbers: &Numbers) -> bool {
         let step = self.last.map(|last| numbers.sequence.wrapping_sub(last.sequence));
         !self.includes_own
+            && self.format_votes < FORMAT_PROOF
             && numbers.sequence != self.next
             && numbers.step.is_some()
             && self.last.is_some_and(|last| last.step.is_some())
@@ -218,11 +227,21 @@ impl Sequence {
                 return;
             }
         } else if numbers.sequence == self.next && numbers.own_records != last.step {
-            self.own_votes = 0;
+            (self.own_votes, self.format_votes) = (0, self.format_votes.saturating_add(1));
+        } else if order == Order::Restart {
+            self.format_votes = 0;
         }
         let (first, missing) = (self.next, self.range(numbers).0.wrapping_sub(self.next));
         self.skips_templates |= missing == 0 && last.templates > 0;
-        let excused = missing == last.templates && numbers.own_records.is_some() && !self.skips_templates;
+        let fits_templates = missing > 0
+            && missing == last.templates
+            && numbers.own_records.is_some()
+            && !self.skips_templates;
+        let earlier = fits_templates.then(|| *self.template_hole.get_or_insert(first));
+        let excused = earlier.is_some_and(|earlier| earlier != first);
+        if excused && self.holes.iter().any(|hole| Some(hole.first) == earlier) {
+            self.forgive(|hole| Some(hole.first) == earlier);
+        }
         let hole = |kind, missing: u32, part| Hole { kind, first, missing, unreported: missing, sent, part };
         if missing == 0 || excused {
             self.keep_rule(last.step != Some(0));
@@ -362,5 +381,33 @@ impl Sequence {
                 Kind::Uncounted => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hole_that_templates_would_explain_is_a_loss_until_a_second_one_comes() {
+        let mut sequence = Sequence::new(0, 0);
+        let mut lacks_after = |number, templates| {
+            let numbers = Numbers {
+                sequence: number,
+                step: Some(9),
+                own_records: Some(9),
+                templates,
+                overtaken: false,
+            };
+            sequence.observe(&numbers, Order::Next, number.into(), Span::at(number.into()), 100.0);
+            let mut lack = Lack::default();
+            sequence.lack(Span { from: 0, to: SECOND }, &mut lack);
+            !lack.is_empty()
+        };
+        let datagrams = [(0, 3), (12, 0), (21, 3), (33, 0)];
+        assert_eq!(
+            datagrams.map(|(number, templates)| lacks_after(number, templates)),
+            [false, true, true, false]
+        );
     }
 }

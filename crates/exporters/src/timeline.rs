@@ -246,7 +246,12 @@ impl Timeline {
                 lags: era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag }),
             });
             // A datagram that was sent before the step and overtaken has only old stamps.
-            Scale { header: reading + offset, grain: clock.grain(), step: step.filter(|step| step.size != 0) }
+            Scale {
+                header: reading + offset,
+                grain: clock.grain(),
+                slew: clock.offset_in_use(arrived) - clock.offset(),
+                step: step.filter(|step| step.size != 0),
+            }
         };
         let wall = self.wall_reading(header).map(|reading| (scale(reading), reading.1));
         let uptime = match header.uptime_ms {

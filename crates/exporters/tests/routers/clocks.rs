@@ -381,3 +381,18 @@ fn a_whole_second_clock_is_no_burst_at_whatever_moment_its_delay_ends() {
         }
     }
 }
+
+#[test]
+fn a_backlog_that_drains_while_a_coarse_offset_is_slewed_does_not_pile_up() {
+    for start in (200..1_000).step_by(100) {
+        let mut rig = Rig::with(Format::Ipfix, |router| (router.lag, router.sending) = (3_000, false));
+        // One datagram, late in its second, and then nothing until the wait for a tick is over.
+        rig.run_to(4_000 + start).router().forget_cache();
+        rig.run_to(7_000 + start).router().sending = true;
+        rig.run_to(7_050 + start).router().sending = false;
+        let router = rig.run_to(10_050 + start).router();
+        (router.sending, router.lag, router.most_at_once) = (true, 0, 16);
+        let (fullest, at) = rig.run_to(20_000).fullest_span();
+        assert!(fullest * 0.8 < 1.0, "{fullest} at {at}, from {start}");
+    }
+}

@@ -263,3 +263,22 @@ fn bad_luck_in_a_young_stream_does_not_make_its_losses_pass_for_a_broken_sequenc
     });
     rig.run_to(15_000).assert_partial(6..10, "sequence gap");
 }
+
+#[test]
+fn two_losses_that_fit_another_numbering_do_not_overturn_the_one_that_has_held() {
+    let mut rig = Rig::with(Format::Ipfix, |router| router.period = 18);
+    rig.run_to(8_000);
+    // Twice running, the number rises by the datagram's own records, which are more than the last one had.
+    let (mut skipped, mut last, mut jumps) = (0, u32::MAX, 0);
+    rig.router().renumber = Box::new(move |sequence, records| {
+        if jumps < 2 && records > last {
+            (skipped, jumps) = (skipped + records - last, jumps + 1);
+        } else if jumps == 1 && records < last {
+            skipped += 7;
+        }
+        last = records;
+        sequence + skipped
+    });
+    rig.run_to(20_000).assert_partial(8..9, "sequence gap");
+    rig.assert_complete(10..17);
+}
