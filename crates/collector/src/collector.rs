@@ -32,6 +32,9 @@ const HELD_MS: i64 = 100;
 /// own: up to this much for each collector of the cluster, and this much in all.
 const RELEASE_SPREAD_MS: [u64; 2] = [8, 400];
 
+/// A smaller step back is too small for aggregators to act on.
+const STEP_BACK_MS: i64 = 20;
+
 /// One moment by both clocks.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Moment {
@@ -204,7 +207,16 @@ impl Collector {
         self.sink.apart.handle_ack(shared, self.now.instant);
     }
 
+    /// Aggregators know of a step back from a delta that was read earlier than the one before it. So one goes on
+    /// either side of the step, with no reading in between that could hide it.
     pub(crate) fn handle_clock(&mut self, now: Moment) {
+        if self.now.time_at(now.instant).ms_since(now.time) > STEP_BACK_MS {
+            for clock in [self.now, now] {
+                self.now = clock;
+                self.streams.hasten_heartbeats();
+                self.handle_tick();
+            }
+        }
         self.now = now;
     }
 

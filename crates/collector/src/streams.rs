@@ -72,6 +72,11 @@ impl Streams {
         }
     }
 
+    /// Has the next poll give every shard a delta, even an empty one.
+    pub(crate) fn hasten_heartbeats(&mut self) {
+        self.shards.values_mut().for_each(|stream| stream.sent_at = None);
+    }
+
     /// After a long step back in true time, windows must be closed again from `now`, and not from the hour
     /// that the collector had reached.
     pub(crate) fn follow_step_back(&mut self, now: Epoch, first_window: Epoch) {

@@ -53,6 +53,11 @@ impl Replica {
     }
 
     fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, now: Now) {
+        // Under a plan that this replica lacks, the window may be one shard's part of more than it knows of.
+        let mut closes = copy.streams.iter().filter_map(|stream| stream.contribution.close.as_ref());
+        if closes.any(|(_, close)| close.plan > self.plans.newest().version) {
+            return;
+        }
         let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
         if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
             self.metrics.windows_copied.inc();

@@ -178,3 +178,19 @@ async fn a_second_that_was_read_before_the_siblings_had_noticed_a_death_is_read_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_back_among_deltas_that_are_resent_later_is_no_flood() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = HOST_PPS * 85 / 100 / 20;
+    shard.run(3.0).await;
+    let reaches = std::mem::take(&mut shard.collectors[0].reaches);
+    shard.run(1.0).await;
+    shard.world.step_clock("controller", -300);
+    shard.run(3.0).await;
+    shard.collectors[0].reaches = reaches;
+    shard.run(0.2).await;
+    shard.collectors[0].resend_all();
+    shard.run(2.0).await;
+    assert_eq!(shard.crossings, []);
+}

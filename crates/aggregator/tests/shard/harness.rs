@@ -261,6 +261,15 @@ impl Shard {
         );
     }
 
+    /// Heals every cut, and puts a controller that knows only this plan in the place of the first.
+    pub(crate) fn restart_controller_with(&mut self, plan: Plan) {
+        self.world.heal();
+        let env = self.world.env("controller");
+        self.net = env.net.clone();
+        self.controller = Downlink::new(env);
+        self.controller.publish_plans(Plans::new(Arc::new(plan)));
+    }
+
     /// Restarts the controller as one of three, so that it has no true time to give.
     pub(crate) fn restart_controller_alone(&mut self) {
         let others = ["second", "third"].map(|name| member(name, Role::Controller, None));

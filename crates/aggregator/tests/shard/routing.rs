@@ -4,7 +4,7 @@ use floodwall_model::{Plan, Row};
 use floodwall_wire::query::Request::Window;
 use floodwall_wire::query::Status;
 
-use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, victim};
+use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, plan, victim};
 
 fn add_shard(plan: &mut Plan) {
     plan.shards += 1;
@@ -99,4 +99,18 @@ async fn of_two_copies_the_one_under_the_new_plan_counts() {
     shard.tell_plans(1);
     shard.run(12.0).await;
     assert_eq!(packets(&shard.part("a", Window(from + 2)).await), BACKGROUND / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_not_heard_of_a_new_shard_takes_no_complete_window_from_one_that_has() {
+    let mut shard = Shard::start().await;
+    shard.world.cut("controller", "a");
+    let from = shard.change_plan(add_shard);
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(12.0).await;
+    assert_eq!(shard.part("b", Window(from + 1)).await.status, Status::Complete);
+    shard.restart_controller_with(plan());
+    shard.run(3.0).await;
+    let part = shard.part("a", Window(from + 1)).await;
+    assert_eq!((part.status, part.shards), (Status::Partial, 1));
 }
