@@ -18,7 +18,7 @@ use std::time::Duration;
 use floodwall_model::{Instant, NodeName};
 use floodwall_wire::link::{Hearsay, Ping, Pong};
 
-use super::gauge::{Gauge, Reading};
+use super::gauge::{Gauge, MAX_ROUND_TRIP_US, Reading};
 use super::middles;
 
 /// How long a starting controller waits for every vote before it makes do with fewer.
@@ -29,6 +29,8 @@ const SECOND_WORD_AFTER: Duration = Duration::from_millis(250);
 const RECENT_US: i64 = 1_500_000;
 /// The nodes' belief is off by a path's delay. Controllers must agree, so it chooses between no closer votes.
 const BELIEF_ERROR_US: u64 = 200_000;
+/// How far one pong's hearsay moves a well-measured vote: several times what oscillators drift between two.
+const NUDGE_US: i64 = 1000;
 /// A missing vote can move the median between two others. Half a window's margin is allowed for that.
 const AGREEMENT_US: u64 = 25_000;
 
@@ -136,8 +138,14 @@ impl Council {
                 _ => now.0 - vote.at.0 > RECENT_US && at.0 - vote.at.0 > margin,
             };
             if voter.vote.is_none_or(better) {
-                voter.vote =
-                    Some(Reading { offset: reading.offset.saturating_add(hearsay.ahead_us), at, ..reading });
+                let mut offset = reading.offset.saturating_add(hearsay.ahead_us);
+                // Hearsay is told against the teller's wall clock, whose small steps take seconds to measure.
+                if let Some(held) = voter.vote.filter(|held| held.is_sure)
+                    && held.offset.abs_diff(offset) < MAX_ROUND_TRIP_US as u64
+                {
+                    offset = offset.clamp(held.offset - NUDGE_US, held.offset + NUDGE_US);
+                }
+                voter.vote = Some(Reading { offset, at, ..reading });
             }
         }
         false
@@ -243,6 +251,28 @@ mod tests {
         }
         assert_eq!(hear_b(6000, 1, 1, false), None);
         assert_eq!(hear_b(6500, 1, 1, true), Some(Some(0)));
+    }
+
+    #[test]
+    fn a_teller_whose_clock_steps_by_less_than_the_round_trip_does_not_move_a_remembered_vote() {
+        let mut council = Council::new("b".into(), Instant(0));
+        council.set_controllers(["a", "c"].map(NodeName::from).into_iter());
+        let pong = |sent: i64, wall, hearsay| Pong {
+            ping_sent: sent,
+            wall,
+            true_time: None,
+            is_guess: false,
+            hearsay,
+        };
+        council.handle_pong(&"c".into(), &pong(0, 0, vec![]), Instant(0));
+        // a's clock is 9 s slow, and then gains 90 ms. Each way takes 100 ms.
+        for (sent, step) in (0..20).map(|ping| (ping * 500_000, if ping < 12 { 0 } else { 90_000 })) {
+            let error = step - 9_000_000;
+            let of_c = Hearsay { controller: "c".into(), ahead_us: -error, age_us: sent + 100_000 };
+            let now = Instant(sent + 200_000);
+            council.handle_pong(&"a".into(), &pong(sent, sent + 100_000 + error, vec![of_c]), now);
+            assert!(council.offset(0, now).is_none_or(|offset| offset.abs() < 10_000));
+        }
     }
 
     #[test]

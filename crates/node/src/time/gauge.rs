@@ -18,7 +18,7 @@ const SAMPLES: usize = 12;
 /// Old intervals widen by one part in this many, for drift. Faster drift is followed as small steps.
 const DRIFT_DIVISOR: i64 = 10_000;
 /// A longer round trip spanned a pause, and says too little to use.
-const MAX_ROUND_TRIP_US: i64 = 1_000_000;
+pub(super) const MAX_ROUND_TRIP_US: i64 = 1_000_000;
 /// The estimate is fit for use with an interval this narrow, or with this many round trips.
 const SETTLED_WIDTH_US: i64 = 2000;
 const SETTLED_SAMPLES: usize = 4;
