@@ -183,6 +183,18 @@ impl Record {
             && right.iter().any(|name| !self.is_reachable(name, Span::at(at)))
     }
 
+    /// Whether a collector started in bad weather, and has not had a calm moment with the controllers since.
+    pub(crate) fn has_known_only_congestion(&self, collector: &NodeName, at: Time) -> bool {
+        let starts = self.faults.iter().filter(|(span, fault)| {
+            span.to <= at && matches!(fault, Fault::Crash { .. }) && fault.disables(collector)
+        });
+        starts.map(|(span, _)| span.to).max().is_some_and(|start| {
+            let mut moments = (start.0..at.0).step_by(100).map(|time| Span::at(Time(time)));
+            self.faults_in(Span { from: start, to: at }).any(|fault| matches!(fault, Fault::Weather(_)))
+                && !moments.any(|moment| self.is_reachable(collector, moment) && self.has_controllers(moment))
+        })
+    }
+
     /// The shards that had joined by then.
     pub(crate) fn shards(&self, by: Time) -> ShardId {
         let joined = self.members.iter().filter(|(_, joined)| *joined <= by);

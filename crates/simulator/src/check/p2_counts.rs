@@ -127,8 +127,9 @@ fn doubts_times(missing: &Missing) -> bool {
 /// Whether all that a window lacks is true time, when that was not to be had.
 fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
     let is_excused = |missing: &Missing| {
+        let (collector, at) = (missing.name.as_str().into(), Time::start_of(shown.epoch));
         missing.reason.starts_with("true time")
-            && record.may_lack_true_time(&missing.name.as_str().into(), Time::start_of(shown.epoch))
+            && (record.may_lack_true_time(&collector, at) || record.has_known_only_congestion(&collector, at))
     };
     shown.status == Status::Partial && !shown.missing.is_empty() && shown.missing.iter().all(is_excused)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{RuleId, Time};
+use floodwall_model::{Member, Role, RuleId, Time};
 use floodwall_rules::Rule;
 use ipnet::IpNet;
 
@@ -18,6 +18,7 @@ const LAST_SECOND_MS: i64 = 1000;
 const LONGEST_HOLD_MS: i64 = 67_000;
 /// An enforcer that wakes with an overdue provisional filter gives its commit half a second to be read.
 const WAKING_MS: i64 = 600;
+const ELECTION_MS: i64 = 2000;
 const RECONCILE_MS: i64 = 10_000;
 
 /// An acknowledged rule.
@@ -42,13 +43,31 @@ fn flood_on(script: &Script, target: IpNet) -> Option<Span> {
     script.attacks().find(|(_, flood)| flood.target == target).map(|(_, flood)| script.span_of(flood))
 }
 
+/// When a flood stops being knowable. That is its end, unless it changes to a vector that no edge drops while one of
+/// its collectors has never been heard to carry it: what is missing is worth its peak share, which is nothing.
+fn last_sign(script: &Script, record: &Record, target: IpNet) -> Option<Time> {
+    let (_, flood) = script.attacks().find(|(_, flood)| flood.target == target)?;
+    let span = script.span_of(flood);
+    let [_, second] = flood.vectors[..] else { return Some(span.to) };
+    let mut listed = record.rules().filter(|(at, _)| at.to <= span.to).flat_map(|(_, rules)| rules);
+    let is_dropped = listed.any(|rule| rule.target() == target && rule.filter.classes.contains(second));
+    let is_away = |member: &Member| {
+        let mut faults = record.faults.iter().filter(|(_, fault)| fault.disables(&member.name));
+        faults.any(|(during, fault)| {
+            during.from <= span.from && span.to <= during.to && !matches!(fault, Fault::Weather(_))
+        })
+    };
+    let is_lost = !is_dropped && record.with_role(Role::Collector).any(is_away);
+    Some(if is_lost { span.from.plus_ms(flood.duration_ms / 2) } else { span.to })
+}
+
 fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
     let listed = record.rules().flat_map(|(span, rules)| rules.iter().map(move |rule| (span.to, rule)));
     let mut lives = BTreeMap::new();
     for (known_at, rule) in record.blocks.iter().map(|call| (call.span.to, &call.answer)).chain(listed) {
         lives.entry(rule.id().clone()).or_insert_with(|| {
-            let safe_until = match flood_on(script, rule.target()) {
-                Some(flood) => flood.to.plus_ms(HOLD_MS - LAST_SECOND_MS),
+            let safe_until = match last_sign(script, record, rule.target()) {
+                Some(at) => at.plus_ms(HOLD_MS - LAST_SECOND_MS),
                 None => record.withdrawals_asked.get(rule.id()).copied().unwrap_or(Time(i64::MAX)),
             };
             let mut later = record.rules().filter(|(span, _)| span.from > known_at);
@@ -61,7 +80,13 @@ fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
 
 fn listings_keep_rules(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
     for call in &record.listings {
+        // A read outlasts one election, and not two in a row.
+        let drops_out = |member: &&Member| {
+            let mut faults = record.faults.iter().filter(|(_, fault)| fault.disables(&member.name));
+            faults.any(|(span, _)| call.span.widened(ELECTION_MS, 0).overlaps(Span::at(span.from)))
+        };
         if record.has_controllers(call.span)
+            && record.with_role(Role::Controller).filter(drops_out).count() < 2
             && record.is_reachable(&call.controller, call.span)
             && record.has_every_shard(call.span)
         {
