@@ -42,7 +42,8 @@ struct Failure {
 struct Usage {
     cpu: f64,
     seconds: f64,
-    most_mib: f64,
+    /// When it was measured, and its resident MiB then.
+    memory: Vec<(f64, f64)>,
 }
 
 #[derive(Default)]
@@ -91,7 +92,7 @@ pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) ->
     report.figure(format!("{} seeded faults, {} from outside", seeded.len(), failures.len()));
     let phases = Phases { record: &record, blocked: &blocked, seconds: plan.seconds as i64 };
     phases.report(&failures, &seeded, &mut report);
-    report_usage(&setup, &usage, &mut report);
+    report_usage(&setup, &usage, plan.seconds, &mut report);
     Ok(report)
 }
 
@@ -116,7 +117,7 @@ impl Gathered {
                 let usage = self.usage.entry(node).or_default();
                 usage.cpu += cpu;
                 usage.seconds += during.end - during.start;
-                usage.most_mib = usage.most_mib.max(mib);
+                usage.memory.push((during.end, mib));
             }
             Event::Answer(answer) => self.record.answers.push(answer),
             Event::Listing { node, change } => {
@@ -204,15 +205,20 @@ impl Phases<'_> {
     }
 }
 
-fn report_usage(setup: &Setup, usage: &BTreeMap<String, Usage>, report: &mut Report) {
+fn report_usage(setup: &Setup, usage: &BTreeMap<String, Usage>, seconds: f64, report: &mut Report) {
     let cores = |usage: &Usage| usage.cpu / usage.seconds;
     for role in ["collector", "aggregator", "controller", "enforcer"] {
         let used = || setup.role(role).filter_map(|node| usage.get(&node.name));
+        let largest = |sixth: f64| {
+            let memory = used().flat_map(|usage| &usage.memory);
+            let within = memory.filter(|(at, _)| (at * 6.0 / seconds).floor() == sixth);
+            within.map(|(_, mib)| *mib).fold(0.0, f64::max)
+        };
         report.line(format!(
-            "{role}s: {:.1} cores, the busiest {:.2}, the largest {:.0} MiB",
+            "{role}s: {:.1} cores, the busiest {:.2}; the largest in each sixth of the run {:.0?} MiB",
             used().map(cores).sum::<f64>(),
             used().map(cores).fold(0.0, f64::max),
-            used().map(|usage| usage.most_mib).fold(0.0, f64::max),
+            [0.0, 1.0, 2.0, 3.0, 4.0, 5.0].map(largest),
         ));
     }
 }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::Setup;
 use crate::cluster::Node;
-use crate::customers::{HOST_LIMIT, SUBNET_LIMIT, net};
+use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
 use crate::plan::{Plan, UDP};
 use crate::scenarios::soak::{CALM, Load, Trouble, trouble};
 
@@ -22,6 +22,9 @@ const WRONG_CONTROLLER: &str = "controller-2";
 const ROUTER_SPREAD: usize = 8;
 /// A flood lasts 100 s on average, so 600 new ones a minute make 1,000 at once.
 const FLOOD_SECONDS: Range<u32> = 4..197;
+/// When a carpet over a /16 and a spray over an IPv6 /32 first come, and how often.
+const WIDE_FROM: u32 = 150;
+const WIDE_EVERY: usize = 300;
 /// A node has this long to catch up, so no round of faults follows another sooner.
 pub(super) const CATCHING_UP: f64 = 10.0;
 
@@ -63,17 +66,28 @@ pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
             }
             _ => (plan.victim(), HOST_LIMIT),
         };
-        // It is even while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
-        let proved = from.ceil() + 1.0;
-        spread(&mut plan, target, limit * 2.05, from..proved, false);
-        spread(&mut plan, target, limit * 2.05, proved..until, true);
-        plan.block(target, from..until).prompt = true;
+        flood(&mut plan, target, limit, from..until);
         if index % 10 == 0 {
             let innocent = plan.victim();
             spread(&mut plan, innocent, HOST_LIMIT * 0.85, from.floor()..until, true);
         }
     }
+    for (nth, from) in (WIDE_FROM..load.seconds).step_by(WIDE_EVERY).enumerate() {
+        for row in [format!("11.{nth}.0.0/16"), format!("3fff:{nth:x}::/32")].map(|text| net(&text)) {
+            plan.customers.add("victim-rows", row, None);
+            let onset = plan.phase(from.into());
+            flood(&mut plan, row, PREFIX_LIMIT, onset..end.min(f64::from(from + 30)));
+        }
+    }
     plan
+}
+
+/// It is even while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
+fn flood(plan: &mut Plan, target: IpNet, limit: f64, during: Range<f64>) {
+    let proved = during.start.ceil() + 1.0;
+    spread(plan, target, limit * 2.05, during.start..proved, false);
+    spread(plan, target, limit * 2.05, proved..during.end, true);
+    plan.block(target, during).prompt = true;
 }
 
 /// Traffic that comes through every router, in a random order.
