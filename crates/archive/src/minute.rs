@@ -52,26 +52,24 @@ pub(crate) fn span(start: Epoch) -> Range<Epoch> {
 }
 
 /// Raises a row's entry to `peak`, unit by unit.
-pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, mut peak: Peak) {
-    if let Some(held) = peaks.get(&peak.row).filter(|held| held.customer == peak.customer) {
-        peak.host = peak.host.zip(held.host, u64::max);
-        peak.subnet = peak.subnet.zip(held.subnet, u64::max);
-        peak.prefix = peak.prefix.zip(held.prefix, u64::max);
+pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, peak: Peak) {
+    match peaks.get_mut(&peak.row).filter(|held| held.customer == peak.customer) {
+        Some(held) => {
+            held.host = peak.host.zip(held.host, u64::max);
+            held.subnet = peak.subnet.zip(held.subnet, u64::max);
+            held.prefix = peak.prefix.zip(held.prefix, u64::max);
+        }
+        None => drop(peaks.insert(peak.row, peak)),
     }
-    peaks.insert(peak.row, peak);
 }
 
 fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
-    let customers: BTreeMap<IpNet, &str> = second.rows().map(|(customer, row, _)| (row, customer)).collect();
-    second.peaks().filter_map(move |(row, peak)| {
-        let customer = (*customers.get(&row)?).to_owned();
-        Some(Peak {
-            customer,
-            row,
-            host: peak.host.volume(),
-            subnet: peak.subnet.volume(),
-            prefix: peak.prefix.volume(),
-        })
+    second.peaks().map(|(customer, row, peak)| Peak {
+        customer: customer.to_owned(),
+        row,
+        host: peak.host.volume(),
+        subnet: peak.subnet.volume(),
+        prefix: peak.prefix.volume(),
     })
 }
 

@@ -98,17 +98,26 @@ impl Summary {
         rows.into_iter().map(|((prefix, customer), counts)| (customer, prefix, counts))
     }
 
-    /// Each row's prefix with its busiest host and subnet.
-    pub fn peaks(&self) -> impl Iterator<Item = (IpNet, Peak)> {
-        let mut rows = BTreeMap::<_, Peak>::new();
-        for cell in &self.cells {
-            let (peak, whole) = (rows.entry(cell.prefix()).or_default(), cell.count(None));
-            let unlisted = (self.floor + cell.floor).zip(count(cell.unlisted(), None), u64::min);
+    /// Each row's customer and prefix with its busiest host and subnet, in order of prefix.
+    pub fn peaks(&self) -> impl Iterator<Item = (&str, IpNet, Peak)> {
+        let peak = |cell: &Cell| {
+            let (whole, unlisted) = (cell.count(None), count(cell.unlisted(), None));
             let listed = cell.hosts().map(|(host, _)| self.part_count(cell, host.into(), None).0);
-            peak.host = listed.chain([unlisted]).fold(peak.host, |most, host| most.zip(host, u64::max));
-            peak.subnet = peak.subnet.zip(if cell.is_spray() { cell.floor } else { whole }, u64::max);
-            peak.prefix += whole;
-        }
+            let host =
+                listed.fold((self.floor + cell.floor).zip(unlisted, u64::min), |a, b| a.zip(b, u64::max));
+            Peak { host, subnet: if cell.is_spray() { cell.floor } else { whole }, prefix: whole }
+        };
+        let mut rows: Vec<_> =
+            self.cells.iter().map(|cell| (&*cell.customer, cell.prefix(), peak(cell))).collect();
+        rows.sort_by_key(|(_, prefix, _)| *prefix);
+        rows.dedup_by(|(_, prefix, later), (_, same, peak)| {
+            if prefix == same {
+                (peak.host, peak.subnet) =
+                    (peak.host.zip(later.host, u64::max), peak.subnet.zip(later.subnet, u64::max));
+                peak.prefix += later.prefix;
+            }
+            prefix == same
+        });
         rows.into_iter()
     }
 
