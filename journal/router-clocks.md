@@ -51,6 +51,20 @@ or one outage would slow every later verdict.
 Whether a stream keeps its sequence rule is decided once, by 24 good steps in a row. A moving average would
 have called heavy real loss a broken rule, and so hidden it just when it matters.
 
+## A silent line card
+
+A stream used to end after 10 s of silence beside another that went on, or as soon as any new stream appeared. That
+spared a restarted router ten minutes of partial windows, but called windows complete while a card's export was lost.
+
+| option, on paper | why not |
+| --- | --- |
+| await every stream for ten minutes | Each restart on a new port costs ten minutes. |
+| end it when the router's total rate has recovered | A flood on another card would hide the loss. |
+| ask every successor for the old rate | A router that has just restarted has little traffic. |
+| **one successor for each stream; ask for the rate only if its domain is new and other cards went on** | Kept. |
+
+The price is that a card which is removed, or idle and silent, makes windows partial as a whole router would.
+
 ## Cost
 
 `cargo bench -p floodwall-exporters`, on 32 vCPUs at a load average of 67, so all figures are high. In

@@ -12,13 +12,12 @@ use crate::pace::LONGEST_LAG;
 use crate::sift::Rates;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{Context, GONE, Stream};
+use crate::succession::end_replaced;
 use crate::windows::{KEPT, Outlet};
 use floodwall_model::routers::Router;
 
 /// Beyond this, the stream that has been quiet the longest makes room.
 const MAX_STREAMS: usize = 1_024;
-/// A stream that stays silent this long while its exporter goes on sending has ended.
-const STREAM_LAPSE: Ms = 10 * SECOND;
 /// The least time between two attempts to decode held datagrams.
 const RETRY: Ms = 200;
 
@@ -230,22 +229,11 @@ impl Exporter {
         self.streams.values_mut().for_each(|stream| stream.release(&mut cx));
     }
 
-    /// Ends streams that have lapsed or been replaced, and forgets the past.
+    /// Ends streams that have been replaced, and forgets the past.
     pub(crate) fn tidy(&mut self, now: Ms) {
         let now = self.local(now);
-        let flowing =
-            || self.streams.values().filter(|stream| stream.carries_flows).map(|stream| &stream.pace);
-        let newest_born = flowing().map(|pace| pace.first_heard).max().unwrap_or(LONG_AGO);
-        let newest_heard = flowing().map(|pace| pace.last_heard).max().unwrap_or(LONG_AGO);
-        for stream in self.streams.values_mut() {
-            let last = stream.pace.last_heard;
-            if newest_born > last && stream.is_silent(now) {
-                stream.expected_until = stream.expected_until.min(newest_born);
-            } else if newest_heard - last > STREAM_LAPSE {
-                stream.expected_until = stream.expected_until.min(last + SECOND);
-            }
-            stream.tidy(now, &mut self.counters);
-        }
+        end_replaced(&mut self.streams, now);
+        self.streams.values_mut().for_each(|stream| stream.tidy(now, &mut self.counters));
         let keep_from = now - KEPT - LONGEST_LAG;
         self.streams.retain(|_, stream| stream.expected_until >= keep_from);
         self.marks.forget_before(keep_from);

@@ -50,17 +50,22 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         counters: exporter.counters.clone(),
         warnings: Vec::new(),
     };
-    health.warnings = warnings(&health, exporter);
+    health.warnings = warnings(&health, exporter, local);
     health.warnings.extend(exporter.rates.warning(local));
     health
 }
 
-fn warnings(health: &ExporterHealth, exporter: &Exporter) -> Vec<String> {
+fn warnings(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<String> {
     let seconds = |ms: Ms| ms as f64 / SECOND as f64;
     let mut warnings = Vec::new();
     if matches!(health.state, ExporterState::Silent | ExporterState::Gone) {
         warnings.push(format!("nothing heard for {:.0} s", seconds(health.last_heard_ms_ago)));
         return warnings;
+    }
+    let is_missed = |stream: &Stream| stream.carries_flows && stream.is_missed(now);
+    if let Some((id, stream)) = exporter.streams.iter().find(|(_, stream)| is_missed(stream)) {
+        let (domain, port, silence) = (id.domain, id.source.port(), seconds(now - stream.pace.last_heard));
+        warnings.push(format!("nothing heard for {silence:.0} s of its domain {domain} from port {port}"));
     }
     if !health.fast_enough {
         let lag = seconds(exporter.lag());

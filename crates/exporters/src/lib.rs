@@ -20,6 +20,7 @@ mod span;
 mod squeeze;
 mod step;
 mod stream;
+mod succession;
 mod timeline;
 mod windows;
 

@@ -11,6 +11,7 @@ use crate::gaps::{Lack, Marks, Reason};
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::sequence::{Numbers, Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::succession::Tenure;
 use crate::timeline::Timeline;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
 use crate::{Flow, Sending};
@@ -54,6 +55,7 @@ pub(crate) struct Stream {
     pub(crate) carries_flows: bool,
     /// Windows after this expect nothing more of it.
     pub(crate) expected_until: Ms,
+    pub(crate) tenure: Tenure,
     /// See [`Sending::source`].
     source: u32,
     timeouts: Timeouts,
@@ -85,6 +87,7 @@ impl Stream {
             marks: Marks::default(),
             carries_flows: false,
             expected_until: arrived + GONE,
+            tenure: Tenure::new(arrived),
             source: source_of(&datagram.header.stream),
             timeouts: Timeouts::default(),
             sent_through: LONG_AGO,
@@ -133,6 +136,9 @@ impl Stream {
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
+        }
+        if arrived > self.expected_until {
+            self.tenure = Tenure::new(arrived);
         }
         self.pace.observe(arrived, numbers.step.unwrap_or(0), datagram.flow_records);
         self.expected_until = self.pace.last_heard + GONE;
@@ -355,6 +361,11 @@ impl Stream {
 
     pub(crate) fn is_silent(&self, now: Ms) -> bool {
         self.pace.is_silence(now - self.pace.last_heard)
+    }
+
+    /// Whether it is silent, and windows still wait for it.
+    pub(crate) fn is_missed(&self, now: Ms) -> bool {
+        self.expected_until > now && self.is_silent(now)
     }
 
     /// When the datagrams that carry a window's traffic were sent.
