@@ -65,6 +65,16 @@ spared a restarted router ten minutes of partial windows, but called windows com
 
 The price is that a card which is removed, or idle and silent, makes windows partial as a whole router would.
 
+## A sampling rate that changes in options
+
+A new rate applied to every record that arrived after it. Raised from 1,000 to 4,000, it quadrupled whatever was in the
+router's cache, in complete windows. A flow that began before the announcement now takes the lower rate.
+
+A lowered rate that is announced late shows first as a sudden rise in all of that router's records. Acting on the rise
+was considered and not built. Scaling it down would hide a carpet over the addresses that the router already carries,
+and calling it partial would do so for every honest surge. Nor is there time to wait for options: at four times the
+rate, traffic at 0.8 times a limit crosses it in under 100 ms. Setting the rate by hand before the change is safe.
+
 ## Cost
 
 `cargo bench -p floodwall-exporters`, on 32 vCPUs at a load average of 67, so all figures are high. In

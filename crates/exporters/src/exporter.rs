@@ -9,6 +9,7 @@ use crate::Flow;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::held::{Held, Unfinished};
 use crate::pace::LONGEST_LAG;
+use crate::rate_changes::RateChanges;
 use crate::sift::Rates;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{Context, GONE, Stream};
@@ -26,6 +27,7 @@ pub(crate) struct Exporter {
     pub(crate) streams: BTreeMap<StreamId, Stream>,
     pub(crate) counters: ExporterCounters,
     pub(crate) rates: Rates,
+    rate_changes: RateChanges,
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
     pub(crate) held: Held,
@@ -47,6 +49,7 @@ impl Exporter {
             streams: BTreeMap::new(),
             counters: ExporterCounters::default(),
             rates: Rates::new(),
+            rate_changes: RateChanges::default(),
             first_heard: now,
             last_heard: now,
             held: Held::default(),
@@ -95,7 +98,12 @@ impl Exporter {
             && let Some((&quietest, _)) = self.streams.iter().min_by_key(|(_, stream)| stream.pace.last_heard)
             && let Some(mut stream) = self.streams.remove(&quietest)
         {
-            stream.release(&mut Context { router: &self.router, counters: &mut self.counters, outlet });
+            stream.release(&mut Context {
+                router: &self.router,
+                rate_changes: &self.rate_changes,
+                counters: &mut self.counters,
+                outlet,
+            });
             let heard = Span::between(stream.pace.first_heard, stream.pace.last_heard);
             self.marks.add(Reason::TooManyExporters, heard, 1.0);
         }
@@ -118,6 +126,7 @@ impl Exporter {
         self.last_heard = self.last_heard.max(arrived);
         let arrived = self.local(arrived);
         let id = datagram.header.stream;
+        self.note_rate_changes(datagram, arrived);
         let Some(stream) = self.streams.get_mut(&id) else { return };
         if stream.is_stale_copy(datagram, arrived, remembers_since) {
             self.counters.duplicate_datagrams += 1;
@@ -126,7 +135,12 @@ impl Exporter {
         self.counters.datagrams += 1;
         self.learned |= datagram.template_records + datagram.options_records > 0;
 
-        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        let mut cx = Context {
+            router: &self.router,
+            rate_changes: &self.rate_changes,
+            counters: &mut self.counters,
+            outlet,
+        };
         let sent = stream.observe(datagram, arrived, &mut cx);
         let sifted = self.rates.sift(datagram, &self.router, arrived);
         cx.counters.filtered_records += sifted.filtered as u64;
@@ -146,6 +160,19 @@ impl Exporter {
             } else {
                 self.give_up(&unfinished);
             }
+        }
+    }
+
+    /// The change was made at some time before this, so every window that is still open is in doubt.
+    fn note_rate_changes(&mut self, datagram: &Datagram, arrived: Ms) {
+        for change in &datagram.rate_changes {
+            self.rate_changes.note(*change, arrived);
+        }
+        if !datagram.rate_changes.is_empty()
+            && self.router.sampling_rate.is_none()
+            && self.streams.values().any(|stream| stream.needs_options)
+        {
+            self.marks.add(Reason::RateChange, Span { from: arrived - LONGEST_LAG, to: arrived }, 1.0);
         }
     }
 
@@ -179,7 +206,12 @@ impl Exporter {
             }
         }
         self.give_up_overdue(now, outlet.held_bytes);
-        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        let mut cx = Context {
+            router: &self.router,
+            rate_changes: &self.rate_changes,
+            counters: &mut self.counters,
+            outlet,
+        };
         self.streams.values_mut().for_each(|stream| stream.handle_time(now, &mut cx));
     }
 
@@ -209,7 +241,12 @@ impl Exporter {
         }
         unfinished.unknown_sets = unknown_sets;
         stream.timeline.observe_stamps(datagram);
-        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        let mut cx = Context {
+            router: &self.router,
+            rate_changes: &self.rate_changes,
+            counters: &mut self.counters,
+            outlet,
+        };
         stream.pass_on(datagram, unfinished.arrived, &mut cx);
         if unknown_sets > 0 || unfinished.unrated() > 0 {
             self.held.push(unfinished, outlet.held_bytes);
@@ -225,13 +262,19 @@ impl Exporter {
     /// Lets go of everything held, before this exporter is forgotten.
     pub(crate) fn dismiss<F: FnMut(&Flow<'_>)>(mut self, outlet: &mut Outlet<'_, F>) {
         while self.held.pop(outlet.held_bytes).is_some() {}
-        let mut cx = Context { router: &self.router, counters: &mut self.counters, outlet };
+        let mut cx = Context {
+            router: &self.router,
+            rate_changes: &self.rate_changes,
+            counters: &mut self.counters,
+            outlet,
+        };
         self.streams.values_mut().for_each(|stream| stream.release(&mut cx));
     }
 
     /// Ends streams that have been replaced, and forgets the past.
     pub(crate) fn tidy(&mut self, now: Ms) {
         let now = self.local(now);
+        self.rate_changes.tidy(now);
         end_replaced(&mut self.streams, now);
         self.streams.values_mut().for_each(|stream| stream.tidy(now, &mut self.counters));
         let keep_from = now - KEPT - LONGEST_LAG;

@@ -14,6 +14,7 @@ mod health;
 mod held;
 mod pace;
 mod placer;
+mod rate_changes;
 mod sequence;
 mod sift;
 mod span;

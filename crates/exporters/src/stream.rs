@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::backlog::{Backlog, FIRST_LOOK};
 use crate::gaps::{Lack, Marks, Reason};
 use crate::pace::{LONGEST_LAG, Pace};
+use crate::rate_changes::RateChanges;
 use crate::sequence::{Numbers, Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Tenure;
@@ -42,6 +43,7 @@ const MAX_SAMPLE_SOURCES: usize = 1_024;
 /// What a stream needs of its exporter and collector to pass records on.
 pub(crate) struct Context<'a, 'o, F> {
     pub(crate) router: &'a Router,
+    pub(crate) rate_changes: &'a RateChanges,
     pub(crate) counters: &'a mut ExporterCounters,
     pub(crate) outlet: &'a mut Outlet<'o, F>,
 }
@@ -56,6 +58,8 @@ pub(crate) struct Stream {
     /// Windows after this expect nothing more of it.
     pub(crate) expected_until: Ms,
     pub(crate) tenure: Tenure,
+    /// Some of its records have had no sampling rate of their own.
+    pub(crate) needs_options: bool,
     /// See [`Sending::source`].
     source: u32,
     timeouts: Timeouts,
@@ -88,6 +92,7 @@ impl Stream {
             carries_flows: false,
             expected_until: arrived + GONE,
             tenure: Tenure::new(arrived),
+            needs_options: false,
             source: source_of(&datagram.header.stream),
             timeouts: Timeouts::default(),
             sent_through: LONG_AGO,
@@ -143,6 +148,7 @@ impl Stream {
         self.pace.observe(arrived, numbers.step.unwrap_or(0), datagram.flow_records);
         self.expected_until = self.pace.last_heard + GONE;
         self.timeouts = datagram.timeouts;
+        self.needs_options |= datagram.rate_from_options;
         self.carries_flows |= datagram.flow_records > 0 || datagram.skips.get(Skip::UnknownTemplate) > 0;
 
         let sent = self.timeline.sent(&datagram.header, arrived);
@@ -303,13 +309,19 @@ impl Stream {
         }
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
         let mut first_end = placer.sent.to;
+        let may_have_changed =
+            datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
         for record in &datagram.records {
-            let Some(rate) = record.sampling_rate else { continue };
+            let Some(mut rate) = record.sampling_rate else { continue };
             let Some((span, timed)) = placer.place(record.times) else {
                 self.marks.add(Reason::ClockStep, placer.sent, 1.0);
                 cx.counters.unusable += 1;
                 continue;
             };
+            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
+                self.marks.add(Reason::RateChange, span, 1.0);
+                rate = lowest;
+            }
             (earliest, first_end) = (earliest.min(span.from), first_end.min(span.to));
             untimed += u64::from(!timed);
             let (stream, first) = (&datagram.header.stream, placed == 0);

@@ -1,6 +1,7 @@
 //! What one datagram held.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,10 @@ pub struct Datagram {
     pub misfits: Vec<Range<usize>>,
     /// Some records have their rate in this field, whose bytes some routers swap.
     pub rate_in_field_34: bool,
+    /// Some records have no rate of their own, and depend on options.
+    pub rate_from_options: bool,
+    /// The announced rates that its options replaced.
+    pub rate_changes: Vec<RateChange>,
     /// Every flow record or flow sample in the datagram, skipped ones too.
     pub flow_records: u32,
     pub options_records: u32,
@@ -76,7 +81,8 @@ impl Datagram {
         self.header = header;
         self.records.clear();
         self.misfits.clear();
-        self.rate_in_field_34 = false;
+        (self.rate_in_field_34, self.rate_from_options) = (false, false);
+        self.rate_changes.clear();
         self.sample_sources.clear();
         (self.flow_records, self.options_records, self.template_records) = (0, 0, 0);
         self.skips = Skips::default();
@@ -107,6 +113,8 @@ impl Default for Datagram {
             records: Vec::new(),
             misfits: Vec::new(),
             rate_in_field_34: false,
+            rate_from_options: false,
+            rate_changes: Vec::new(),
             flow_records: 0,
             options_records: 0,
             template_records: 0,
@@ -116,6 +124,13 @@ impl Default for Datagram {
             sample_sources: Vec::new(),
         }
     }
+}
+
+/// One sampler or scope has been given another sampling rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RateChange {
+    pub old: NonZeroU32,
+    pub new: NonZeroU32,
 }
 
 /// Fields 36 and 37, in seconds.

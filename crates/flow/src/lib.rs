@@ -19,6 +19,6 @@ mod template;
 mod times;
 mod v5;
 
-pub use datagram::{Datagram, Format, Header, SampleSource, Skip, Skips, StreamId, Timeouts};
+pub use datagram::{Datagram, Format, Header, RateChange, SampleSource, Skip, Skips, StreamId, Timeouts};
 pub use decoder::{Decoder, Refused, numbering};
 pub use record::{Direction, FlowTimes, Record};

@@ -1,5 +1,6 @@
 //! An options template, compiled: what its records announce about the exporter.
 
+use crate::RateChange;
 use crate::field::{Number, Offsets, id};
 use crate::rates::{RateFields, Scope};
 use crate::sessions::{Announced, Pass};
@@ -35,7 +36,14 @@ impl OptionsLayout {
     }
 
     /// Notes what a record announces. Returns whether any of it is news.
-    pub(crate) fn apply(&self, record: &[u8], domain: u32, announced: &mut Announced, pass: Pass) -> bool {
+    pub(crate) fn apply(
+        &self,
+        record: &[u8],
+        domain: u32,
+        announced: &mut Announced,
+        pass: Pass,
+        changes: &mut Vec<RateChange>,
+    ) -> bool {
         let before = (announced.timeouts, announced.boot_unix_ms);
         let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
         update(&mut announced.timeouts.active_s, seconds(self.active_timeout), pass);
@@ -43,10 +51,14 @@ impl OptionsLayout {
         update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record), pass);
 
         let (sampler, scope) = (self.sampler.get(record), self.scope(record, domain));
+        let old = announced.rates.get(sampler, scope);
         let new_rate = self.rate.is_some_and(|rate| {
-            (pass == Pass::First || !announced.rates.has(sampler, scope))
+            (pass == Pass::First || old.is_none())
                 && announced.rates.announce(sampler, scope, rate.read(record))
         });
+        if new_rate && let (Some(old), Some(new)) = (old, announced.rates.get(sampler, scope)) {
+            changes.push(RateChange { old, new });
+        }
         new_rate || before != (announced.timeouts, announced.boot_unix_ms)
     }
 

@@ -108,8 +108,8 @@ impl Rates {
         self.by_interface
     }
 
-    pub(crate) fn has(&self, sampler: Option<u64>, scope: Scope) -> bool {
-        self.announced.contains_key(&(sampler, scope))
+    pub(crate) fn get(&self, sampler: Option<u64>, scope: Scope) -> Option<NonZeroU32> {
+        self.announced.get(&(sampler, scope)).copied()
     }
 
     /// Notes an announcement; a rate of `None` takes back the old one. Returns whether it is news.

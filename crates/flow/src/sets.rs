@@ -156,8 +156,10 @@ impl Reader<'_> {
                 for record in rows.iter() {
                     self.out.options_records += 1;
                     let (domain, pass) = (self.key.domain, self.pass);
-                    self.sessions
-                        .announce(self.key, |announced| layout.apply(record, domain, announced, pass));
+                    let changes = &mut self.out.rate_changes;
+                    self.sessions.announce(self.key, |announced| {
+                        layout.apply(record, domain, announced, pass, changes)
+                    });
                 }
                 result
             }
@@ -178,6 +180,7 @@ fn flows(
     let (rows, result) = template.rows(body, scratch);
     out.flow_records += rows.len() as u32;
     let void = layout.read(&rows, header_unix_ms, &mut out.records, &mut out.skips);
+    out.rate_from_options |= out.records[before..].iter().any(|record| record.sampling_rate.is_none());
     rates.fill(&rows, layout.sampler, &mut out.records[before..]);
     if !void.is_empty() {
         let mut rows = 0..;

@@ -4,6 +4,7 @@ mod cards;
 mod clocks;
 mod lag;
 mod loss;
+mod rates;
 mod records;
 mod rig;
 mod stalls;

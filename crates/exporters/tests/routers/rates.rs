@@ -1,0 +1,77 @@
+//! A router whose sampling rate is changed, and which says so only in options.
+
+use std::num::NonZeroU32;
+
+use floodwall_flow::Format;
+
+use crate::rig::{Rig, Router};
+
+const TEMPLATED: [Format; 2] = [Format::NetflowV9, Format::Ipfix];
+const CHANGE: i64 = 10_300;
+
+/// It announces `old` until [`CHANGE`], nothing for `late` ms, and then `new`.
+fn changed(format: Format, [old, new]: [u32; 2], late: i64, habits: impl FnOnce(&mut Router)) -> Rig {
+    let mut rig = Rig::with(format, |router| (router.head.rate, router.head.options) = (0, Some((old, 0))));
+    habits(rig.router());
+    rig.run_to(CHANGE).router().head.options = None;
+    rig.run_to(CHANGE + late).router().head.options = Some((new, 0));
+    rig
+}
+
+#[test]
+fn flows_that_were_in_the_cache_when_the_rate_rose_keep_the_old_one() {
+    for format in TEMPLATED {
+        for (lag, flow_ms) in [(700, 0), (3_000, 0), (0, 2_000)] {
+            let mut rig =
+                changed(format, [1000, 4000], 0, |router| (router.lag, router.flow_ms) = (lag, flow_ms));
+            for flow in &rig.run_to(25_000).counted {
+                assert!(flow.start >= CHANGE - 25 || flow.rate == 1000, "{format:?} at {}", flow.start);
+                assert!(flow.start < CHANGE + 50 || flow.rate == 4000, "{format:?} at {}", flow.start);
+            }
+            rig.assert_partial(10..11 + flow_ms / 1_000, "sampling rate changed");
+            rig.assert_complete(14..20);
+        }
+    }
+}
+
+#[test]
+fn flows_that_were_in_the_cache_when_the_rate_fell_take_the_new_one_and_their_windows_are_partial() {
+    for format in TEMPLATED {
+        let mut rig = changed(format, [4000, 1000], 0, |router| router.lag = 700);
+        assert!(rig.run_to(20_000).counted.iter().all(|flow| flow.at < CHANGE + 20 || flow.rate == 1000));
+        rig.assert_partial(9..11, "sampling rate changed");
+        rig.assert_undisturbed(5..8);
+        rig.assert_undisturbed(12..16);
+    }
+}
+
+#[test]
+fn a_change_that_is_announced_within_two_seconds_leaves_no_complete_window_wrong() {
+    for format in TEMPLATED {
+        for rates in [[1000, 4000], [4000, 1000]] {
+            let mut rig = changed(format, rates, 1_900, |_| ());
+            rig.run_to(20_000).assert_partial(10..13, "sampling rate changed");
+            rig.assert_undisturbed(14..17);
+        }
+    }
+}
+
+#[test]
+fn a_flow_from_before_two_changes_takes_the_lowest_of_the_three_rates() {
+    let mut rig = changed(Format::Ipfix, [1000, 2000], 0, |router| router.lag = 3_000);
+    rig.run_to(CHANGE + 1_000).router().head.options = Some((4000, 0));
+    rig.run_to(20_000);
+    let rate_at = |time| rig.counted.iter().find(|flow| flow.start >= time).unwrap().rate;
+    assert_eq!([-500, 500, 1_500].map(|after| rate_at(CHANGE + after)), [1000, 2000, 4000]);
+}
+
+#[test]
+fn a_rate_in_the_record_or_the_configuration_is_not_put_in_doubt_by_options() {
+    let own = changed(Format::Ipfix, [1000, 4000], 0, |router| (router.lag, router.head.rate) = (700, 4000));
+    let mut configured = changed(Format::Ipfix, [1000, 4000], 0, |router| router.lag = 700);
+    configured.configure(|router| router.sampling_rate = NonZeroU32::new(4000));
+    for mut rig in [own, configured] {
+        rig.run_to(20_000).assert_undisturbed(5..16);
+        assert!(rig.counted.iter().all(|flow| flow.at < CHANGE || flow.rate == 4000));
+    }
+}
