@@ -94,4 +94,4 @@ The store, the state machine, the network and each option were compared with the
 | `enable_leader_restore` campaigns even with elections off | Held. It is off. |
 
 No random run had ever reached the 500 entries that bring on a snapshot, so crashes had never met a purge or an
-installation. Every fourth run of `random_faults.rs` now writes in bursts.
+installation. Every fourth run of `random_faults.rs` now writes in bursts, and 1,000 new seeds passed.

@@ -10,12 +10,13 @@ would pause Raft's tasks too, but every runtime would have to be stepped every f
 The price is CPU. A seed is about 135 simulated seconds and costs 2.3 to 3 CPU-seconds on a heavily loaded 32-vCPU
 machine; the aim was 1. The profile is flat: tokio 17%, the allocator and copying 12%, the aggregator 8%, the
 transport 6%, and no function above 3.2%. It is the nodes' own timers. Turning off openraft's debug assertions, which
-led the first profile, gained nothing that could be measured there.
+led the first profile, gained nothing that could be measured there. Later, whole-program optimisation and mimalloc
+together took eight seeds from 11.0–12.1 CPU-seconds to 8.2–9.8. Every rebuild would pay for that, so it is not used.
 
 One thing in the product did not replay: the API added up shards on a blocking thread. On a runtime of one thread it
 now does so inline.
 
-## Bugs found
+## Bugs found before 0.1.0
 
 Each has a regression test of its own. A seed replays only on the commit that it was run on.
 
@@ -37,44 +38,69 @@ Each has a regression test of its own. A seed replays only on the commit that it
 A wrong guess: the false block looked like a clock error, as the one before it had been. Every window's total was
 right, though, which left only the slices.
 
+## Bugs found since 0.1.0
+
+Nearly every failure had drawn the most faults, as one seed in six does. So seeds from 1,000,000,000 up always do.
+They are written here as S and the rest: S99 is 1000000099.
+
+### False blocks and wrong counts
+
+| seed | what was seen | cause | fix |
+| --- | --- | --- | --- |
+| 430673 | **A host at 0.8 times its limit read as 1.17, and was blocked.** | A wiped collector heard 200 ms of an IPFIX router, and then a stall. Its offset was 496 ms too high and being slewed. As the backlog drained, records came out later than their sending, were cut off there, and piled up. | The cut allows for the slew. |
+| S180239 | **The same, at 1.04.** | True time stepped back 298 ms. Replicas see that as a delta read earlier than the one before. A paused collector's 250 ms strides hid it, and so did resends, which are merged in order of time. | A delta goes on either side of a step, and resends are compared with their neighbours by number. Comparing each with the last one merged was tried first, and missed it. |
+| S3339, S140831, 401424 | **A complete window was doubled.** S2100 had a few records twice. | Dual export after a partition. | See [dual export](dual-export.md). |
+| 100117 | An open window held 1,436 records of 960. | A cut-off collector's copy was counted under the old number of shards. | The same. |
+| 460412 | **A complete window had a fifth of its records.** | A replica that had missed a new shard copied a sibling's window, and told a controller that had missed it too that there was one shard. | It takes no copy of a plan that it lacks. |
+| S150330 | **A complete window was low.** | With a fifth of its datagrams lost, 8 of a young stream's first 16 steps left holes. It was taken to keep no sequence, and forgiven. | 14 of 16, or 32 of 64. |
+| S181289 | The same, by one datagram. | It held three records and followed three templates, which some exporters count. | The first such hole is a loss until there is a second. |
+| S4027 | The same, by one long flow. | It was lost from a stalled router's backlog, and the loss was laid only one active timeout back. | The timeout and the present delay are added. |
+| 458, 490318 | **Complete windows were off,** with true time 47 and 99 ms wrong and no doubt shown. | A vote passed on through congestion counted as well measured. And hearsay is told against the teller's clock, which had stepped by less than a round trip. | Doubt travels with a vote, and hearsay moves a good one by 1 ms at most. A wrong guess: 490318 looked like four congested pings that were alike by chance. That could happen too, so it takes eight now. |
+| S200111 and 1% of all | Complete windows held parts of samples, for a few commits. | An overtaken sFlow datagram was spread over the silence that came after it. | It keeps its stamp. |
+| 210638 | **A saved minute changed.** | A plan was committed 18 s after its first window, and added a shard to a minute that had been shown as saved. | The first shard's saved part says how many there are. |
+| S2945 | A window was a 404. | The controller had missed a new shard. | A 503. |
+
+### Rules that ended early
+
+| seed | by | cause | fix |
+| --- | --- | --- | --- |
+| S1046 | 12 s | An edge died between its provisional filter and a late commit, and was taken never to have had it. | It may have had it from detection on. |
+| S4783 | 24 s | An edge took the filter from a controller that the next leader could not hear, and died. | A silent edge is in doubt once a controller drops out. The price: a dead enforcer and a dead controller together hold a rule for up to ten minutes. |
+| 101071, 200193 | 3 s | See [quiet counting](quiet-counting.md). | |
+
+### Wrong time, and late answers
+
+| seed | what was seen | cause and fix |
+| --- | --- | --- |
+| 101884, 101842, 200341, 102000 | True time was two hours off, or 300 ms. | See [true time](true-time.md#a-minority-does-not-guess). |
+| S1183 | A lone controller was 2.2 s slow. | It believed a first ping that had waited for its slow disk. It takes the least delayed of two or more. |
+| S1511 | Windows were partial, and a rule stayed, to the end of the run. | Socket drops were taken for an sFlow stall, and its pace was learned from the silence. Sequence numbers now tell them apart. S1524 looked alike, but a later commit redrew it before it was traced. |
+| 401170 | A sequence gap in every window after the loss had ended. | Two chance losses fitted another way of numbering, which then replaced the one that had held. |
+| 101581 | No list of rules for 2.5 s. | An election between sites takes longer. A member that reaches a majority waits 5 s. |
+| 2134 | A 503 for the latest window, "shard 1 cannot answer ()". | Replicas were the first suspects, but the plan listed none. A paused controller had held a reload from before that shard, and proposed it on waking. Such a plan is now refused as it is applied. |
+
 ## Still open
 
-Seed 2134, on c345e67 and b9899dd, is fixed. It got a 503 for the latest window, "shard 1 cannot answer ()", 7 s after
-that shard was added. Replicas were the first suspects, but the brackets were empty because the plan listed none. A
-paused controller had held a reload from before the shard, and proposed it on waking, which took the shard away. Nothing
-had enforced that shards cannot be removed. The replicated state now refuses such a plan as it is applied.
-
-On b9899dd, 8 of 2,251 fresh seeds failed. Four have since been fixed (below the table); the others are not traced. No seed had a false
-or missed block, a wrong count in a complete window, a panic or a hang.
-
-| seed | kind | what was seen |
-| --- | --- | --- |
-| 101071 | wrong | **A rule went 57.3 s after its flood,** and an edge's filter at 56.9 s. A collector and a replica had been cut off as the flood ended. |
-| 100117 | wrong | **An open window held 1,436 records, of at most 960.** Routers exported to two collectors, and one had been cut off for 39 s while a shard was added. The window named that collector. |
-| 102000 | wrong | An open window had the right records and packets, but 0.4% too many bytes. A collector's true time had been 300 ms off. |
-| 101841, 101842 | wrong | A controller said that a saved minute "has not begun", within seconds of controllers restarting. In 101842 its time was two hours slow. The fix for 1244 does not cover this. |
-| 101884 | wrong | A controller that restarted while cut off with one aggregator had true time two hours slow for under 2 s, and so did the aggregator. |
-| 101578 | late | An undisturbed window was partial 4.5 s after its end, for "true time is uncertain". |
-| 101581 | late | A controller failed to list the rules, in a request that took 2.5 s from 10 ms after another lost power. |
-
-Fixed by 6d198ae, each with a test. No fresh range has been run since.
-
-- **100117.** The cut-off collector's copy was counted under the old number of shards, and the other copy on the new
-  shard. Replicas now leave out such parcels, and empty the windows that they may have doubled.
-- **101841, 101842.** The controller judged "not begun" by its own time. It now asks the replicas. Why its time was
-  wrong is not traced.
-- **101071.** A cut-off controller took the edges to lack the filter, and counted the seconds that it had not heard as
-  quiet. Slow edges are in [quiet counting](quiet-counting.md#slow-edges).
+No known seed fails.
 
 ## Checks that were wrong
 
 | check | why | now |
 | --- | --- | --- |
 | An undisturbed window is complete (166) | A reload that is committed late makes windows partial, rightly. | After a reload, "undisturbed" also needs majorities of the controllers and shards. |
-| A majority lists the rules (355, 362) | A 503 during an election is allowed. One such election took over 2.5 s, between distant sites. | Not required for 2 s after a controller drops out. |
+| A majority lists the rules (355, 362, S140456) | At first every 503 was excused for 2 s after a controller dropped out, which hid that reads gave up too soon. But two leaders can be lost during one read. | Excused only if two controllers drop out. |
 | No other window counts anything twice (1146) | A window that says "true time stepped" may hold its neighbour's records. | Each stretch of such windows, or of those with a router's clock in doubt, is bounded by what was sent in it and its two neighbours. |
 | One wrong controller does not move true time (1106, 1275) | After a power cut everywhere, a minority has only the other nodes' clocks, a third of which are hours off here. | Not required until the controllers have met. |
 | Every node is ready after healing (372) | The simulated operator gave up on a reload. | It keeps trying. |
+| An undisturbed window is complete (101578, S120290, S120358, 460918) | With one controller missing, another wrong and the votes forgotten, the median cannot be known. Nor can it by a collector that has known only congestion. | Then it may be partial for true time at that collector, and for nothing else. |
+| One wrong controller does not move true time (S4819) | Several crashes added up to a cold start. | Cold is every node down at once, by whatever faults. |
+| Orphans go within 10 s (S99, S787) | It compared two moments. The filter had lapsed between them, and was put back on fresh evidence. | Held throughout. |
+| An edge keeps its filter (S3258) | An enforcer that wakes gives an overdue commit 500 ms to be read. | A lapse may come 600 ms after a pause, and no longer after any other fault. |
+| No other window counts anything twice (S375, S1257) | A collector on a guess says so only when it closes a window. | An open one is then bounded together with its neighbours. |
+| A saved minute is in reach (S2744) | One replica's disk was full at the save, a second was rolled back and the third was down. | A 503 is allowed then. A 404 never is. |
+| The latest window is fresh (S2945) | A controller cannot learn of a new shard without a majority. | That one 503 is allowed then. |
+| A rule stays for 60 s (S140804) | The flood changed vector, and half of it went to a collector that was dead from its start. By the definition, those seconds are quiet. | Counted from the change. |
+| The same (S1072, S1585) | The simulated edge reported a long flow's drops only at its end, and zero until then. | It reports them as it goes. |
 
 ## Runs
 
@@ -91,18 +117,28 @@ Fixed by 6d198ae, each with a test. No fresh range has been run since.
 | 2000 to 2699, stopped near the end | 4 | the same commit; all four followed a guess at true time |
 | 0 to 199 | 0 | guesses are marked |
 | 2000 to 2699 | 1 | the same commit; see "Still open" |
-| 100000 to 102250 | 8 | b9899dd; see "Still open" |
-
-**Ten thousand seeds have not been run.** That takes 5 to 8 core-hours. Every new range so far has found something,
-so more will.
+| 100000 to 102250 | 8 | b9899dd |
+| from 200000, stopped after about 400 | 2 | 1e34a55, which is 0.1.0 |
+| from 210000, stopped after 700 or more | 1 | 8dfac7f, with torn writes and long flows |
+| from 220000, stopped after 24 CPU-minutes | 0 | afeaaf3 |
+| 300000 to 300599 | 1 | b10a0df. The simulator's own bug: a node that stopped on its torn write hid the power cut |
+| 0 to 499 | 1 | c011833 |
+| S0 to S1799 | 10 | 1f064e9 |
+| S2000 to S3599 | 5 | da51eac |
+| S4000 to S5199 | 3 | 4c22f08 |
+| S6000 to S6799 | 0 | d2624e4 |
+| 10,400 from 400000, 430000, 460000 and 490000 | 6 | 5c748d7, on 80 cores for ten minutes with the next row |
+| 14,200 in six ranges from S110000 | 8 | the same |
+| S200000 to S200199 | 2 | 4cc8d9e, a commit in the middle of a rebase; the overtaken sFlow datagram |
+| S300000 to S300799, with dual export forced on | 7 | 35717d1; all the same bug |
 
 ## It can fail
 
-Each patch of [`experiments/mutations`](../experiments/mutations), on seeds 0 to 23, which pass without it:
+Each patch of [`experiments/mutations`](../experiments/mutations), on 71a9038 and seeds 0 to 23, which pass without it:
 
 | broken | seeds that failed | caught by |
 | --- | --- | --- |
-| deduplication | 2 | P2: something counted twice; P1: a false block |
+| deduplication | 5 | P2: something counted twice; P1: a false block |
 | partial marking | 8 | P2: a complete window was low |
-| the quiet timer | 14 | P3: a rule went early |
-| the sync before a save | 5 | P4: a saved minute was lost, or changed |
+| the quiet timer | 9 | P3: a rule went early |
+| the sync before a save | 2 | P4: a saved minute was lost |
