@@ -145,7 +145,8 @@ impl Backlog {
     /// If samples that have been observed are part of a backlog, returns when they were taken.
     pub(crate) fn place(&mut self, records: &[Record], sent: Span) -> Option<Span> {
         let (rate, usual_pause, newest) = (self.rate(), self.usual_pause, self.sent?);
-        let stall = self.stall.as_mut()?;
+        // A datagram that was overtaken keeps its stamp.
+        let stall = self.stall.as_mut().filter(|stall| sent.to >= stall.silence.to)?;
         let (count, elapsed) = (records.len() as f32, newest - stall.silence.to);
         if let Some(leader) = stall.leader_in(records) {
             let is_new = !self.destinations.contains(&Some(leader));

@@ -192,3 +192,14 @@ fn a_short_stall_across_an_edge_is_no_burst_and_costs_its_windows_only_if_it_mus
         }
     }
 }
+
+#[test]
+fn a_datagram_that_was_sent_before_a_stall_and_overtaken_is_no_part_of_its_backlog() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    rig.network(|sent| vec![if (10_860..10_900).contains(&sent) { 11_065 - sent } else { 1 }]);
+    rig.run_to(10_920).router().sending = false;
+    rig.run_to(11_050).router().sending = true;
+    rig.run_to(15_000);
+    let before = rig.counted.iter().filter(|flow| rig.truth[flow.number] < 10_850 + 20);
+    assert!(before.into_iter().all(|flow| flow.start == flow.end && flow.end <= 10_920));
+}
