@@ -75,6 +75,17 @@ was considered and not built. Scaling it down would hide a carpet over the addre
 and calling it partial would do so for every honest surge. Nor is there time to wait for options: at four times the
 rate, traffic at 0.8 times a limit crosses it in under 100 ms. Setting the rate by hand before the change is safe.
 
+## A queue that fills is not a step
+
+A run on many machines had six partial windows, one of them 1% above the truth, after its generator fell 344 ms behind.
+The stall was the first suspect, and was innocent: stopping the generator for 350 ms, 14 times, left 37 of 37 windows
+complete and exact. Of seven shapes of delay in simulated time, one gave the same six windows. It grew by degrees to
+344 ms and held for over 3 s. With no pause to explain it, it was adopted as a step, and when it drained one window held
+1.35 times its traffic. That run's reasons were not kept, so it is not proved that this was its cause.
+
+A clock steps all at once. A rise is now also taken for delay if no datagram was later than the one before by half of it.
+Flows that leave out of order hide that, as do whole-second times.
+
 ## Cost
 
 `cargo bench -p floodwall-exporters`, on 32 vCPUs at a load average of 67, so all figures are high. In
@@ -178,7 +189,8 @@ was 1.27. Stalls of 150 and 200 ms were not noticed at all, and gave 1.15 and 1.
 | A missed turn of a 250 ms timer, spread evenly, shares a span with four whole turns: 1.17. | The backlog is dealt out to the missed turns in order: 1.05. |
 
 The worst of all these cases is now 1.10. Holding was rejected above because it lasted as long as the burst. This
-hold is 20 ms, and only an agent that has just been silent pays it.
+hold is 20 ms, and only an agent that has just been silent pays it. `floodwall bench` with 14 sFlow routers, 400,000
+records/s and 100 floods blocked them 28 ms (p50) and 51 ms (p99) after the truth crossed, at a load average over 40.
 
 ## Late bursts moved a clock that was already known
 

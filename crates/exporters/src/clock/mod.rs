@@ -240,6 +240,11 @@ impl Clock {
         }
         self.watch_front(stamps, ticks, residual, arrived);
         self.rounds.observe(residual, pause, self.offset);
+        let latest =
+            if self.dial.whole_seconds { stamps.map(|stamps| stamps.latest_end) } else { Some(header) };
+        if let Some(latest) = latest.filter(|latest| latest % SECOND != 0) {
+            self.rounds.observe_age(arrived - latest);
+        }
         if self.dial.whole_seconds {
             // Flows in no order leave the front behind too, but a delay needs a pause before it.
             let delay =

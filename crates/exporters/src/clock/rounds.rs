@@ -1,7 +1,8 @@
 //! Lets an offset rise: a little for drift, or a lot if datagrams stay late for no other reason.
 //!
 //! A rise puts the clock in *doubt*, and the old offset stays. A backlog drains, and ends the doubt. A step
-//! shows as a rise that holds level, with no pause in arrivals to explain it.
+//! shows as a sudden rise that holds level, with no pause in arrivals to explain it. A queue that fills makes no
+//! pause either, but its delay grows by degrees.
 
 use std::collections::VecDeque;
 
@@ -23,18 +24,26 @@ struct Round {
     datagrams: u32,
     low: Residual,
     longest_pause: Ms,
+    /// The most that one datagram was later than the one before, if their times were fine enough to show it.
+    steepest: Option<Ms>,
 }
 
 impl Round {
     fn new(began: Ms) -> Self {
-        Self { began, datagrams: 0, low: Residual { value: Ms::MAX, slack: 0 }, longest_pause: 0 }
+        Self {
+            began,
+            datagrams: 0,
+            low: Residual { value: Ms::MAX, slack: 0 },
+            longest_pause: 0,
+            steepest: None,
+        }
     }
 }
 
 struct Doubt {
     since: Ms,
-    /// Arrivals paused for long enough to explain it.
-    after_pause: bool,
+    /// Arrivals paused for long enough to explain it, or it came by degrees.
+    is_like_delay: bool,
 }
 
 /// A new estimate of the offset.
@@ -47,11 +56,12 @@ pub(super) struct Rounds {
     current: Round,
     ended: VecDeque<Round>,
     doubt: Option<Doubt>,
+    last_age: Option<Ms>,
 }
 
 impl Rounds {
     pub(super) fn new(now: Ms) -> Self {
-        Self { current: Round::new(now), ended: VecDeque::new(), doubt: None }
+        Self { current: Round::new(now), ended: VecDeque::new(), doubt: None, last_age: None }
     }
 
     pub(super) fn doubted_since(&self) -> Option<Ms> {
@@ -70,6 +80,12 @@ impl Rounds {
         let round = &mut self.current;
         round.datagrams += 1;
         (round.low, round.longest_pause) = (round.low.lower(residual), round.longest_pause.max(pause));
+    }
+
+    /// Takes a datagram's arrival less the latest time in it, where that time is finer than a second.
+    pub(super) fn observe_age(&mut self, age: Ms) {
+        let rise = self.last_age.replace(age).map(|last| age - last);
+        self.current.steepest = self.current.steepest.max(rise);
     }
 
     /// Ends the round if it has had its time.
@@ -103,12 +119,14 @@ impl Rounds {
     fn weigh_doubt(&mut self, last: Round, best: Residual, offset: Ms, now: Ms) -> Option<Rise> {
         let pauses = || self.ended.iter().map(|round| round.longest_pause);
         let usual_pause = if self.ended.len() > 1 { pauses().min()? } else { 0 };
-        let after_pause = pauses().max()? - usual_pause >= (last.low.least() - offset) / 2;
-        let doubt = self.doubt.get_or_insert(Doubt { since: last.began - SECOND, after_pause });
+        let half = (last.low.least() - offset) / 2;
+        let is_gradual = self.ended.iter().all(|round| round.steepest.is_some_and(|rise| rise < half));
+        let is_like_delay = is_gradual || pauses().max()? - usual_pause >= half;
+        let doubt = self.doubt.get_or_insert(Doubt { since: last.began - SECOND, is_like_delay });
         let level = self.ended.len() == ROUNDS
             && self.ended.iter().all(|round| round.low.least() - best.value <= STEP * 3 / 4);
         let draining = self.ended[0].low.value - last.low.value > STEP / 2;
-        let is_step = (level && !doubt.after_pause) || (now - doubt.since > LONGEST_DOUBT && !draining);
+        let is_step = (level && !doubt.is_like_delay) || (now - doubt.since > LONGEST_DOUBT && !draining);
         let when = Span::between(doubt.since - (best.value - offset).min(SECOND), now);
         is_step.then_some(Rise::Step { to: best, when })
     }

@@ -396,3 +396,20 @@ fn a_backlog_that_drains_while_a_coarse_offset_is_slewed_does_not_pile_up() {
         assert!(fullest * 0.8 < 1.0, "{fullest} at {at}, from {start}");
     }
 }
+
+#[test]
+fn a_delay_that_builds_up_with_no_pause_and_then_drains_is_not_taken_for_a_step() {
+    for format in FORMATS {
+        for (most, lag) in [(344, 0), (344, 30), (700, 0)] {
+            for from in (10_000..11_000).step_by(125) {
+                let mut rig = Rig::with(format, |router| router.period = 5);
+                rig.router().lag = if format == Format::Sflow { 0 } else { lag };
+                rig.network(move |sent| {
+                    vec![1 + ((sent - from) / 2).min(from + 7_000 - sent).clamp(0, most)]
+                });
+                rig.run_to(26_000).assert_sound();
+                assert_eq!(rig.health().counters.clock_steps, 0, "{format:?}: {most} ms from {from}");
+            }
+        }
+    }
+}
