@@ -207,17 +207,14 @@ async fn windows_are_closed_again_after_true_time_steps_back_by_hours() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_step_back_shows_in_two_deltas_however_long_the_collector_was_paused_before_it() {
-    let mut rig = Rig::warm().await;
+async fn a_step_back_shows_whole_in_two_deltas_though_they_would_have_been_far_apart() {
+    let rig = Rig::warm().await;
     let controller = rig.plans.newest().with_role(floodwall_model::Role::Controller).next().unwrap();
     rig.world.step_clock(&controller.name, -200);
-    rig.set_paused(true);
-    rig.play(1).await;
-    rig.set_paused(false);
-    rig.play(2).await;
+    sleep_ms(2000).await;
     let read: Vec<_> = rig.notes(0).distinct().values().map(|delta| delta.read_at).collect();
     let fall_ms = read.windows(2).map(|pair| pair[0].ms_since(pair[1])).max().unwrap();
-    assert!(fall_ms > 170, "{fall_ms}");
+    assert!(fall_ms >= 198, "{fall_ms}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,7 +58,7 @@ async fn killed_leader_is_replaced_within_three_seconds_even_between_sites() {
 async fn a_read_that_begins_as_the_leader_loses_power_outlasts_the_election_between_sites() {
     for seed in 0..40 {
         let mut cluster = Cluster::new(seed, 3);
-        cluster.world.set_conditions(BETWEEN_SITES);
+        cluster.world.set_conditions(Conditions { delay: Duration::from_millis(90), ..BETWEEN_SITES });
         cluster.start_all().await;
         sleep(Duration::from_millis(5000 + 37 * seed)).await;
         let [leader, follower, _] = cluster.roles().await;
