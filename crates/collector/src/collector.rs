@@ -213,8 +213,7 @@ impl Collector {
         if self.now.time_at(now.instant).ms_since(now.time) > STEP_BACK_MS {
             for clock in [self.now, now] {
                 self.now = clock;
-                self.streams.hasten_heartbeats();
-                self.handle_tick();
+                self.tick(true);
             }
         }
         self.now = now;
@@ -259,6 +258,10 @@ impl Collector {
 
     /// Closes the windows that have had their time, and asks for deltas of everything since the last tick.
     pub(crate) fn handle_tick(&mut self) {
+        self.tick(false);
+    }
+
+    fn tick(&mut self, is_at_step: bool) {
         let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
         self.ticked_through = through;
         self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.sink.count(flow, through));
@@ -279,8 +282,12 @@ impl Collector {
         self.sink.sightings.poll_sightings(read_at, |shard, sighting| sightings.push((shard, sighting)));
 
         let (plans, first_window) = (self.plans.clone(), self.exporters.first_window());
-        let progress =
-            Progress { now: self.now.instant, read_at, seen_through: self.exporters.seen_through() };
+        let progress = Progress {
+            now: self.now.instant,
+            read_at,
+            seen_through: self.exporters.seen_through(),
+            is_at_step,
+        };
         self.ticks.push_back(Tick { plans, first_window, verdicts, parcels, folded, sightings, progress });
     }
 

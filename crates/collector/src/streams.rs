@@ -51,6 +51,8 @@ pub(crate) struct Progress {
     pub(crate) now: Instant,
     pub(crate) read_at: Time,
     pub(crate) seen_through: Time,
+    /// True time steps back just before or after this, so every shard gets a delta, even an empty one.
+    pub(crate) is_at_step: bool,
 }
 
 impl Streams {
@@ -70,11 +72,6 @@ impl Streams {
         for shard in 0..plans.newest().shards {
             self.shards.entry(shard).or_default();
         }
-    }
-
-    /// Has the next poll give every shard a delta, even an empty one.
-    pub(crate) fn hasten_heartbeats(&mut self) {
-        self.shards.values_mut().for_each(|stream| stream.sent_at = None);
     }
 
     /// After a long step back in true time, windows must be closed again from `now`, and not from the hour
@@ -148,7 +145,10 @@ impl Streams {
                 && stream.exports.parcels.is_empty()
                 && stream.closes.is_empty()
                 && stream.sightings.is_empty();
-            if empty && stream.sent_at.is_some_and(|sent_at| progress.now - sent_at < HEARTBEAT) {
+            if empty
+                && !progress.is_at_step
+                && stream.sent_at.is_some_and(|sent_at| progress.now - sent_at < HEARTBEAT)
+            {
                 continue;
             }
             newest_close = newest_close.max(stream.closes.last().copied().unwrap_or(Epoch::MIN));
