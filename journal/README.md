@@ -9,6 +9,7 @@ the sketch. The files follow the data's path.
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [The collector's cost for each record](counting.md)
+- [Receiving, and a collector on several cores](receive-path.md)
 - [The time between deltas, and the number of shards](delta-interval.md)
 - [Delta identity, closes and the spool](delta-identity.md)
 - [The transport between nodes](transport.md)

@@ -27,7 +27,7 @@ A table pays a miss for each record. A sort streams, and has nothing for a spray
 ## The receive path
 
 The socket is emptied at each tick by `recvmmsg`, 32 datagrams a call, and is not watched in between
-(`crates/collector/src/udp.rs`). No other receive path was built. The kernel, sending included, is now 31% of a
+(`crates/collector/src/udp.rs`). Other ways lost ([receive-path.md](receive-path.md)). The kernel, sending included, is now 31% of a
 collector's time with IPFIX and 44% with sFlow, in runs where the generator was starved.
 
 ## What changed
@@ -72,5 +72,5 @@ collector's time with IPFIX and 44% with sFlow, in runs where the generator was 
   Two likely causes of the bytes are untested: an IPv6 row's leeway is split evenly over all its /48s, and
   each subnet's counters are sent for each class.
 - One collector was offered 4 M and 6 M records a second. It dropped datagrams in both runs and marked every
-  window partial. Lower rates were not searched. Several sockets with a worker each are not built: the closing
-  of windows and the share of the error bound belong to the whole collector. Run several collectors instead.
+  window partial. Lower rates were not searched. It has since been spread over several cores
+  ([receive-path.md](receive-path.md)).

@@ -36,6 +36,8 @@ there is one reader and not two. No general library was timed here.
 Packet headers are parsed here too, and not by etherparse. Samples are cut at any byte, and need MPLS, PPPoE
 and any depth of VLAN tags. The same parser finds UDP in captures.
 
+Sets were later read a field at a time, and samples filled in place ([receive-path.md](receive-path.md)).
+
 ## Where the formats leave a choice
 
 | question | choice | why |

@@ -1,0 +1,125 @@
+# Receiving, and a collector on several cores
+
+Figures are from 32-vCPU AMD EPYC virtual machines. "Quiet" means that the machine ran nothing else, though its
+host did: the same build there cost 72 to 82 ms a second in three runs. "Busy" means a load average of 30 to 80.
+
+## How to take datagrams from the kernel
+
+A collector needs each datagram's source, the kernel's time of arrival and the count of drops. It does not need
+the datagram before its next tick.
+
+`experiments/receive` does nothing but receive 200,000 records a second on loopback and touch each cache line.
+These are microseconds of the receiver's CPU time for each datagram, the least and most of six runs (three of
+IPFIX, three of sFlow) on a busy machine.
+
+| way | µs |
+| --- | --- |
+| sleep in `recvmmsg` until one comes, one a call | 2.6 to 7.0 |
+| the same, up to 32 a call | 3.1 to 6.6 |
+| empty the socket every 25 ms, one a call | 1.1 to 1.8 |
+| the same, 8 a call | 1.0 to 1.6 |
+| **the same, 32 a call** | 1.0 to 1.6 |
+| the same, 128 a call | 0.9 to 1.7 |
+| 32 a call, without timestamps | 0.9 to 1.5 |
+| io_uring: one multishot `recvmsg`, deferred work, taken every 25 ms | 1.6 to 2.4 |
+
+- **Not waking is the gain; batching is not.** At this rate a wake-up finds a few datagrams, so a large batch
+  that waits for the first costs the same as none. Napping is four times cheaper at any batch size.
+- io_uring lost all six rounds to the 32. It does the same work for each datagram, and saves only system calls,
+  which batching had already made few. Its 1,024 buffers are also cold, where 32 are reused.
+- Timestamps cost too little to tell from the noise.
+- Packet rings and XDP were not built. They need privileges, and leave IP fragments to the reader.
+
+That leaves 40 to 60 ns for each IPFIX record, and 140 to 230 for each sFlow sample.
+
+## Several cores
+
+One core took about 4 M records a second. Under that load the sketch was a third of the time, the kernel a
+sixth, decoding and placing a quarter, and sightings a sixth once rules covered a quarter of the records.
+
+| option | for | against |
+| --- | --- | --- |
+| a socket and a whole collector for each core (`SO_REUSEPORT`) | Everything scales. | One large router stays on one core. Clocks and templates cannot move between threads, so the split must be there at a light load too. A second process can bind the port by mistake. |
+| spare batches to any free thread, with nothing held back | No rule about who holds what. | With high limits, all three replicas get several times the entries. |
+| **a pipeline: receive, decode, count by subnet** | Starts and stops with the load. One router spreads. Windows close in one place. | Decoding stays on one thread, and each record crosses between cores twice. |
+
+Only the third was built, so this choice rests on those reasons and not on a measurement.
+
+Two things could have given wrong answers.
+
+- Each sketcher may hold back the collector's whole leeway. So workers split the subnets, and counters that
+  take over hold nothing for the windows that the old ones saw (`dealer.rs`).
+- The first design gave each worker its own sightings. But a replica takes an exporter's peak share of a flood
+  from a single sighting. A prefix's second in three parts would have shown a third of it, and a rule could
+  have ended early while that exporter was silent. Found by reading the receiver. There is one set of tallies.
+
+What a collector read while it was offered far more, in three runs on a quiet machine
+(`experiments/collector_load.py`, eight senders, M records a second):
+
+| cores | offered | before | now | cores used |
+| --- | --- | --- | --- | --- |
+| 1 | 15 | 3.6, 3.7, 4.2 | 4.0, 4.3, 4.2 | 1.0 |
+| 2 | 24 | | 5.9, 5.0, 6.6 | 1.7 |
+| 4 | 30 | | 8.0, 6.1, 9.3 | 2.3 to 2.5 |
+
+In the last row, windows were partial and a flood at ten times the limit was blocked in 451 to 588 ms.
+
+**The goal of 10 M on two cores, and near linear to four, is missed.** The decoding thread is the limit. It takes
+about 100 ns a record, of which placing and dealing are a third, reading fields a sixth, and the first touch of
+bytes that another core wrote a tenth. Crossing cores also raises the total by about a quarter. Going further
+means decoding on several threads, and so the first option after all.
+
+Gathering 64 samples before copying them into a worker's batch was meant to overlap the misses on lines that the
+worker last held. Dealing and copying together came to 13% of the samples against 10 to 11% without (two runs
+each, busy), so it was dropped.
+
+## The cost at 200,000 records a second
+
+The smallest cluster, in milliseconds of CPU a second. Three alternating runs on a quiet machine, median first.
+
+| | da51eac | 5ea79e5 |
+| --- | --- | --- |
+| collector, IPFIX | 80 (76 to 93) | 79 (72 to 82) |
+| collector, sFlow | 129 (118 to 130) | 121 (118 to 121) |
+| three aggregators, IPFIX | 61 (57 to 66) | 54 (49 to 56) |
+| three controllers | 22 (19 to 22) | 21 (19 to 21) |
+| M records a CPU-second, IPFIX | 1.22 (1.10 to 1.31) | 1.30 (1.25 to 1.43) |
+| the same, sFlow | 0.95 (0.94 to 1.00) | 1.03 (0.99 to 1.04) |
+
+**The goals, 200 ns a record for a collector and 2.7 M and 2.1 M for the cluster, are missed.** Only the
+aggregators' change is clearly outside the noise. They woke 40 times a second for a timer that each delta made
+needless.
+
+With these high limits, the gate and the hold are 30% of a collector, the kernel about 20%, placing 10% and
+decoding 8%. With almost no traffic the cluster still costs 46 to 73 ms a second (busy). Each wake-up takes 50 to
+100 µs, of which a fifth is the switch itself, and no function of ours has over 3%.
+
+| tried | result | kept |
+| --- | --- | --- |
+| decoding a set a field at a time, and sFlow samples in place | within the noise of the whole collector | yes: one reader now serves every template |
+| fat LTO with one code unit, for less cold code | collector 75 (74 to 82) against 79 | no: a much longer build |
+| huge pages for the heap (`glibc.malloc.hugetlb=1`) | 80 (74 to 81), and 3 MiB more | no |
+| one thread for each controller, not four | 61 wake-ups a second, not 100; 15 and 17 ms against 18 and 21 (busy) | no: the API would share it with blocks |
+
+A wrong guess: that decoding was slow for cold caches. It takes 22 ns a record in a collector that never sleeps
+and 24 in one that does. It is instructions, on cores that other tenants share.
+
+## Memory
+
+A collector with a carrier's share of the load and 10,735 prefixes, by heaptrack after 50 s:
+
+| what | MB allocated |
+| --- | --- |
+| a second of records, for sightings | 6.9 |
+| traffic held back | 6.7 |
+| datagrams remembered, against duplicates | 6.0 |
+| the plan and its routes | 3.0 |
+| receive buffers, mostly untouched | 2.1 |
+
+Its start needs 13 MB more for a moment, for records held while clocks settle and sources that are kept apart.
+Those are now sketched in pieces, and free pages go back every ten seconds. Private memory fell from 29 MiB to 23
+after 25 s, but only from 30 to 26 after 75 s, and the peak hardly moved. Remembering fewer datagrams would save
+3 MB and let late copies through sooner; that was not done.
+
+Another 16 MiB of each node's resident size is the program's code, which a machine holds once. The benchmark adds
+up resident sizes, so it counts that for every node, as if each had its own machine.
