@@ -64,9 +64,21 @@ What a collector read while it was offered far more, in three runs on a quiet ma
 
 In the last row, windows were partial and a flood at ten times the limit was blocked in 451 to 588 ms.
 
+What was lost at fixed rates, over four seconds from the first datagram, in three more runs. In the last two the
+host kept the machine's cores waiting, for up to 37 s in all.
+
+| cores | M records a second | lost (%) |
+| --- | --- | --- |
+| 1, before | 3; 4 | 0, 0, 0.5; 0, 0, 26 |
+| 1 | 3; 4 | 0, 0, 0; 0, 5, 20 |
+| 2 | 5; 6 | 0, 28, 0; 5, 13, 18 |
+| 4 | 6; 8; 10 | 1, 0, 4; 14, 20, 2; 42, 31, 20 |
+| 2, shared with the other seven nodes | 4; 5 | 0, 4, 8; 5, 27, 22 |
+| 2, `nfcapd` discarding its output | 3; 4 | 0, 0, 0; 0, 0.7, 10 |
+
 **The goal of 10 M on two cores, and near linear to four, is missed.** The decoding thread is the limit. It takes
 about 100 ns a record, of which placing and dealing are a third, reading fields a sixth, and the first touch of
-bytes that another core wrote a tenth. Crossing cores also raises the total by about a quarter. Going further
+bytes that another core wrote a tenth. Crossing cores also raises the total, from about 240 ns a record to 320. Going further
 means decoding on several threads, and so the first option after all.
 
 Gathering 64 samples before copying them into a worker's batch was meant to overlap the misses on lines that the
@@ -90,7 +102,11 @@ The smallest cluster, in milliseconds of CPU a second. Three alternating runs on
 aggregators' change is clearly outside the noise. They woke 40 times a second for a timer that each delta made
 needless.
 
-With these high limits, the gate and the hold are 30% of a collector, the kernel about 20%, placing 10% and
+With the carrier's limits, four collectors took 0.30, 0.33 and 0.39 cores before and 0.32, 0.48 and 0.44 after, in
+the runs above. The other nodes rose alike (collectors were 29 to 33% of the cluster in all six), so that shows
+the host and no gain. The largest collector went from 43 to 45 MiB to 36 or 37 in those runs of 24 s.
+
+With the high limits, the gate and the hold are 30% of a collector, the kernel about 20%, placing 10% and
 decoding 8%. With almost no traffic the cluster still costs 46 to 73 ms a second (busy). Each wake-up takes 50 to
 100 µs, of which a fifth is the switch itself, and no function of ours has over 3%.
 
@@ -118,7 +134,7 @@ A collector with a carrier's share of the load and 10,735 prefixes, by heaptrack
 
 Its start needs 13 MB more for a moment, for records held while clocks settle and sources that are kept apart.
 Those are now sketched in pieces, and free pages go back every ten seconds. Private memory fell from 29 MiB to 23
-after 25 s, but only from 30 to 26 after 75 s, and the peak hardly moved. Remembering fewer datagrams would save
+after 25 s, but only from 30 to 26 after 75 s, and over that long the peak hardly moved. Remembering fewer datagrams would save
 3 MB and let late copies through sooner; that was not done.
 
 Another 16 MiB of each node's resident size is the program's code, which a machine holds once. The benchmark adds
