@@ -186,6 +186,12 @@ impl<M: Machine> Consensus<M> {
         (at.elapsed() < LEADER_SILENCE && self.0.link.net.backlog(&leader).is_some()).then_some(leader)
     }
 
+    /// Whether it has a leader and is connected to a majority. Of five members, one can be cut off together with
+    /// a deposed leader, and go on hearing from it.
+    pub fn is_current(&self) -> bool {
+        self.leader().is_some() && self.reaches_majority()
+    }
+
     /// Returns once [`Self::state`] holds all that was committed before the call.
     pub async fn barrier(&self) -> Result<(), Unavailable> {
         let catch_up = async {

@@ -90,7 +90,7 @@ struct Driver {
     edge_version: u64,
     /// The highest version of the plan that a node has reported.
     node_plan: u64,
-    /// When this controller was last in touch with a leader.
+    /// When this controller was last in touch with a leader and a majority.
     leader_seen: Option<Instant>,
 }
 
@@ -162,7 +162,8 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         let (env, leader) = (&self.downlink.env, self.handle.leader());
-        self.leader_seen = leader.as_ref().map(|_| env.clock.instant()).or(self.leader_seen);
+        self.leader_seen =
+            self.handle.0.consensus.is_current().then(|| env.clock.instant()).or(self.leader_seen);
         self.node_plan = self.handle.0.roster.newest_plan();
         self.metrics.log_bytes.set(self.handle.0.consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());

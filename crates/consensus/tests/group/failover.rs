@@ -142,3 +142,21 @@ async fn follower_that_was_long_away_is_sent_what_it_missed_at_once() {
         assert!(began.elapsed() < Duration::from_millis(600), "{:?}", began.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_is_cut_off_with_a_deposed_leader_is_not_current_though_it_hears_from_it() {
+    let cluster = Cluster::running(5).await;
+    let [deposed, loyal, others @ ..] = cluster.roles::<5>().await;
+    for (inside, outside) in [deposed, loyal].into_iter().flat_map(|inside| others.map(|to| (inside, to))) {
+        cluster.world.cut(inside, outside);
+        cluster.world.cut(outside, inside);
+    }
+    sleep(Duration::from_secs(5)).await;
+    let mut has_heard = false;
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        has_heard |= cluster.members[loyal].leader().is_some();
+        assert!(!cluster.members[loyal].is_current());
+    }
+    assert!(has_heard && others.iter().all(|name| cluster.members[name].is_current()));
+}

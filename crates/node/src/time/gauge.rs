@@ -29,8 +29,8 @@ const CONGESTED_US: i64 = 20_000;
 /// path that is merely long is taken to be even.
 const DOUBTFUL_WIDTH_US: i64 = 40_000;
 const DOUBTFUL_JITTER_US: i64 = 40_000;
-/// Fewer congested round trips can be alike by chance.
-const CALM_SAMPLES: usize = 8;
+/// A wide intersection needs this many, since fewer congested round trips can be alike by chance.
+const WIDE_SAMPLES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Gauge {
@@ -88,7 +88,8 @@ impl Gauge {
             (all, agreeing) = (both, agreeing + 1);
         }
         self.samples.truncate(agreeing);
-        let settled = all.width() <= SETTLED_WIDTH_US || agreeing >= SETTLED_SAMPLES;
+        let needed = if all.width() <= DOUBTFUL_WIDTH_US { SETTLED_SAMPLES } else { WIDE_SAMPLES };
+        let settled = all.width() <= SETTLED_WIDTH_US || agreeing >= needed;
         self.best = self.best.and_then(|best| all.narrowed_by(best));
         self.is_sure &= self.best.is_some();
         if settled {
@@ -107,8 +108,7 @@ impl Gauge {
     /// Whether the middle of an intersection this wide can be trusted, going by the recent round trips.
     fn is_calm(&self, width: i64) -> bool {
         let slow = self.samples.iter().filter(|sample| sample.width() > width + DOUBTFUL_JITTER_US);
-        width <= DOUBTFUL_WIDTH_US
-            || (self.samples.len() >= CALM_SAMPLES && 3 * slow.count() < self.samples.len())
+        width <= DOUBTFUL_WIDTH_US || 3 * slow.count() < self.samples.len()
     }
 
     /// Gives no estimate until there are new round trips. What the old ones proved still narrows those.
@@ -137,7 +137,7 @@ mod tests {
         let mut gauge = Gauge::default();
         assert_eq!(trip(&mut gauge, 0, 40, 90, 7000), None);
         trip(&mut gauge, 200, 75, 60, 7000);
-        trip(&mut gauge, 400, 120, 40, 7000);
+        (0..5).for_each(|ping| _ = trip(&mut gauge, 400 + ping * 10, 120, 40, 7000));
         assert_eq!(trip(&mut gauge, 600, 45, 300, 7000), Some(7000));
     }
 
@@ -184,12 +184,12 @@ mod tests {
     }
 
     #[test]
-    fn four_congested_trips_that_happen_to_be_alike_leave_doubt() {
+    fn four_long_trips_give_no_estimate_since_congested_ones_can_be_alike_by_chance() {
         let mut gauge = Gauge::default();
         for ping in 0..4 {
             trip(&mut gauge, ping * 400, 250 + ping * 5, 50, 7000);
         }
-        assert!(gauge.reading().is_some_and(|reading| !reading.is_sure));
+        assert!(gauge.reading().is_none());
     }
 
     #[test]
