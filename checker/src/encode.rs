@@ -104,7 +104,7 @@ impl Encoder {
 
     fn v9(&mut self, flows: &[Flow], templates: bool, wall: i64, now_ms: i64) -> usize {
         let count = flows.len() as u16 + if templates { 4 } else { 0 };
-        put!(self.out; 9u16, count, self.uptime(now_ms), ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, 1u32);
+        put!(self.out; 9u16, count, self.uptime(now_ms), ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, self.router.domain);
         if templates {
             self.templates(0, [22, 4, 21, 4]);
             let fields = self.option_fields();
@@ -119,7 +119,7 @@ impl Encoder {
     }
 
     fn ipfix(&mut self, flows: &[Flow], templates: bool, wall: i64, now_ms: i64) -> usize {
-        put!(self.out; 10u16, 0u16, ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, 1u32);
+        put!(self.out; 10u16, 0u16, ((wall + self.drifted(now_ms)) / 1000) as u32, self.sequence, self.router.domain);
         if templates {
             self.templates(2, [152, 8, 153, 8]);
             let fields = self.option_fields();
@@ -154,7 +154,7 @@ impl Encoder {
 
     fn options(&mut self) {
         self.set(TEMPLATE_OPTIONS, |this| {
-            put!(this.out; 1u32, this.router.sampling);
+            put!(this.out; this.router.domain, this.router.sampling);
             if let Some(timeout) = this.router.timeout {
                 put!(this.out; timeout);
             }

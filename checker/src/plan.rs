@@ -52,6 +52,9 @@ pub(crate) enum Format {
 #[derive(Clone)]
 pub(crate) struct Router {
     pub format: Format,
+    /// The router whose address it has, and its observation domain. A line card shares another's address.
+    pub chassis: usize,
+    pub domain: u32,
     /// Each gets every datagram.
     pub collectors: Vec<usize>,
     /// Divides `SCALE`. A flow record's counters are multiplied to match.
@@ -71,6 +74,8 @@ pub(crate) struct Router {
     pub stall: Range<f64>,
     /// Whether what it held in a stall is stamped with the time of sending.
     pub restamps: bool,
+    /// When a queue on its path delays it: by up to 350 ms, which builds and drains over 0.7 s.
+    pub queued: Range<f64>,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
     /// When it sends templates and options, once a second.
@@ -333,6 +338,8 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
     let format = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow][index % 4];
     Router {
         format,
+        chassis: index,
+        domain: 1,
         collectors: vec![collector],
         sampling: if format == Format::Sflow || index % 8 < 4 { 1000 } else { 500 },
         clock_error_ms: 0,
@@ -345,6 +352,7 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         lag: 0.0,
         stall: 0.0..0.0,
         restamps: false,
+        queued: 0.0..0.0,
         timeout: None,
         announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,

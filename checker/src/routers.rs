@@ -14,6 +14,7 @@ use crate::record::{Clock, Played};
 const TICK_MS: i64 = 1000 / TICKS;
 /// floodwall takes a router's quickest datagrams to arrive within this time.
 const PROMPT: f64 = 0.02;
+pub(crate) const LONGEST_QUEUE: f64 = 0.35;
 
 pub(crate) fn address(router: usize) -> Ipv4Addr {
     Ipv4Addr::from((127 << 24) + (1 << 16) + 1 + router as u32)
@@ -28,6 +29,8 @@ struct Exporter<'a> {
     waiting: VecDeque<Flow>,
     overtaken: Option<Vec<u8>>,
     templates_due: f64,
+    /// Datagrams on their way, and when each arrives.
+    queue: VecDeque<(f64, Vec<u8>)>,
 }
 
 /// Plays the routers in `mine` from second `from` on, and tells of each second when it is over.
@@ -90,7 +93,7 @@ impl<'a> Exporter<'a> {
     /// One that starts at a tick after 0 numbers its datagrams as if all the earlier ones had been sent.
     fn new(plan: &'a Plan, index: usize, collectors: &[SocketAddr], clock: Clock, from: i64) -> Result<Self> {
         let router = &plan.routers[index];
-        let mut encoder = Encoder::new(router, address(index), clock.origin * 1000);
+        let mut encoder = Encoder::new(router, address(router.chassis), clock.origin * 1000);
         let share = |stream: &Stream| {
             let turns = stream.routers.iter().filter(|&&router| router == index).count() as u64;
             stream.before(from).div_ceil(stream.routers.len() as u64) * turns
@@ -98,17 +101,21 @@ impl<'a> Exporter<'a> {
         encoder.skip(plan.streams.iter().filter(|s| s.before(from) > 0).map(share).sum(), from as u64);
         Ok(Self {
             router,
-            socket: UdpSocket::bind((address(index), 0))?,
+            socket: UdpSocket::bind((address(router.chassis), 0))?,
             collectors: router.collectors.iter().map(|&collector| collectors[collector]).collect(),
             encoder,
             random: StdRng::seed_from_u64(plan.random.clone().random::<u64>() ^ index as u64),
             waiting: VecDeque::new(),
             overtaken: None,
             templates_due: 0.0,
+            queue: VecDeque::new(),
         })
     }
 
     fn export(&mut self, due: f64, clock: Clock, sent: &mut Played) -> Result<()> {
+        while let Some((_, datagram)) = self.queue.pop_front_if(|(arrives, _)| *arrives <= due) {
+            self.socket.send_to(&datagram, self.collectors[0])?;
+        }
         if self.router.stall.contains(&due)
             || (tick(due) + i64::from(self.router.sequence)) % self.router.every != 0
         {
@@ -135,6 +142,11 @@ impl<'a> Exporter<'a> {
                 for collector in self.collectors.iter().skip(1).filter(|_| self.router.loses_one_copy) {
                     self.socket.send_to(datagram, collector)?;
                 }
+                continue;
+            }
+            if self.router.queued.contains(&due) {
+                let depth = (due - self.router.queued.start).min(self.router.queued.end - due);
+                self.queue.push_back((due + (depth / 2.0).min(LONGEST_QUEUE), datagram.to_vec()));
                 continue;
             }
             if self.overtaken.is_none() && self.random.random_bool(self.router.reorder) {

@@ -8,6 +8,7 @@ use crate::cluster::Disk;
 use crate::customers::HOST_LIMIT;
 use crate::plan::{Format, Plan, TICKS, UDP};
 use crate::record::Status;
+use crate::routers::LONGEST_QUEUE;
 use crate::run::{Run, Setting};
 
 /// IPFIX clocks step by 0.15 to 3 s, either way, among flows that leave up to 700 ms out of order.
@@ -33,19 +34,56 @@ pub(super) fn unordered_steps(setting: &Setting) -> Result<Report> {
 
 /// sFlow agents stall for 0.5 to 3 s, and then send their backlogs under fresh uptimes.
 pub(super) fn restamped_backlog(setting: &Setting) -> Result<Report> {
-    let stalls = [0.5, 1.0, 2.0, 3.0];
+    restamping(setting, [0.5, 1.0, 2.0, 3.0], 0.8)
+}
+
+/// The same for 0.1 to 0.25 s, with traffic at the very edge of what is never blocked.
+pub(super) fn short_stalls(setting: &Setting) -> Result<Report> {
+    restamping(setting, [0.1, 0.15, 0.2, 0.25], 0.89)
+}
+
+fn restamping(setting: &Setting, stalls: [f64; 4], times_limit: f64) -> Result<Report> {
     let mut plan = Plan::silent(setting.seed, 32.0, stalls.len(), 4);
     plan.routers.iter_mut().for_each(|router| (router.format, router.sampling) = (Format::Sflow, 1000));
     plan.background(10_000.0, 40);
     for (router, stall) in stalls.into_iter().enumerate() {
         let (from, innocent) = (plan.phase(14.0), plan.victim());
         (plan.routers[router].stall, plan.routers[router].restamps) = (from..from + stall, true);
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.8, 0.0..32.0).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * times_limit, 0.0..32.0).routers = vec![router];
     }
     plan.host_flood(22.0, 32.0);
     let mut run = Run::start(setting, plan)?;
     run.record.disturbed.push(13.0..20.0);
     run.finish()
+}
+
+/// The export of each format is delayed by a queue that builds, stays for 5 s and drains.
+pub(super) fn slow_path(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 34.0);
+    for router in 0..8 {
+        let (from, innocent) = (plan.phase(12.0), plan.victim());
+        plan.routers[router].queued = from..from + 6.4;
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..34.0).routers = vec![router];
+    }
+    // The second in which it must be found runs from its records' arrival.
+    let (victim, from) = (plan.victim(), plan.phase(14.0));
+    plan.flood(victim, HOST_LIMIT * 2.05, from..34.0).due = Some(from + LONGEST_QUEUE + 1.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(11.0..25.0);
+    run.finish()
+}
+
+/// An IPFIX and a v9 router have two line cards each. The export of one card of each is lost for 30 s.
+pub(super) fn line_cards(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 66.0);
+    for (chassis, from) in [(0, 10.0), (1, 22.0)] {
+        let collectors = plan.routers[chassis].collectors.clone();
+        let card = &mut plan.routers[chassis + 4];
+        (card.chassis, card.domain, card.collectors) = (chassis, 2, collectors);
+        (card.loss, card.lossy) = (1.0, from..from + 30.0);
+    }
+    plan.host_flood(30.0, 66.0);
+    Run::start(setting, plan)?.finish()
 }
 
 /// Eight routers that each export to both of two collectors, and have `innocents` targets at 0.85 times the limit.
