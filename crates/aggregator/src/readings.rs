@@ -218,13 +218,18 @@ fn read(
     let seen = traffic.reading(target, epoch);
     watch.raise_peaks(&seen.collectors);
     watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
-    let (allowance, missing) = allowance(watch, window, sources);
+    watch.note_absences(epoch, &window.lacks);
+    let (allowance, missing) = allowance(watch, (epoch, window), sources);
     let missing_part = watch.missing_part(&window.lacks);
     Reading { target, seen: seen.classes, allowance, missing_part, missing, detail: watch.take_detail(epoch) }
 }
 
 /// What the records that a window lacks could have carried of one flood, and which lacks those are.
-fn allowance(watch: &Watch, window: &Window, sources: &Sources) -> (Option<Volume>, Vec<Missing>) {
+fn allowance(
+    watch: &Watch,
+    (epoch, window): (Epoch, &Window),
+    sources: &Sources,
+) -> (Option<Volume>, Vec<Missing>) {
     // Readings come from what detection has seen, which a copy from a sibling does not add to.
     let mut sum = window.total.within(window.detected).then_some(Volume::ZERO);
     let mut missing = Vec::new();
@@ -233,7 +238,7 @@ fn allowance(watch: &Watch, window: &Window, sources: &Sources) -> (Option<Volum
         let worth = match lack {
             Lack::Unclosed(_, Unclosed::Waiting) => late.take().unwrap_or(Some(Volume::ZERO)),
             _ if sources.is_unconfirmed(lack) => None,
-            _ => watch.worth(lack, sources.streams),
+            _ => watch.worth(lack, epoch, sources.streams),
         };
         if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {
             missing.push(lack.describe(sources.streams, sources.shard));

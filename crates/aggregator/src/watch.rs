@@ -29,6 +29,8 @@ pub(crate) struct Watch {
     /// False if neither this replica nor any that it has learned from saw the flood start.
     witnessed: bool,
     shares: BTreeMap<CollectorId, Share>,
+    /// The collectors that were away at the first reading, and the first second in which each was back.
+    away_until: BTreeMap<CollectorId, Epoch>,
     /// The first reading of each second since the rule.
     first_readings: BTreeMap<Epoch, Volume>,
     /// For the last few settled seconds, how much arrived after the first reading.
@@ -92,6 +94,7 @@ impl Watch {
         Self {
             witnessed,
             shares: BTreeMap::new(),
+            away_until: BTreeMap::new(),
             first_readings: BTreeMap::new(),
             late: VecDeque::new(),
             late_told: None,
@@ -151,6 +154,29 @@ impl Watch {
         }
     }
 
+    /// Notes which collectors have been away from the first reading on.
+    pub(crate) fn note_absences(&mut self, epoch: Epoch, lacks: &[Lack]) {
+        let away = lacks.iter().filter_map(|lack| match lack {
+            Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening) => Some(*collector),
+            _ => None,
+        });
+        if self.first_read == Some(epoch) {
+            away.for_each(|collector| _ = self.away_until.entry(collector).or_insert(Epoch::MAX));
+        } else if self.first_read.is_some_and(|first| first < epoch) {
+            let back = self.away_until.iter_mut().filter(|(id, _)| away.clone().all(|other| other != **id));
+            back.for_each(|(_, until)| *until = epoch.min(*until));
+        }
+    }
+
+    /// Whether a collector's peak share is known, and is not zero merely because nobody was watching it.
+    fn knows_peak(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> bool {
+        if self.away_until.get(&collector).is_some_and(|until| epoch < *until) {
+            let saw_flood = self.witnessed && self.shares.values().any(|share| share.peak != Volume::ZERO);
+            return saw_flood || self.collector_peak(collector) != Volume::ZERO;
+        }
+        self.witnessed || streams.ever_heard(collector)
+    }
+
     /// The part of the flood that came through collectors which a window lacks altogether.
     pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
         let flood = |share: &Share| share.peak.packets.saturating_sub(share.usual.packets) as f32;
@@ -202,12 +228,12 @@ impl Watch {
     }
 
     /// What a missing collector, or a gap at one, could have carried. `None` if this replica cannot tell.
-    pub(crate) fn worth(&self, lack: &Lack, streams: &Streams) -> Option<Volume> {
+    pub(crate) fn worth(&self, lack: &Lack, epoch: Epoch, streams: &Streams) -> Option<Volume> {
         match lack {
             Lack::Gap(collector, gap) => self.worth_of_gap(*collector, gap),
             Lack::Unclosed(_, Unclosed::Waiting) | Lack::Alone => Some(Volume::ZERO),
             Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
-                (self.witnessed || streams.ever_heard(*collector)).then(|| self.collector_peak(*collector))
+                self.knows_peak(*collector, epoch, streams).then(|| self.collector_peak(*collector))
             }
             Lack::Unclosed(_, Unclosed::Lost) | Lack::Short(_) | Lack::OtherPlan(_) => None,
         }

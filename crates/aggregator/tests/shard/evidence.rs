@@ -78,6 +78,20 @@ async fn a_dead_collector_is_worth_its_peak_share_of_the_flood() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_collector_that_died_well_before_a_replica_heard_of_the_rule_may_have_carried_anything() {
+    for late_by in [8.0, 20.0] {
+        let mut shard = Shard::start().await;
+        shard.collectors[0].flood = FLOOD / 20;
+        shard.run(2.0).await;
+        shard.collectors[0].running = false;
+        shard.run(late_by).await;
+        shard.block_victim();
+        shard.run(8.0).await;
+        assert_eq!(shard.allowance(4), None, "{late_by} s later");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gap_is_worth_its_part_of_its_own_exporters_share() {
     let other = [192, 0, 2, 2].into();
     for (exporter, part, worth) in [(ROUTER, 1.0 / 1000.0, 5), (ROUTER, 1.0, FLOOD), (other, 1.0, 0)] {
