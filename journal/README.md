@@ -32,6 +32,7 @@ the sketch. The files follow the data's path.
 - [Fuzzing](fuzzing.md)
 - [Exporters that others wrote](other-exporters.md)
 - [Separate machines, and ten times the carrier](scale.md)
+- [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
 - [The seeded simulator, and what it found](simulator.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)

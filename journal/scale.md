@@ -11,6 +11,7 @@ checked here. `docs/deployment.md` has the tables.
 `tests/live_changes.rs` reloads, adds, retires, replaces and restarts under load. Adding a shard was expected to
 fail, since rules' rows move. All five tests passed the first time. Reloading, adding shards and replacing a
 machine left no window partial; moving a router to another collector left five, and restarting the collectors seven.
+A sixth test came later: five controllers block and reload without either of two pairs. It too passed at once.
 
 ## Two changes made before the runs
 
@@ -21,7 +22,7 @@ cannot do without the rows, because they check each filter against them.
 
 **Deltas.** At a 25 ms tick, 600 collectors and 56 shards would send 4 M messages a second, which at the 30 µs
 measured in `transport.md` is 120 cores. Above 16 shards the tick is now 100 ms. From 1× (50 ms) to 3× (100 ms)
-the median time to block rose by 34 ms. A merging tier in each site was not built, so the two are not compared.
+the median time to block rose by 34 ms. A merging tier is compared in [topology.md](topology.md).
 
 ## The runs
 
@@ -62,5 +63,38 @@ asked for by hand were partial, rightly, and took 1.8 to 3.5 s. The watcher save
 asking three minutes later, so there are no times to block and no checked counts. The goals at ten times (every
 answer right, p99 of 750 ms, 1.3 times the CPU a record) are **not met**.
 
-Next, in this order: give the watcher a deadline, so that a slow cluster still gets a verdict; find why resends
-do not drain with 600 collectors; place rows by their load; then build the merging tier.
+## The runs after the overload fixes
+
+By now the watcher had a deadline, resends were [paced by the replica](overload.md#overload-that-outlived-the-load),
+and merging cost half as much. All runs are of 567bb53. A cluster of 52 machines could not be had. Later 37 could, with
+242 cores, and 30 more could not. **So the full ten times was not run,** and its goals are still not met.
+
+| run | set-up | result |
+| --- | --- | --- |
+| 9, 10 | 1× and 3× | **Failed:** 2 and 5 filters' `installed_at` disagreed with polling, by 11 to 13 ms in the examples kept. |
+| 11 | The 10× routers, collectors and addresses at 60 M records/s, 24 shards | **Failed.** Machines saturated; no window complete. |
+| 12, 13, 14 | Routers on their own machines, three sites, at 12, 6 and 3 M records/s | The first **failed**, having no complete window. The others passed. |
+| 15 | 5× | Passed. |
+| 16 | As 11, at 24 M records/s and 17 shards | Passed, though generators were up to 385 ms late. |
+| 17, 18 | 3× and 1× | Passed. |
+
+**Runs 9 and 10.** The judge allows 10 ms between its clock and the cluster's time, and needs the machines' clocks to
+agree. They turned out to be up to 91 ms apart. They were set from one machine before run 11, and again before run 15.
+The judge was not changed. Runs 17 and 18 repeat these two.
+
+**Run 11.** Of the 15 aggregator machines, nine were over 90% busy, and every generator fell behind, by up to 2 s. Unlike
+run 8 it had a verdict: all 500 floods were blocked, the slowest in 1.9 s, and nothing else was. But 13 requests went
+unanswered, and a partial and an open window were 0.02% and 0.0015% above the truth. That was not traced; run 1 and a
+stalled generator on one machine (1%) showed the like. The load never let up, so the run says nothing about recovery.
+
+**Run 15.** Two windows at the turn of a minute were partial, because one shard said that only one replica was
+reachable. Nothing had failed, and the busiest replica averaged 0.95 of a core. Saving the minute is the suspect; it was
+not traced.
+
+**What did not break.** The controllers' fan-out was expected to go second. With over 1,000 connections each, the three
+used 1.6 cores together in run 16. Every node holds the whole plan, but a collector stayed under 140 MiB and an
+enforcer under 60. The busiest shard used at most 1.3 times the mean CPU, so rows are still placed by hash and not by load.
+
+**Queries.** A controller decoded the shards' summaries one after another, and copied and sorted all cells again for
+each shard. On one core, with 280,000 cells in 12 shards, decoding took 83 ms and adding 131 ms. Adding now moves the
+cells and sorts once, in 53 ms, and the shards are decoded side by side.
