@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_api::Error;
-use floodwall_model::{Count, Epoch, Missing, MissingKind, Role, Time, subnet_of};
+use floodwall_model::{Count, Epoch, Member, Missing, MissingKind, Role, Time, subnet_of};
 use floodwall_sketch::By;
 use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
@@ -138,11 +138,9 @@ fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
 /// the wrong window, which is then partial.
 fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
     let span = Span::at(Time::start_of(epoch)).widened(LEARNING_MS, 2000 + script.longest_flow_ms());
-    let restarts = |fault: &Fault| {
-        matches!(fault, Fault::Crash { .. })
-            && record.with_role(Role::Collector).any(|m| fault.disables(&m.name))
-    };
-    span.from > script.routers_start && !record.faults_in(span).any(restarts)
+    // One that waits for true time has not begun to read.
+    let starts = |collector: &Member| record.unready[&collector.name].iter().any(|gap| gap.overlaps(span));
+    span.from > script.routers_start && !record.with_role(Role::Collector).any(starts)
 }
 
 /// Whether a collector's true time was off by more than the margin. It says so only when it closes the window.
