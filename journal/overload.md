@@ -69,7 +69,7 @@ Acknowledgements also listed every hole in a stream, up to 1,024 and for good. T
 **Starved.** 200 collectors and 1 M records/s. The replicas had a core each, and were let run for 60% of the time,
 but for 8% from second 20 to 40. The rest of the machine was busy. One run each; the last has cheaper merging too.
 
-| | before | first three causes fixed | final |
+| | before | first three causes fixed | all, and whole stretches |
 | --- | --- | --- | --- |
 | deltas dropped by a replica | 977,000 to 1,169,000 | 19,000 to 40,000 | 26,000 to 30,000 |
 | windows not complete at 4 s, of the 68 after the shortage | 63 | 0 | 6, when the generator stalled |
@@ -99,3 +99,14 @@ Cheaper merging came between the last two columns, so the table does not show ho
 
 This made a test of recovery fail: a replica went on dropping deltas for 2 s after the shortage, while it was
 already catching up. It now drops only when another delta has to wait.
+
+## Both again, on 9a2f4b0
+
+**Cut** passed. Nothing was dropped, the replicas were busy for 5 s, and every window from the end of the cut was complete.
+
+**Starved** recovered but **failed**. Every window from a second after the shortage was complete, all 23 others were
+mended, and no count was wrong. But of 200 floods 7 were missed and 19 blocked late, by up to 9.6 s, and 12 requests went
+unanswered. The script's timing is loose: this time the replicas got 0.09 to 0.12 of a core during the shortage, as in the
+table's first two columns, and in its last column they had 0.11 to 0.16. So whole stretches and cheaper merging cut the
+missed floods from 26 to 7, and not to none. A flood that ends before any stretch of it has been merged is still lost.
+That is **open**.
