@@ -194,7 +194,7 @@ fn edges_match_listings(record: &Record, outcome: &mut Outcome) {
                     .collect::<Vec<_>>()
             };
             // A provisional filter that lapses may be installed again, and then has another ten seconds.
-            let (since, until) = (span.to.plus_ms(-RECONCILE_MS), last.from.plus_ms(-1));
+            let (since, until) = (last.from.plus_ms(-RECONCILE_MS), last.from.plus_ms(-1));
             let moments = changes.iter().map(|(at, _)| *at).filter(|at| (since..until).contains(at));
             let stayed = |id| moments.clone().chain([since]).all(|time| held_at(time).contains(id));
             let held = held_at(until);
