@@ -48,7 +48,7 @@ They are written here as S and the rest: S99 is 1000000099.
 | seed | what was seen | cause | fix |
 | --- | --- | --- | --- |
 | 430673 | **A host at 0.8 times its limit read as 1.17, and was blocked.** | A wiped collector heard 200 ms of an IPFIX router, and then a stall. Its offset was 496 ms too high and being slewed. As the backlog drained, records came out later than their sending, were cut off there, and piled up. | The cut allows for the slew. |
-| S180239 | **The same, at 1.04.** | True time stepped back 298 ms. Replicas see that as a delta read earlier than the one before. A paused collector's 250 ms strides hid it, and so did resends, which are merged in order of time. | A delta goes on either side of a step, and resends are compared with their neighbours by number. Comparing each with the last one merged was tried first, and missed it. |
+| S180239 | **The same, at 1.04.** | True time stepped back 298 ms. Replicas see that as a delta read earlier than the one before. A paused collector's 250 ms strides hid it, and so did resends, which are merged in order of time. | A delta goes on either side of a step, and resends are compared with their neighbours by number. Comparing each with the last one merged was tried first, and missed it. The first test passed without the fix, and so did not notice when a rewrite of the collector undid it. |
 | S3339, S140831, 401424 | **A complete window was doubled.** S2100 had a few records twice. | Dual export after a partition. | See [dual export](dual-export.md). |
 | 100117 | An open window held 1,436 records of 960. | A cut-off collector's copy was counted under the old number of shards. | The same. |
 | 460412 | **A complete window had a fifth of its records.** | A replica that had missed a new shard copied a sibling's window, and told a controller that had missed it too that there was one shard. | It takes no copy of a plan that it lacks. |
@@ -66,6 +66,8 @@ They are written here as S and the rest: S99 is 1000000099.
 | --- | --- | --- | --- |
 | S1046 | 12 s | An edge died between its provisional filter and a late commit, and was taken never to have had it. | It may have had it from detection on. |
 | S4783 | 24 s | An edge took the filter from a controller that the next leader could not hear, and died. | A silent edge is in doubt once a controller drops out. The price: a dead enforcer and a dead controller together hold a rule for up to ten minutes. |
+| S302339 | 4 s | Two of five controllers were cut off. One kept hearing the other, a deposed leader, so it sent provisional filters that the real leader knew nothing of. | That also needs a connection to a majority. |
+| S411034 | 2 s | The replicas first heard of a rule 9 s after both collectors had died, and took their shares to be nothing. | Such a share is unknown. |
 | 101071, 200193 | 3 s | See [quiet counting](quiet-counting.md). | |
 
 ### Wrong time, and late answers
@@ -75,13 +77,21 @@ They are written here as S and the rest: S99 is 1000000099.
 | 101884, 101842, 200341, 102000 | True time was two hours off, or 300 ms. | See [true time](true-time.md#a-minority-does-not-guess). |
 | S1183 | A lone controller was 2.2 s slow. | It believed a first ping that had waited for its slow disk. It takes the least delayed of two or more. |
 | S1511 | Windows were partial, and a rule stayed, to the end of the run. | Socket drops were taken for an sFlow stall, and its pace was learned from the silence. Sequence numbers now tell them apart. S1524 looked alike, but a later commit redrew it before it was traced. |
+| S410906, S412555 | A moment of "true time is uncertain" on meeting a distant controller. | Made by the fix that asks for eight pings: the estimate from four was followed, in doubt. There is now none until eight. |
 | 401170 | A sequence gap in every window after the loss had ended. | Two chance losses fitted another way of numbering, which then replaced the one that had held. |
 | 101581 | No list of rules for 2.5 s. | An election between sites takes longer. A member that reaches a majority waits 5 s. |
 | 2134 | A 503 for the latest window, "shard 1 cannot answer ()". | Replicas were the first suspects, but the plan listed none. A paused controller had held a reload from before that shard, and proposed it on waking. Such a plan is now refused as it is applied. |
 
 ## Still open
 
-No known seed fails.
+**Seed 703317, on c41366c: a block came after 3.5 s.** A router exported to two collectors, and the one that counted
+lost power 170 ms before the flood's first record, which covered 3 s. A handover leaves out 200 ms of the other copy,
+because parcels say when their datagrams were sent and not which they were. The window was partial, as it should be,
+but the block had to wait for the next record. With a 60 s timeout that would be a minute. Letting detection see what
+is left out could block on repeated data. The fix is to hand over by sequence number, which is not built.
+
+**No range of 10,000 has passed whole.** The last had that one failure of the system. Storm seeds failed at about 1 in
+650 shortly before it, each for a new reason, so there are more to find.
 
 ## Checks that were wrong
 
@@ -95,6 +105,8 @@ No known seed fails.
 | An undisturbed window is complete (101578, S120290, S120358, 460918) | With one controller missing, another wrong and the votes forgotten, the median cannot be known. Nor can it by a collector that has known only congestion. | Then it may be partial for true time at that collector, and for nothing else. |
 | One wrong controller does not move true time (S4819) | Several crashes added up to a cold start. | Cold is every node down at once, by whatever faults. |
 | Orphans go within 10 s (S99, S787) | It compared two moments. The filter had lapsed between them, and was put back on fresh evidence. | Held throughout. |
+| The same (702603) | Its ten seconds ran back from a listing's end but stopped at its start, and the listing had waited for an election. The filter went after 9.0 s. | Both from the start. |
+| No other window counts anything twice (S411519) | A collector waited 14 s for true time, and had heard only 200 ms of an IPFIX clock, which was 75 ms off. | Its time to learn runs from when it is ready. |
 | An edge keeps its filter (S3258) | An enforcer that wakes gives an overdue commit 500 ms to be read. | A lapse may come 600 ms after a pause, and no longer after any other fault. |
 | No other window counts anything twice (S375, S1257) | A collector on a guess says so only when it closes a window. | An open one is then bounded together with its neighbours. |
 | A saved minute is in reach (S2744) | One replica's disk was full at the save, a second was rolled back and the third was down. | A 503 is allowed then. A 404 never is. |
@@ -130,7 +142,12 @@ No known seed fails.
 | 10,400 from 400000, 430000, 460000 and 490000 | 6 | 5c748d7, on 80 cores for ten minutes with the next row |
 | 14,200 in six ranges from S110000 | 8 | the same |
 | S200000 to S200199 | 2 | 4cc8d9e, a commit in the middle of a rebase; the overtaken sFlow datagram |
-| S300000 to S300799, with dual export forced on | 7 | 35717d1; all the same bug |
+| S300000 to S300799, with dual export forced on | 7 | 35717d1; all the overtaken datagram too |
+| S301000 to S302799, with dual export forced on | 1 | the same with that bug fixed. This is S302339, which replays only so |
+| S400000 to S400599 | 0 | 59e9912 |
+| S410000 to S412599 | 4 | 13c2026 |
+| S420000 to S420999 | 0 | c41366c |
+| **700000 to 709999** | **2** | c41366c. One is a wrong check, and one is [still open](#still-open) |
 
 ## It can fail
 
