@@ -41,7 +41,13 @@ fn main() {
         silent: Vec::new(),
         windows: vec![(block.epoch, None)],
     };
-    let copy = WindowCopy { complete: true, revised: false, streams: Vec::new(), summary };
+    let copy = WindowCopy {
+        complete: true,
+        revised: false,
+        streams: Vec::new(),
+        sources: Default::default(),
+        summary,
+    };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
         Message::Replica(Exchange::Window(block.epoch, Some(copy))),
