@@ -259,6 +259,13 @@ flows carry the new clock. That reading had been ruled out as impossible. The bl
 
 Leaving out half a second more around the step did almost nothing for routers that send in bursts, which stay at 1.17.
 
+## A backlog that came at once, and was short
+
+The black-box checker blocked a target at 0.89 times its limit after an sFlow stall of 150 ms. The backlog had been
+moved rightly. But the router's other traffic had paused during that stall, so the debt never looked paid, and for
+0.7 s more every datagram beyond the mean pace was moved too. Those were the small last ones of each turn, which
+held the target. A backlog that came at once now ends when the pace falls, even if it is 150 ms short.
+
 ## On a running cluster
 
 A script played 116 routers, one for each known fault and format, at three local clusters for 32 s. Most sent 0.8

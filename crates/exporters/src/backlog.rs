@@ -31,6 +31,8 @@ const SMOOTH: Ms = 40;
 const STRETCH: Ms = 80;
 /// This much of what was due is taken for all of it.
 const MOSTLY: f32 = 0.8;
+/// So is a backlog that came at once and is short by no more than this: traffic may have dipped during the stall.
+const DIP: Ms = 150;
 const LONGEST_STALL: Ms = 120 * SECOND;
 /// A silence that owes fewer samples may be chance, and could not prove a crossing.
 const LEAST_DEBT: f32 = 10.0;
@@ -68,6 +70,8 @@ struct Stall {
     placed: f32,
     /// More has come than chance allows, so none of it is given the benefit of the doubt.
     is_proved: bool,
+    /// That was so within the first look.
+    came_at_once: bool,
     spread_at: Option<Ms>,
     /// When the present stretch began, and `samples` then.
     stretch: (Ms, f32),
@@ -158,6 +162,7 @@ impl Backlog {
         let by_chance = rate * (elapsed + usual_pause + LEEWAY) as f32;
         let come = if elapsed < FIRST_LOOK { stall.samples } else { stall.paced + count / 2.0 };
         stall.is_proved |= come > by_chance;
+        stall.came_at_once |= stall.is_proved && elapsed < FIRST_LOOK;
         let is_on_a_timer = usual_pause > SMOOTH && self.mean_pause > MOSTLY * usual_pause as f32;
         let missed =
             stall.turn_of(count, rate, usual_pause).filter(|_| is_on_a_timer && elapsed < FIRST_LOOK);
@@ -251,6 +256,7 @@ impl Stall {
             paced: 0.0,
             placed: 0.0,
             is_proved: false,
+            came_at_once: false,
             spread_at: None,
             stretch,
             leader: None,
@@ -261,15 +267,17 @@ impl Stall {
     /// that is new traffic, which would overfill the silence.
     fn has_slackened(&mut self, now: Ms, rate: f32, usual_pause: Ms) -> bool {
         let (began, before) = self.stretch;
-        if now - began < STRETCH + usual_pause {
+        if now - began < usual_pause + if self.came_at_once { FIRST_LOOK } else { STRETCH } {
             return false;
         }
         self.stretch = (now, self.samples);
         let elapsed = (now - self.silence.to) as f32;
         let (lately, overall) = ((self.samples - before) / (now - began) as f32, self.samples / elapsed);
         let made_up = self.samples - rate * elapsed;
-        made_up >= MOSTLY * rate * (self.silence.to - self.silence.from) as f32
-            && lately < (rate + overall) / 2.0
+        let length = (self.silence.to - self.silence.from) as f32;
+        let enough =
+            if self.came_at_once { (MOSTLY * length).min(length - DIP as f32) } else { MOSTLY * length };
+        made_up >= rate * enough && lately < (rate + overall) / 2.0
     }
 
     /// Takes the next samples of a backlog from an agent on a timer, and returns the turn at which they were due.

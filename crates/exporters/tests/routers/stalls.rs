@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
-use crate::rig::Rig;
+use crate::rig::{Counted, Rig};
 
 /// Silent from 10.3 s for `stall` ms, and then sending at most `speed` times as much as usual.
 fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
@@ -131,6 +131,19 @@ fn a_backlog_does_not_inflate_a_steady_destination_whose_neighbours_pause() {
         }
     }
     assert!(worst <= 1.11, "{worst}");
+}
+
+#[test]
+fn a_backlog_that_came_at_once_is_over_though_traffic_dipped_during_the_stall() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
+    for now in (500..10_000).step_by(10) {
+        let router = rig.run_to(now).router();
+        router.others = if (now + 50) % 1_000 < 110 { 0 } else { 13 };
+        router.sending = !(6_940..7_150).contains(&now);
+    }
+    let is_moved = |flow: &&Counted| flow.start != flow.end;
+    let last_moved = rig.counted.iter().filter(is_moved).map(|flow| flow.at).max();
+    assert!(last_moved.is_some_and(|at| at < 7_250), "{last_moved:?}");
 }
 
 #[test]
