@@ -33,3 +33,12 @@ Alternately, 30 s and 250 floods a run, seeds 21 to 23. The later commit has onl
 Rules' signatures, dual export and evidence were built before any commit passed at this load, so their cost was
 never measured by a run without them. In a profile at e6c237f, sightings took about 2% of the cluster's CPU and
 the dual-export arbiter about 0.5%.
+
+## Against c41366c
+
+Three alternating two-minute runs are in [the manual](../docs/performance.md). The 99th percentile went from 613 to
+686 ms down to 543 to 546, and the cluster from 14.0 to 16.4 cores down to 9.5 to 10.7.
+
+Beside FastNetMon the ratio did not move for IPFIX: 2.5 before and after. That cluster has one collector, so the
+aggregators' work for each entry was a small part of it. Half of its time is the collector's, and a quarter is the
+kernel's, much of that for waking eight processes.
