@@ -9,13 +9,14 @@ at a load average of 30 to 220. The newest runs come first.
 Nine hosts and an observer, each a virtual machine of 8 AMD EPYC cores, in three sites with 80 ms round trips and
 0.1% loss between them. Their network is a tunnel that uses their cores. The observer had no added delay, and the
 hosts' clocks followed its own to about a millisecond. Each run had 12 M everyday records a second in all four formats
-from 400 routers, which ran on their collectors' hosts; 60 collectors, 6 shards, 400 enforcers (9 of them listened
+from 400 routers, which ran on their collectors' hosts; 60 collectors, 6 shards (4 in run 3), 400 enforcers (9 of them listened
 to), 50 dashboards, 7,800 customers with 2 M addresses in use, and ten new floods a second.
 
 | run | commit, seed | seconds | faults | result |
 | --- | --- | --- | --- | --- |
 | 1 | 7dad37b, 8101 | 735 | 7 from outside, 40 seeded | **Failed**, as `Late`: M, N. No wrong answer. |
 | 2 | e34cbed, 8102 | 355 | 2 from outside, 29 seeded | Passed. Its withdrawals still show M, which its controllers' faults excused. |
+| 3, the final one | 15e1536, 8301 | 1,895 | 2 from outside, 272 seeded | **Failed**: Q, and as `Late` N, R and S. No flood was missed or late, no block was false, no rule was lost or late to go, and no complete or saved count was wrong. |
 
 Time to block is to the slowest reachable edge, by `installed_at`, which the listings bore out.
 
@@ -34,12 +35,30 @@ Time to block is to the slowest reachable edge, by `installed_at`, which the lis
 | 2 | power cut: a host with no controller | 208 | 559, 652, 663 | 6 of 20 |
 | 2 | a site cut off for 20 s | 321 | 780, 833, 839 | 25 of 32 |
 | 2 | seeded faults | 1,071 | 567, 624, 683 | 93 of 106 |
+| 3 | no fault | 4,057 | 563, 639, 714 | 486 of 491 |
+| 3 | power cut: the host of controller 1 | 215 | 565, 652, 655 | 7 of 22 |
+| 3 | a site cut off for 15 s | 273 | 770, 824, 836 | 25 of 27 |
+| 3 | seeded faults | 13,467 | 582, 660, 790 | 1,240 of 1,343 |
+| 3 | the whole run | 18,012 | 578, 714, 836 | 1,758 of 1,883 |
 
 A stretch runs from 2 s before its fault to 10 s after. Every host has six or seven collectors, so a dead host makes
 every window partial, and so do the five seconds in which its routers warm up. The few others lie just before a
 collector's death. A cut-off site takes a third of each flood with it, so what is left needs 730 ms to cross its
 limit. In run 2, new windows were complete 5 s after the cut healed, and all but the cut's first seven were mended;
 those still lacked deltas of the cut-off collectors two minutes later. Run 1's cut came 18 s later than planned, and the seeded faults began 3 s after it healed.
+
+Run 3 also had a /16 carpet and an IPv6 spray every five minutes, and saved 32 minutes. Its routers were at most 78 ms
+late. One product change came after it, 4fa174b, which touches only sFlow backlogs and has not run at this load.
+
+| run 3 | cores | the busiest | the largest, in MiB, in each sixth of the run |
+| --- | --- | --- | --- |
+| collectors | 6.7 | 0.16 | 88, 69, 90, 94, 82, 73 |
+| aggregators | 9.0 | 1.02 | 864, 900, 1,004, 857, 933, 960 |
+| controllers | 1.7 | 0.58 | 427, 470, 499, 523, 549, 492 |
+| enforcers | 3.4 | 0.02 | 23, 24, 25, 25, 24, 24 |
+
+Every node but the unwatched enforcers could be restarted by a fault, so a slow leak could hide in those figures. With
+six shards the busiest aggregator used 0.73 and 0.65 of a core. This load touches most of its 2 M addresses every second.
 
 ### How a run of that size is judged
 
@@ -56,13 +75,30 @@ those still lacked deltas of the cut-off collectors two minutes later. Run 1's c
 | | promise | what happened | state |
 | --- | --- | --- | --- |
 | I | `complete` is final | In `fleet` at 0.8 M records/s on a starved machine, a window that one controller had called complete was partial and 2% lower on the others 3 s later. Another was partial once its complete copies had expired. Both answers came from a lagging replica. | fixed by d9d477d |
-| J | No false block | `unordered-steps`: five of twelve targets at 0.85 times were blocked when IPFIX clocks stepped. Two complete windows were revised. | open |
-| K | No false block | `restamped-backlog`: a target at 0.8 times was blocked after a stall of 1 s. | open |
-| L | Whole-second headers are exact at 50 datagrams a second | `bursty-exporters` passed on 8233fc2. On e0b4bfa no window was ever complete with routers on a 100 or 250 ms timer. | open |
-| M | A rule goes after 60 to 65 quiet seconds | The death of one collector in 60 restarted the count of every rule, so 500 to 800 went together a minute later. `minor-collectors` repeats it. | open |
-| N | A node is ready within 10 s | Three restarts of the busiest shard's replicas took 10.3, 15.0 and 15.3 s, across sites at the carrier load. | open |
+| J | No false block | `unordered-steps`: five of twelve targets at 0.85 times were blocked when IPFIX clocks stepped. Two complete windows were revised. | fixed in 567bb53 |
+| K | No false block | `restamped-backlog`: a target at 0.8 times was blocked after a stall of 1 s. | passes since fb193e4 |
+| L | Whole-second headers are exact at 50 datagrams a second | `bursty-exporters` passed on 8233fc2. On e0b4bfa no window was ever complete with routers on a 100 or 250 ms timer. | mostly fixed in 567bb53; O is what is left |
+| M | A rule goes after 60 to 65 quiet seconds | The death of one collector in 60 restarted the count of every rule, so 500 to 800 went together a minute later. `minor-collectors` repeats it. | fixed in 62e0fe5; run 3 bears that out |
+| N | A node is ready within 10 s | Three restarts of the busiest shard's replicas took 10.3, 15.0 and 15.3 s, across sites at the carrier load. | **open**: 11 more in run 3, of up to 19.5 s |
+| O | Windows are exact five seconds after a router's first datagram | `bursty-exporters`: with an IPFIX router on a 340 ms timer they stayed partial for 9 to 15 s. | **open** |
+| P | No false block | `short-stalls`: a target at 0.89 times was blocked after a stall of 150 ms. | fixed in 4fa174b, and that seed passes |
+| Q | Nothing counts twice | In run 3 one window was 25,410 records (0.2%) above the truth while open, and then partial for "warming up". It began a second after a collector restarted. The window before was about 39,000 low, so it looks like misplacement and not a double count. That is not proved. The checker allows misplacement only at the start of a run, and was left so. | **open** |
+| R | A 503 only when no right answer exists | Run 3 had 14 with every majority standing. Nine said that a replica that does not answer may have called the window complete: the price of I's fix, all on one shard. Five were for windows over two minutes old, where a 404 was due. `carpets` had five of the first kind with no fault, on a starved machine. | **open** |
+| S | A healthy cluster is not stale | Once in run 3, `latest` was 5.7 s old, and said so, 4 s after a round of three faults. | **open** |
+| T | A healthy controller answers | On a starved machine a minute that had just ended got no answer for 4 to over 12 s, in `full-disks` and `busy-minutes`. The checker used to overlook requests that timed out. | untraced; not seen in the three suites since |
 
-The runs on one machine before the final ones, with seed 1 unless one is given:
+The whole suite ran four times, 7 to 11 scenarios at once, each time on a new seed:
+
+| commit, seed | load average | passed | failed |
+| --- | --- | --- | --- |
+| 988cc50, 8201 | up to 110 | 48 of 57 | J, L, M, R, T twice. `socket-drops`, `surges` and `hot-victim` were void, with routers behind for 9 to 26 s. |
+| fb193e4, 8301 | 12 to 40 | 56 of 57 | O |
+| 15e1536, 8401 | about 15 | 58 of 60 | O, P |
+| 4fa174b, 8501, the final one | quiet | 59 of 60 | O |
+
+`soak` passed on 15e1536 with seed 8401, at 1 M records a second and 20 faults.
+
+The other runs on one machine, with seed 1 unless one is given:
 
 | commit | runs | result |
 | --- | --- | --- |
@@ -73,11 +109,15 @@ The runs on one machine before the final ones, with seed 1 unless one is given:
 | e0b4bfa, and again e34cbed | `unordered-steps`, `restamped-backlog`, `bursty-exporters` | **Failed** both times: J, K, L |
 | e34cbed | `surges`, `widening` | passed |
 | e34cbed | `minor-collectors` | **Failed**: M |
+| 988cc50 | `fleet`, seed 8202 | passed |
+| fb193e4 | `line-cards`, `short-stalls`, `slow-path`, seed 8301 | The first two passed. `slow-path` **failed** by a wrong check, below, and passed its replacement. |
 
-Two of the checker's own checks were wrong. Run 1 first reported six rules as lost at the cut-off site's edges. Each was
+Three of the checker's own checks were wrong. Run 1 first reported six rules as lost at the cut-off site's edges. Each was
 a filter that had arrived just before the cut, and whose commit had not. Such an edge must remove it within 10 s, so
 that case alone is now excused, and a test shows that a cut a second later is not. And `unordered-steps` first held a
-partial window to the bound although flows that were 700 ms late could reach it after the step.
+partial window to the bound although flows that were 700 ms late could reach it after the step. And `slow-path`
+first demanded detection within a second of export that was queued for 350 ms, which is promised only of prompt export.
+It took 1.02 s. It now demands the filter itself within 1.35 s.
 
 One check had been too lenient: any fault anywhere in a run put off every rule's withdrawal to after it. A long soak
 therefore checked withdrawals only at its end. M showed as soon as that was narrowed.
@@ -92,8 +132,10 @@ therefore checked withdrawals only at its end. M showed as soon as that was narr
 | The benchmark's `--outages` excused any unanswered request during any outage, and late installs that were due before it. | Narrowed in b4bf2e1. |
 | The simulator's excuse for uncertain true time. | Too wide in three ways; narrowed in afeaaf3. |
 | The simulator's orphans, open windows under a wrong time, cold starts, and waking enforcers. | Accepted. |
-| The tests of clock steps allow 1.25 times for bursts and for whole-second flow times. | Looser than the promise, which needs 1.11. Listed under [known gaps](../docs/guarantees.md#known-gaps). |
-| The replaced tests of routing, of provisional filters and of the budget. | As strict. |
+| The tests of clock steps allow 1.25 times for bursts and for whole-second flow times. | Looser than the promise, which needs 1.11. The second is back at that. The first is listed under [known gaps](../docs/guarantees.md#known-gaps). |
+| The test of IPFIX on a timer lets a lagging router's complete windows be a period off. | Looser than the promise. No collector can tell that router from a prompt one, so it is a known gap. |
+| The simulator's excuses for two elections in a row, congestion from a collector's start, and a vector behind a dead collector. | Accepted. Each needs its own faults, and none excuses a count or a false block. |
+| The replaced tests of routing, of overload, of provisional filters and of the budget. | As strict. |
 
 ## The runs on b9899dd
 
