@@ -148,6 +148,7 @@ is left out could block on repeated data. The fix is to hand over by sequence nu
 | S410000 to S412599 | 4 | 13c2026 |
 | S420000 to S420999 | 0 | c41366c |
 | **700000 to 709999** | **2** | c41366c. One is a wrong check, and one is [still open](#still-open) |
+| 800000 to 801999 | 0 | 4fa174b, after one more fix for sFlow backlogs |
 
 ## It can fail
 
