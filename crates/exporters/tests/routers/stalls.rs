@@ -49,7 +49,7 @@ fn an_agent_that_stalls_again_and_again_never_looks_like_a_burst() {
             rig.run_to(from + stall as i64).router().sending = true;
         }
         let (fullest, at) = rig.run_to(40_000).fullest_span();
-        assert!(fullest * 0.8 < 1.0, "{fullest} at {at}");
+        assert!(fullest * 0.9 <= 1.0, "{fullest} at {at}");
     }
 }
 

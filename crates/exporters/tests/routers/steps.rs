@@ -21,6 +21,7 @@ fn stepped(step: i64, change: impl Fn(&mut Router), check: impl Fn(&Rig)) {
 
 fn assert_four_fifths_stay_under(rig: &Rig) {
     let (fullest, at) = rig.fullest_span();
+    // The promise is 0.9, which this case does not keep: see "Known gaps" in docs/guarantees.md.
     assert!(fullest * 0.8 < 1.0, "{fullest:.2} times at {at}");
 }
 
