@@ -4,7 +4,7 @@
 //! opened on simulated machines, so neither today's date nor a port matters. A release adds its own with
 //!
 //! ```sh
-//! FLOODWALL_KEEP_FOLDERS=0.1.0 cargo test -p floodwall-simulator --lib this_version
+//! FLOODWALL_KEEP_FOLDERS=VERSION cargo test -p floodwall-simulator --lib this_version
 //! ```
 //!
 //! If a kept folder fails, a stored format has changed, and the code must learn to read the old one.
