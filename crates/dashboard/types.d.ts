@@ -39,6 +39,7 @@ type Rule = {
   except: string[];
   rate_limit_bps: number | null;
   state: "pending" | "installed" | "withdrawing" | "alert" | "ended";
+  lifted: boolean;
   origin: "automatic" | "cover" | "operator" | "alert";
   reason: string | null;
   level: string | null;

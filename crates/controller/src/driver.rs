@@ -265,7 +265,7 @@ impl Driver {
         let version = state.ledger.version();
         let is_new = state.plans.is_some() && self.published.replace(version) != Some(version);
         if is_new {
-            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter.clone()));
+            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter));
             self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });
         }
         is_new

@@ -54,7 +54,9 @@ impl Judge<'_> {
     pub(crate) fn own(&mut self, target: IpNet, suspects: Suspects, mut each: impl FnMut(&Own)) {
         let narrower = |net: &IpNet| net.prefix_len() > target.prefix_len();
         let inside = |outer: IpNet| {
-            self.rules.range(outer..).map(|(net, _)| *net).take_while(move |net| outer.contains(net))
+            let rules = self.rules.range(outer..).take_while(move |(net, _)| outer.contains(*net));
+            // A lifted rule matches nothing.
+            rules.filter(|(_, matched)| !matched.is_empty()).map(|(net, _)| *net)
         };
         let ruled: Vec<IpNet> = IpNet::aggregate(&inside(target).filter(narrower).collect());
         // The rules that overlap a subnet: one that holds it, or some inside it.

@@ -6,6 +6,7 @@
 
 mod bgp;
 mod nftables;
+mod room;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -17,7 +18,9 @@ use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::sync::{mpsc, watch};
 
+use self::room::Fitted;
 use crate::Handle;
+use crate::installed::Shortage;
 use crate::wanted::{Authority, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
@@ -67,6 +70,9 @@ trait Edge {
     /// Whether it holds nothing of ours.
     fn is_empty(&self) -> bool;
 
+    /// How much of the budget a filter takes here.
+    fn routes(&self, filter: &Filter, trusted: &[IpNet]) -> usize;
+
     /// Installs what is lacking or different. Removes what else is ours only if `prune` is set.
     async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError>;
 }
@@ -100,6 +106,7 @@ impl Settings {
     /// What this kind of edge really does for a filter, if anything.
     pub(crate) fn as_held(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
         match self {
+            _ if filter.classes.is_empty() => None,
             Self::Bgp(bgp) => bgp.as_held(filter),
             Self::Simulated {} | Self::Nftables {} => Some(filter.clone()),
         }
@@ -128,8 +135,10 @@ impl Keeper {
 
     async fn simulate(mut self) {
         while let Some(order) = self.orders.recv().await {
+            let version = order.version;
             self.handle_order(order);
-            self.confirm();
+            let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
+            self.handle.installed().handle_installed(&self.filters, changed, version, now);
             self.done.send_replace(());
         }
     }
@@ -164,12 +173,32 @@ impl Keeper {
             self.handle.count_drops(edge.inspect().await?);
         }
         self.take_orders();
-        if let Some(order) =
-            self.order.as_ref().filter(|order| order.authority > Authority::Saved || edge.is_empty())
-        {
-            edge.apply(&self.filters, &order.trusted, order.authority == Authority::Current).await?;
-            self.confirm();
-        }
+        let Some(order) = self.order.as_ref().filter(|it| it.authority > Authority::Saved || edge.is_empty())
+        else {
+            return Ok(());
+        };
+        let routes = |filter: &Filter| edge.routes(filter, &order.trusted);
+        let held = self.handle.installed().filters();
+        let Fitted { filters, waiting } = room::fit(&self.filters, &held, order.budget, routes);
+        // No cover can make room for a filter that takes more than the whole budget.
+        let crowded_out =
+            waiting.iter().filter(|target| routes(&self.filters[target]) <= order.budget).count();
+        let shortage = waiting.first().map(|first| Shortage {
+            trouble: format!(
+                "no room in the budget of {} FlowSpec routes for {first}, or for {} other filters",
+                order.budget,
+                waiting.len() - 1
+            ),
+            room_for: (crowded_out > 0).then_some((order.rules - crowded_out) as u32),
+        });
+        edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
+
+        let version = order.version.filter(|_| waiting.is_empty());
+        let mut changed = std::mem::replace(&mut self.changed, waiting);
+        changed.extend(&self.changed);
+        let mut installed = self.handle.installed();
+        installed.handle_installed(&filters, changed, version, self.handle.clock.now());
+        installed.handle_shortage(shortage);
         Ok(())
     }
 
@@ -188,12 +217,5 @@ impl Keeper {
             self.changed.insert(target);
         }
         self.order = Some(order);
-    }
-
-    /// The edge has carried out every order.
-    fn confirm(&mut self) {
-        let (changed, version) =
-            (std::mem::take(&mut self.changed), self.order.as_ref().and_then(|order| order.version));
-        self.handle.installed().handle_installed(&self.filters, changed, version, self.handle.clock.now());
     }
 }

@@ -21,6 +21,14 @@ pub(crate) struct Entry {
     pub(crate) meter: Meter,
 }
 
+/// Some filters do not fit the edge.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Shortage {
+    pub(crate) trouble: String,
+    /// How many rules do, if fewer would help.
+    pub(crate) room_for: Option<u32>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
@@ -33,6 +41,8 @@ pub(crate) struct Installed {
     pub(crate) posted_at: Option<Instant>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
+    pub(crate) shortage: Option<Shortage>,
+    is_shortage_new: bool,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
 }
@@ -73,6 +83,15 @@ impl Installed {
         }
     }
 
+    pub(crate) fn filters(&self) -> Filters {
+        self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
+    }
+
+    pub(crate) fn handle_shortage(&mut self, shortage: Option<Shortage>) {
+        self.is_shortage_new |= shortage != self.shortage;
+        self.shortage = shortage;
+    }
+
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
         self.entries.insert(filter.target, Entry { filter, installed_at, meter: Meter::default() });
     }
@@ -83,7 +102,7 @@ impl Installed {
     }
 
     pub(crate) fn has_news(&self) -> bool {
-        self.unreported > 0
+        self.unreported > 0 || self.is_shortage_new
     }
 
     /// Has the next report list every installation that is remembered, for a controller that missed some.
@@ -105,6 +124,8 @@ impl Installed {
             });
             Drops { epoch, filters: filters.collect(), uncounted }
         });
-        EdgeReport { installed, drops, ..EdgeReport::default() }
+        self.is_shortage_new = false;
+        let room_for = self.shortage.as_ref().and_then(|shortage| shortage.room_for);
+        EdgeReport { installed, drops, room_for, ..EdgeReport::default() }
     }
 }

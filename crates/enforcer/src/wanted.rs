@@ -51,6 +51,9 @@ pub(crate) struct Order {
     /// Sources that every filter spares.
     pub(crate) trusted: Vec<IpNet>,
     pub(crate) authority: Authority,
+    pub(crate) budget: usize,
+    /// How many filters there are now, whether or not this kind of edge holds them.
+    pub(crate) rules: usize,
 }
 
 /// A provisional filter that waits for its commit.
@@ -204,6 +207,8 @@ impl Wanted {
             changes: std::mem::take(&mut self.changes),
             trusted: policy::outermost(self.plan.policy.trusted.iter().copied()),
             authority: self.authority,
+            budget: self.plan.policy.budget as usize,
+            rules: self.filters.len(),
         })
     }
 

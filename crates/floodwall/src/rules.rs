@@ -171,7 +171,7 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
             rule.target.to_string(),
             rule.customer.clone(),
             matches(rule),
-            units::name(rule.state),
+            if rule.lifted { "lifted".into() } else { units::name(rule.state) },
             moment(rule.detected_at),
             or_dash(live.map(|live| live.seen).or(rule.measured).map(units::traffic)),
             or_dash(live.map(|live| units::traffic(live.dropping))),

@@ -3,11 +3,15 @@
 //! Two neighbouring automatic rules of one row are replaced by the narrowest prefix that holds both. Of all
 //! such pairs, the new flood included, the one whose cover is the smallest is taken. So a cover
 //! grows past a subnet only when no subnet has two rules, and never past its row or the widest rule allowed.
+//!
+//! A FlowSpec edge counts routes against the budget, and a rule may take several. Only the edge knows how many,
+//! so when it is full it says how many rules it has room for, and covers are made in the same way.
 
 use floodwall_model::{Plan, Time, subnet_of};
 use ipnet::IpNet;
 
-use crate::{Ledger, Origin, Rule, policy};
+use crate::policy::{self, Permit};
+use crate::{Ledger, Origin, Rule};
 
 /// How far a cover for hosts may reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,22 +35,48 @@ pub(crate) fn cover(
     let before: Vec<_> = ledger.rules_in(..target).rev().filter_map(automatic).take(reach).collect();
     let after = ledger.rules_in(target..).filter_map(automatic).take(reach);
     let targets: Vec<_> = before.into_iter().rev().chain([target]).chain(after).collect();
+    covers(ledger, plan, &targets, Some(target), span, now).next().map(|(cover, _)| cover.target)
+}
 
+/// The next cover to make, if there are more than `rules`. Each range that a rule spares takes a route, so one
+/// that spares more than the pair did would make matters worse.
+pub(crate) fn cover_to_fit(ledger: &Ledger, plan: &Plan, rules: u32, now: Time) -> Option<IpNet> {
+    if ledger.rules().len() <= rules as usize {
+        return None;
+    }
+    let targets: Vec<_> =
+        ledger.rules().filter(|rule| is_automatic(&rule.origin)).map(|rule| rule.target()).collect();
+    let spared = |target: &IpNet| ledger.rule(*target).map_or(0, |rule| rule.filter.except.len());
+    covers(ledger, plan, &targets, None, Span::Row, now)
+        .find(|(cover, pair)| cover.except.len() <= pair.iter().map(spared).sum())
+        .map(|(cover, _)| cover.target)
+}
+
+/// The covers that neighbours among sorted `targets` may share, each with its pair, the smallest first. Of equals,
+/// one that holds the new `flood` comes first.
+fn covers<'a>(
+    ledger: &Ledger,
+    plan: &'a Plan,
+    targets: &'a [IpNet],
+    flood: Option<IpNet>,
+    span: Span,
+    now: Time,
+) -> impl Iterator<Item = (Permit<'a>, &'a [IpNet])> {
     let mut pairs: Vec<_> =
         targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1], span)?, pair))).collect();
     // The number of addresses would put any IPv4 row ahead of an IPv6 subnet.
     let subnets = |cover: &IpNet| subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
     pairs.sort_by_key(|(cover, _)| {
         let subnets = if span == Span::Row { subnets(cover) } else { 0 };
-        (subnets, cover.max_prefix_len() - cover.prefix_len(), !cover.contains(&target))
+        let holds_flood = flood.is_some_and(|flood| cover.contains(&flood));
+        (subnets, cover.max_prefix_len() - cover.prefix_len(), !holds_flood)
     });
-    pairs.into_iter().find_map(|(cover, pair)| {
+    pairs.into_iter().filter_map(move |(cover, pair)| {
         let row = plan.customers.covering(cover);
         let fits = pair.iter().all(|member| plan.customers.covering(*member) == row)
             && ledger.rule(cover).is_none_or(|rule| is_automatic(&rule.origin))
-            && policy::permit(plan, cover).is_ok()
             && !ledger.has_suppression_in(cover, now);
-        fits.then_some(cover)
+        Some((fits.then(|| policy::permit(plan, cover))?.ok()?, pair))
     })
 }
 

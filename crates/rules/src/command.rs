@@ -36,12 +36,18 @@ pub enum Command {
     /// Raises the rule set's version above this one, which edges still have from controllers that lost
     /// their disks.
     Outrank(u64),
-    /// Ends rules whose floods have not shown for the long hold, while the edges could not count them.
+    /// What earlier versions logged in place of `Lift`. It ends the rules.
     Unseen(Vec<(IpNet, RuleId, u64)>),
     /// These rules were committed at these times, well after they were proposed.
     Acknowledged(Vec<(IpNet, RuleId, Time)>),
     /// Starts or widens a rule, or raises an alert, for each.
     Answer(Vec<Crossing>),
+    /// Takes these rules' filters off the edges. The rules stay in force.
+    Lift(Vec<(IpNet, RuleId, u64)>),
+    /// Puts lifted filters back, because too much is missing to see their floods.
+    Restore(Vec<(IpNet, RuleId, u64)>),
+    /// Replaces neighbours with covers until no more than this many rules are left, as far as that can be done.
+    Fit(u32),
 }
 
 /// An operator's own rule.

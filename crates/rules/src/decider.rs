@@ -17,9 +17,9 @@ use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
-use crate::budget::Span;
+use crate::budget::{self, Span};
 use crate::edges::{Edge, Edges};
-use crate::quiet::{REVISABLE_SECONDS, Tally};
+use crate::quiet::{Look, REVISABLE_SECONDS, Tally};
 use crate::silence::{Listener, Unheard};
 use crate::verdict::Verdict;
 use crate::{Command, Ledger, Rule, is_fresh};
@@ -178,9 +178,14 @@ impl Decider {
         let mut commands = Vec::from_iter(self.answers(context));
         if std::mem::take(&mut self.recounted) {
             commands.extend(
-                [self.datings(context), self.installations(context), self.descriptions(context)]
-                    .into_iter()
-                    .flatten(),
+                [
+                    self.datings(context),
+                    self.installations(context),
+                    self.descriptions(context),
+                    self.fit(context),
+                ]
+                .into_iter()
+                .flatten(),
             );
             commands.extend(self.endings(context));
         }
@@ -406,18 +411,30 @@ impl Decider {
         (!details.is_empty()).then_some(Command::Describe(details))
     }
 
+    fn fit(&self, Context { ledger, plan, now, instant }: Context<'_>) -> Option<Command> {
+        let rules = self.edges.room_for(instant).filter(|_| !ledger.is_paused())?;
+        budget::cover_to_fit(ledger, plan, rules, now).map(|_| Command::Fit(rules))
+    }
+
     fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
-        let (mut quiet, mut unseen) = (Vec::new(), Vec::new());
+        let (mut quiet, mut lift, mut restore) = (Vec::new(), Vec::new(), Vec::new());
         for rule in context.ledger.rules().chain(context.ledger.alerts()) {
             let named = || (rule.target(), rule.id().clone(), rule.version);
             if rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold) {
                 quiet.push(named());
-            } else if self.watch_of(rule).is_some_and(|watch| watch.tally.is_long_hold_over) {
-                unseen.push(named());
+                continue;
+            }
+            match self.watch_of(rule).and_then(|watch| watch.tally.look) {
+                // During a pause, a lifted filter could not come back.
+                Some(Look::Due) if !rule.is_lifted() && !context.ledger.is_paused() => lift.push(named()),
+                Some(Look::Blind) if rule.is_lifted() => restore.push(named()),
+                _ => {}
             }
         }
-        let quiet = (!quiet.is_empty()).then_some(Command::Quiet(quiet));
-        quiet.into_iter().chain((!unseen.is_empty()).then_some(Command::Unseen(unseen)))
+        [(quiet, Command::Quiet as fn(_) -> _), (lift, Command::Lift), (restore, Command::Restore)]
+            .into_iter()
+            .filter(|(named, _)| !named.is_empty())
+            .map(|(named, command)| command(named))
     }
 
     /// An alert drops nothing, so it is quiet whenever no crossing comes.

@@ -23,12 +23,14 @@ pub(crate) struct Edge {
     /// The targets for which its last report had drops although they had no rule yet.
     pub(crate) dropped_ahead: BTreeSet<IpNet>,
     pub(crate) trouble: Option<String>,
+    room_for: Option<u32>,
 }
 
 impl Edge {
     pub(crate) fn handle_report(&mut self, report: &EdgeReport, now: Instant) {
         self.heard = Some(now);
         self.trouble.clone_from(&report.trouble);
+        self.room_for = report.room_for;
         for &(version, at) in &report.installed {
             // An enforcer that lost its disk starts again from a lower version.
             self.installed.retain(|(known, _)| *known <= version);
@@ -95,6 +97,11 @@ impl Edges {
     /// Whether it has seen a plan. Until then, having no edges means nothing.
     pub(crate) fn is_known(&self) -> bool {
         self.plan_version.is_some()
+    }
+
+    /// How many rules the fullest edge has room for, if one in reach is full.
+    pub(crate) fn room_for(&self, now: Instant) -> Option<u32> {
+        self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.room_for).min()
     }
 
     /// The version that every edge has. With no edges, that is any version.

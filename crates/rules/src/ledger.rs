@@ -68,6 +68,10 @@ impl Ledger {
             Command::Describe(details) => self.describe(details),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Unseen(ended) => self.expire(ended, at, &EndedBy::Unseen),
+            Command::Lift(_) | Command::Fit(_) if self.paused => {}
+            Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted),
+            Command::Restore(rules) => self.note_each(rules, at, &Change::Restored),
+            Command::Fit(rules) => self.fit(*rules, at, plan),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
@@ -115,9 +119,10 @@ impl Ledger {
         self.version
     }
 
-    /// The rule set: what every edge should hold.
-    pub fn filters(&self) -> impl Iterator<Item = &Filter> {
-        self.rules.values().map(|rule| &rule.filter)
+    /// The rule set: what every edge should hold. A lifted filter matches nothing, so that aggregators go on
+    /// reading its target, and prove a flood there as they would one that gets past any rule.
+    pub fn filters(&self) -> impl Iterator<Item = Filter> {
+        self.rules.values().map(|rule| Filter { classes: rule.matched(), ..rule.filter.clone() })
     }
 
     /// The rules in force, by target.

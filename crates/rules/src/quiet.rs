@@ -14,7 +14,8 @@
 //! restarts the count. A second that is only blind may still become quiet when what it lacked arrives.
 //!
 //! An edge that can neither count nor export its drops stays blind for as long as the filter stands. Its seconds
-//! are never quiet, and only lifting the filter can tell. So they run a separate, much longer hold.
+//! are never quiet, so they run a separate, much longer hold, after which the filter is lifted to look. The rule
+//! stays in force meanwhile: the first proof puts its filter back, and only quiet seconds end it.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -25,7 +26,7 @@ use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
 use crate::silence::Unheard;
-use crate::{Origin, Rule};
+use crate::{Change, Origin, Rule};
 
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
 pub(crate) const REVISABLE_SECONDS: Epoch = 140;
@@ -33,8 +34,18 @@ pub(crate) const REVISABLE_SECONDS: Epoch = 140;
 const DUE_SECONDS: Epoch = 5;
 /// Each second's drops are kept as long as its window, to be shown beside it.
 const SHOWN_SECONDS: Epoch = 120;
-/// While an edge cannot count its drops, a rule's hold is this many times as long.
+/// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
 const LONG_HOLD_FACTOR: u32 = 30;
+const LONGEST_HOLD_SECONDS: u32 = 4 * 3600;
+
+/// What a rule whose flood may be hidden calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Look {
+    /// The long hold has run out.
+    Due,
+    /// Its filter is lifted, and the flood could be getting through unseen.
+    Blind,
+}
 
 /// Why a rule's count of quiet seconds is not running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,12 +86,12 @@ impl fmt::Display for Held {
             }
             Self::Neighbours { seconds_left } => write!(
                 f,
-                "the covered addresses' traffic could hide a flood on one of them; held for {} more min",
+                "the covered addresses' traffic could hide a flood on one of them; lifted to look in {} min",
                 seconds_left.div_ceil(60)
             ),
             Self::Uncounted { edge, seconds_left } => write!(
                 f,
-                "{edge} cannot count what it drops, so the flood may go on unseen; held for {} more min",
+                "{edge} cannot count what it drops, so the flood may go on unseen; lifted to look in {} min",
                 seconds_left.div_ceil(60)
             ),
         }
@@ -132,7 +143,9 @@ pub(crate) struct Tally {
     /// The drops of the recent seconds that had any, oldest first. The newest is still being added up.
     pub(crate) drops: VecDeque<(Epoch, Volume)>,
     pub(crate) quiet_seconds: u32,
-    pub(crate) is_long_hold_over: bool,
+    /// When this count learned that the filter is lifted.
+    lifted_at: Option<Epoch>,
+    pub(crate) look: Option<Look>,
     pub(crate) held: Option<Held>,
 }
 
@@ -142,7 +155,7 @@ impl Tally {
         if epoch >= self.floor {
             self.floor = epoch + 1;
             self.forget_before(self.floor);
-            (self.quiet_seconds, self.is_long_hold_over, self.held) = (0, false, Some(Held::Flood));
+            (self.quiet_seconds, self.look, self.held) = (0, None, Some(Held::Flood));
         }
     }
 
@@ -180,7 +193,7 @@ impl Tally {
         let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
         let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
         let Some(second) = self.second(epoch) else { return };
-        let matched = reading.seen.iter().filter(|(class, _)| rule.filter.classes.contains(*class));
+        let matched = reading.seen.iter().filter(|(class, _)| rule.matched().contains(*class));
         if rule.filter.action == Action::Drop {
             second.matched = second.matched.zip(matched.map(|(_, volume)| *volume).sum(), u64::max);
         }
@@ -242,6 +255,10 @@ impl Tally {
         now: Epoch,
         mut unheard: impl FnMut(&Self, Epoch) -> Option<Unheard>,
     ) {
+        if rule.is_lifted() != self.lifted_at.is_some() {
+            self.lifted_at = rule.is_lifted().then_some(now);
+            self.handle_proof(now);
+        }
         let limit = limits(rule, plan).first().map(|overall| overall.limit);
         if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(limit)) {
             self.restart_after(self.banked_until + loud as Epoch);
@@ -252,7 +269,7 @@ impl Tally {
         }
 
         let hold = rule.hold_seconds.unwrap_or(u32::MAX);
-        let long_hold = hold.saturating_mul(LONG_HOLD_FACTOR);
+        let long_hold = long_hold(rule);
         let counted_after = self.uncounted.as_ref().map_or(Epoch::MIN, |(epoch, _)| *epoch);
         // The seconds in a row without a sign of the flood, and how many of them are surely quiet.
         let mut run = (self.banked_until - self.floor) as u32;
@@ -285,12 +302,16 @@ impl Tally {
         if let Some(Held::Missing(missing)) = &mut self.held {
             missing.clone_from(&self.missing);
         }
-        (self.quiet_seconds, self.is_long_hold_over) = (quiet, run >= long_hold);
-        if let Some((_, edge)) = self.uncounted.as_ref().filter(|_| run > 0 && quiet == 0) {
+        (self.quiet_seconds, self.look) = (quiet, (run >= long_hold).then_some(Look::Due));
+        if let Some(since) = self.lifted_at {
+            // Late records can hold the count up for so long, and anything longer is a fault.
+            let is_overdue = now - since > Epoch::from(hold) + REVISABLE_SECONDS;
+            self.look = (is_overdue || self.held == Some(Held::NoReading)).then_some(Look::Blind);
+        } else if let Some((_, edge)) = self.uncounted.as_ref().filter(|_| run > 0 && quiet == 0) {
             self.held =
                 Some(Held::Uncounted { edge: edge.clone(), seconds_left: long_hold.saturating_sub(run) });
         }
-        if rule.origin == Origin::Cover {
+        if rule.origin == Origin::Cover && self.lifted_at.is_none() {
             self.hold_cover(rule, plan, now, long_hold);
         }
     }
@@ -308,7 +329,7 @@ impl Tally {
         }
         if let Some(Held::Neighbours { seconds_left }) = &mut self.held {
             *seconds_left = long_hold.saturating_sub(unproved);
-            self.is_long_hold_over = *seconds_left == 0;
+            self.look = (*seconds_left == 0).then_some(Look::Due);
         }
     }
 
@@ -341,6 +362,13 @@ impl Second {
     }
 }
 
+fn long_hold(rule: &Rule) -> u32 {
+    let looks = rule.timeline.iter().filter(|step| step.change == Change::Lifted);
+    rule.hold_seconds.map_or(u32::MAX, |hold| {
+        looks.fold(hold * LONG_HOLD_FACTOR, |seconds, _| LONGEST_HOLD_SECONDS.min(2 * seconds))
+    })
+}
+
 /// The limits that a rule's traffic must be under, the one on all of it first if there is one.
 ///
 /// A cover has no limit of its own, and its innocent addresses must not hold it. So the traffic that it
@@ -352,7 +380,7 @@ pub(crate) fn limits(rule: &Rule, plan: &Plan) -> Vec<ClassLimit> {
     };
     if rule.origin == Origin::Cover {
         let limit = rule.crossed.iter().map(|crossed| crossed.limit).fold(row.limit(target), Limit::tighter);
-        return vec![ClassLimit { classes: rule.filter.classes, limit }];
+        return vec![ClassLimit { classes: rule.matched(), limit }];
     }
     let is_host = target.prefix_len() == target.max_prefix_len();
     let overall = ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) };
@@ -361,7 +389,7 @@ pub(crate) fn limits(rule: &Rule, plan: &Plan) -> Vec<ClassLimit> {
 
 /// The drops at which a second stops being quiet, or `None` if it is not quiet even without drops.
 fn room(rule: &Rule, limits: &[ClassLimit], reading: &Reading, allowance: Volume) -> Option<Volume> {
-    let matches = rule.filter.classes;
+    let matches = rule.matched();
     let seen = |classes: ClassSet| -> Volume {
         reading.seen.iter().filter(|(class, _)| classes.contains(*class)).map(|(_, volume)| *volume).sum()
     };

@@ -52,6 +52,17 @@ impl Rule {
         matches!(self.origin, Origin::Alert(_))
     }
 
+    /// Whether its filter is off the edges, to see if the flood goes on. Any change puts it back.
+    pub fn is_lifted(&self) -> bool {
+        let last = self.timeline.iter().rfind(|step| step.change != Change::Installed);
+        last.is_some_and(|step| step.change == Change::Lifted)
+    }
+
+    /// What the edges drop for it now.
+    pub fn matched(&self) -> ClassSet {
+        if self.is_lifted() { ClassSet::NONE } else { self.filter.classes }
+    }
+
     /// The second of traffic that proved the flood.
     pub fn measured(&self) -> Volume {
         self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()
@@ -146,6 +157,9 @@ pub enum Change {
     /// An alert's flood is now left alone for another reason.
     Unblocked(Unblocked),
     Ended(EndedBy),
+    /// Its filter was taken off the edges, which hid whether the flood goes on.
+    Lifted,
+    Restored,
 }
 
 impl fmt::Display for Change {
@@ -163,6 +177,8 @@ impl fmt::Display for Change {
             Self::Replanned => f.write_str("adjusted to a new configuration"),
             Self::Unblocked(why) => write!(f, "not blocked: {why}"),
             Self::Ended(by) => write!(f, "ended: {by}"),
+            Self::Lifted => f.write_str("filter lifted, to see whether the flood goes on"),
+            Self::Restored => f.write_str("filter put back"),
         }
     }
 }
@@ -188,7 +204,7 @@ pub enum EndedBy {
     Plan(Unblocked),
     /// This rule took its place: a cover for a rule, or any rule for an alert.
     Replaced(RuleId),
-    /// The long hold ran out.
+    /// The long hold ran out. Only earlier versions ended a rule for that.
     Unseen,
 }
 

@@ -50,10 +50,11 @@ impl Ledger {
         let unblocked = self.unblocked(&permit, plan, now);
 
         if let Some(rule) = self.answering(target) {
-            let matches = rule.filter.classes;
+            let matches = rule.matched();
             // Replicas can name different classes for one flood. Only one that knew of the rule can say
             // that the rule is not enough. Aggregators do not judge a target against its cover.
-            let informed = rule.target() != target || crossing.matched.as_matched() == matches;
+            let informed =
+                rule.target() != target || rule.is_lifted() || crossing.matched.as_matched() == matches;
             if informed && !crossing.classes.without(matches).is_empty() {
                 return unblocked
                     .map_or(Verdict::Widen(rule.target()), |why| self.alert_verdict(target, why));

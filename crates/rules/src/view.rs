@@ -14,7 +14,7 @@ const WITHDRAWING_MS: i64 = 10_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
-    /// Not yet at every enforcer.
+    /// Not yet at every enforcer, or lifted.
     Pending,
     Installed,
     /// Ended, and still at an enforcer that can be reached.
@@ -122,6 +122,7 @@ impl Decider {
             let state = match &rule.ending {
                 _ if !edge.is_reachable(context.instant) => EdgeState::Unreachable,
                 Some(ending) if version >= ending.version => EdgeState::Removed,
+                _ if version >= rule.version && rule.is_lifted() => EdgeState::Removed,
                 _ if version >= rule.version => EdgeState::Installed,
                 _ => EdgeState::Pending,
             };
@@ -160,7 +161,7 @@ impl Decider {
             rule: rule.clone(),
             state: match rule.ending {
                 Some(_) => State::Withdrawing,
-                None if is_everywhere && installed_at.is_some() => State::Installed,
+                None if is_everywhere && installed_at.is_some() && !rule.is_lifted() => State::Installed,
                 None => State::Pending,
             },
             installed_at,
@@ -173,7 +174,7 @@ impl Decider {
                 None => Some(Held::Operator),
                 Some(_) => tally.map_or(Some(Held::Flood), |tally| tally.held.clone()),
             },
-            edges: (versions.len() - behind, versions.len()),
+            edges: (if rule.is_lifted() { 0 } else { versions.len() - behind }, versions.len()),
         }
     }
 }

@@ -30,6 +30,8 @@ pub struct Rule {
     /// Set if each edge lets this much through. Otherwise all is dropped.
     pub rate_limit_bps: Option<u64>,
     pub state: Stage,
+    /// Its filter is off the edges, to see whether the flood goes on.
+    pub lifted: bool,
     pub origin: Source,
     /// Why an alert's flood is not blocked, or who made an operator's rule and why.
     pub reason: Option<String>,
@@ -126,8 +128,8 @@ impl Rule {
         let state = match (&rule.ending, origin, rule.installed_at) {
             (Some(_), ..) => Stage::Ended,
             (None, Source::Alert, _) => Stage::Alert,
-            (None, _, Some(_)) => Stage::Installed,
-            (None, _, None) => Stage::Pending,
+            (None, _, Some(_)) if !rule.is_lifted() => Stage::Installed,
+            (None, ..) => Stage::Pending,
         };
         let evidence = rule.evidence.as_ref();
         Self {
@@ -139,6 +141,7 @@ impl Rule {
             except: rule.filter.except.clone(),
             rate_limit_bps: rate_limit(rule.filter.action),
             state,
+            lifted: rule.is_lifted(),
             origin,
             reason,
             level: evidence.map(|crossing| crossing.level),

@@ -20,6 +20,7 @@ const STATES = /** @type {const} */ ({
 
 /** @param {Rule} rule */
 export function ruleState(rule) {
+  if (rule.lifted) return state("warn", "lifted to look");
   const [tone, word] = STATES[rule.state];
   return state(tone, rule.state === "installed" && rule.rate_limit_bps ? "limited" : word);
 }

@@ -10,7 +10,7 @@ mod settings;
 
 use std::collections::BTreeMap;
 
-use floodwall_model::Volume;
+use floodwall_model::{Filter, Volume};
 use ipnet::IpNet;
 
 use self::gobgp::Gobgp;
@@ -55,6 +55,11 @@ impl Edge for Speaker {
 
     fn is_empty(&self) -> bool {
         self.held.is_empty()
+    }
+
+    /// Blackholes are ordinary routes, of which routers hold a million.
+    fn routes(&self, filter: &Filter, trusted: &[IpNet]) -> usize {
+        self.settings.flowspec().map_or(0, |_| routes::flowspec_count(filter, trusted))
     }
 
     async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {

@@ -215,6 +215,31 @@ async fn a_rule_is_not_called_installed_while_gobgp_has_no_session_with_a_router
     assert_eq!((rig.reported(), rig.targets()), ((Some(1), trouble), vec![]));
 }
 
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn routers_get_no_more_routes_than_the_budget_and_the_controllers_hear_how_many_rules_fit() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}").await;
+    rig.replan(|policy| (policy.budget, policy.trusted) = (5, vec![net("192.0.2.0/24")]));
+    let [four, five, nine] = ["10.0.0.4/32", "10.0.0.5/32", "10.0.0.9/32"].map(|target| filter(target, &[]));
+    rig.install(1, &[five.clone(), nine.clone()]).await;
+    rig.commit(2, &[four, five, nine.clone()]);
+    until(Some(2), || rig.reports.lock().unwrap().last()?.room_for).await;
+    assert!(matches!(rig.reported(), (Some(1), Some(trouble)) if trouble.contains("10.0.0.4/32")));
+    assert_eq!(rig.targets(), ["10.0.0.5/32", "10.0.0.9/32"]);
+    until(4, || speakers.received().len()).await;
+
+    rig.install(3, &[filter("10.0.0.4/31", &[]), nine]).await;
+    speakers
+        .expect(&[
+            ("flow4 { dst 10.0.0.4/31; }", DISCARD),
+            ("flow4 { dst 10.0.0.4/31; src 192.0.2.0/24; }", ""),
+            ("flow4 { dst 10.0.0.9/32; }", DISCARD),
+            ("flow4 { dst 10.0.0.9/32; src 192.0.2.0/24; }", ""),
+        ])
+        .await;
+}
+
 #[test]
 fn bad_settings_are_refused_with_their_cause() {
     for (settings, cause) in [

@@ -229,3 +229,15 @@ async fn a_provisional_widening_lapses_back_to_the_committed_filter_and_goes_wit
     wait_ms(9000).await;
     assert_eq!(rig.handle.filters(), before[..1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lifted_filter_leaves_the_edge_and_comes_back_ahead_of_its_commit() {
+    let rig = Rig::start("kind = 'simulated'").await;
+    let whole = filter("10.0.0.7/32", &[Class::Udp]);
+    rig.install(1, std::slice::from_ref(&whole)).await;
+    rig.install(2, &[Filter { classes: Default::default(), ..whole.clone() }]).await;
+    assert_eq!(rig.handle.filters(), []);
+    rig.widen(2, whole.clone());
+    wait_ms(10).await;
+    assert_eq!(*rig.handle.filters()[0].filter, whole);
+}

@@ -16,6 +16,8 @@ const SOON_MS: i64 = 300_000;
 const LONGEST_HOLD_SECONDS: u32 = 480;
 /// The most alerts at once. At the bound, a new one takes the place of the oldest.
 const ALERTS: usize = 20_000;
+/// The most covers that one `Fit` makes. Each takes a pass over all rules.
+const COVERS: usize = 250;
 
 impl Ledger {
     pub(super) fn answer(&mut self, crossing: &Crossing, span: Span, at: Time, plan: &Plan) {
@@ -28,7 +30,7 @@ impl Ledger {
             Verdict::Widen(target) => self.widen(target, crossing, at),
             Verdict::Crowded => match budget::cover(self, plan, crossing.target, usize::MAX, span, at) {
                 Some(cover) => {
-                    self.cover(cover, crossing, at, plan);
+                    self.cover(cover, Some(crossing), at, plan);
                     // The cover either holds the target or left one rule fewer, so this ends.
                     self.answer(crossing, span, at, plan);
                 }
@@ -49,10 +51,27 @@ impl Ledger {
         }
     }
 
+    /// Makes a change that lies wholly in the timeline, to each rule that is still as it was named.
+    pub(super) fn note_each(&mut self, named: &[(IpNet, RuleId, u64)], at: Time, change: &Change) {
+        for (target, id, version) in named {
+            if self.rule(*target).is_some_and(|rule| rule.id() == id && rule.version == *version) {
+                self.change(*target, at, change.clone(), |_| {});
+            }
+        }
+    }
+
+    pub(super) fn fit(&mut self, rules: u32, at: Time, plan: &Plan) {
+        for _ in 0..COVERS {
+            let Some(cover) = budget::cover_to_fit(self, plan, rules, at) else { return };
+            self.cover(cover, None, at, plan);
+        }
+    }
+
     fn widen(&mut self, target: IpNet, crossing: &Crossing, at: Time) {
         let Some(rule) = self.rule(target) else { return };
         let (id, added) = (rule.id().clone(), crossing.classes.as_matched().without(rule.filter.classes));
-        self.change(target, at, Change::Widened { added }, |rule| {
+        let change = if added.is_empty() { Change::Restored } else { Change::Widened { added } };
+        self.change(target, at, change, |rule| {
             rule.filter.classes = rule.filter.classes | added;
             rule.note_crossed([crossing.limit]);
         });
@@ -60,7 +79,7 @@ impl Ledger {
     }
 
     /// Replaces the automatic rules that a row has inside `cover` with one, in a single step.
-    fn cover(&mut self, cover: IpNet, crossing: &Crossing, at: Time, plan: &Plan) {
+    fn cover(&mut self, cover: IpNet, crossing: Option<&Crossing>, at: Time, plan: &Plan) {
         let permit = policy::permit(plan, cover).expect("a cover is chosen only if it is permitted");
         let row = plan.customers.covering(cover);
         let is_member = |target: IpNet| cover.contains(&target) && plan.customers.covering(target) == row;
@@ -69,7 +88,7 @@ impl Ledger {
             .filter(|rule| budget::is_automatic(&rule.origin) && is_member(rule.target()))
             .cloned()
             .collect();
-        let joining = Some(crossing).filter(|crossing| is_member(crossing.target));
+        let joining = crossing.filter(|crossing| is_member(crossing.target));
 
         let classes = members.iter().map(|rule| rule.filter.classes).chain(joining.map(|it| it.classes));
         let classes = classes.fold(ClassSet::NONE, |all, classes| all | classes).as_matched();
@@ -86,8 +105,9 @@ impl Ledger {
             }
             None => {
                 let evidence = joining.or(members.first().and_then(|rule| rule.evidence.as_ref()));
+                let evidence = evidence.expect("a cover has members, and automatic rules have evidence");
                 let filter = permit.filter(self.next_id(cover), classes, None);
-                let mut rule = self.automatic(filter, Origin::Cover, evidence.unwrap_or(crossing), plan, at);
+                let mut rule = self.automatic(filter, Origin::Cover, evidence, plan, at);
                 rule.note_crossed(crossed);
                 self.start(rule).id().clone()
             }
@@ -95,7 +115,7 @@ impl Ledger {
         for member in members.iter().filter(|rule| rule.target() != cover) {
             self.end(member.target(), at, EndedBy::Replaced(id.clone()));
         }
-        if joining.is_some() {
+        if let Some(crossing) = joining {
             self.end_alert(crossing.target, at, EndedBy::Replaced(id));
         }
     }

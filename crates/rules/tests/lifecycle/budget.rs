@@ -93,6 +93,18 @@ fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_ca
         rig.flood("10.0.4.1/32", Class::Ntp);
         rig.pass(1790, &second);
         assert_eq!(matches!(rig.views()[0].held, Some(Held::Neighbours { seconds_left: 10..=12 })), ends);
-        assert_eq!(rig.lasts(&second).is_some(), ends);
+        assert_eq!(rig.turns("10.0.4.0/22", &second).is_some(), ends);
+        let innocent = Second { edges: second.edges, ..Second::seen(&[(Class::Ntp, dropped)]) };
+        assert_eq!(matches!(rig.lasts(&innocent), Some(60..=64)), ends);
     }
+}
+
+#[test]
+fn an_edge_that_is_short_of_routes_has_the_closest_neighbours_share_rules() {
+    let mut rig = with_budget(10, &["10.0.0.4/32", "10.0.0.6/32", "10.0.0.200/32", "10.0.9.1/32"]);
+    rig.pass(2, &Second { room_for: Some(3), ..Second::quiet() });
+    assert_eq!(rig.targets(), ["10.0.0.4/30", "10.0.0.200/32", "10.0.9.1/32"]);
+    // The next cover would have to spare another customer, which takes a route.
+    rig.pass(2, &Second { room_for: Some(1), ..Second::quiet() });
+    assert_eq!(rig.targets(), ["10.0.0.0/24", "10.0.9.1/32"]);
 }

@@ -1,7 +1,7 @@
 //! When a rule goes, and what holds it.
 
-use floodwall_model::{Action, Class, ClassLimit, Crossing, Role};
-use floodwall_rules::{Decider, Held};
+use floodwall_model::{Action, Class, ClassLimit, ClassSet, Crossing, Role};
+use floodwall_rules::{Decider, EndedBy, Held, State};
 
 use crate::rig::*;
 
@@ -258,20 +258,62 @@ fn uncounted() -> Second {
     Second { uncounted: true, ..Second::quiet() }
 }
 
+/// A rig whose rule has just been lifted.
+fn lifted() -> Rig {
+    let mut rig = Rig::flooded();
+    rig.pass(1790, &uncounted());
+    rig.turns(VICTIM, &uncounted()).expect("the long hold runs out");
+    rig
+}
+
 #[test]
-fn an_edge_that_cannot_count_holds_a_rule_for_half_an_hour_and_twice_that_each_time_the_flood_is_back() {
-    let mut rig = Rig::new();
+fn a_flood_behind_an_edge_that_cannot_count_keeps_one_rule_and_is_looked_at_ever_more_rarely() {
+    let mut rig = Rig::flooded();
+    let filter = rig.rule(VICTIM).filter.clone();
     for minutes in [30, 60, 120, 240, 240] {
-        rig.pass(1, &uncounted());
-        rig.flood(VICTIM, Class::Udp);
         rig.pass((minutes - 5) * 60 + 30, &uncounted());
         let view = rig.views().pop().expect("the rule is held");
-        let why = "edge-0 cannot count what it drops, so the flood may go on unseen; held for 5 more min";
+        let why = "edge-0 cannot count what it drops, so the flood may go on unseen; lifted to look in 5 min";
         assert_eq!((view.quiet_seconds, view.held.unwrap().to_string()), (0, why.into()));
-        assert!(matches!(rig.lasts(&uncounted()), Some(270..=274)));
-        let ending = rig.ledger.history().next().unwrap().ending.clone().unwrap();
-        assert!(ending.by.to_string().contains("could not count"), "{}", ending.by);
+        assert!(matches!(rig.turns(VICTIM, &uncounted()), Some(270..=274)));
+        assert_eq!(rig.ledger.filters().map(|filter| filter.classes).collect::<Vec<_>>(), [ClassSet::NONE]);
+        assert_eq!(rig.views()[0].state, State::Pending);
+
+        rig.hear(rig.crossing(VICTIM, Class::Udp));
+        assert_eq!(rig.provisionally_widened(), std::slice::from_ref(&filter));
+        rig.lead();
+        assert!(rig.ledger.filters().eq([filter.clone()]));
     }
+    assert_eq!(rig.ledger.history().count(), 0);
+}
+
+#[test]
+fn a_lifted_rule_ends_after_sixty_seconds_that_are_seen_to_be_quiet() {
+    let mut rig = lifted();
+    assert_goes_on_time(&mut rig, &uncounted());
+    assert_eq!(rig.ledger.history().next().unwrap().ending.as_ref().unwrap().by, EndedBy::Quiet);
+}
+
+#[test]
+fn a_lifted_filter_is_put_back_when_its_flood_could_be_getting_through_unseen() {
+    let no_replica = Second { replicas: [None, None, None], ..uncounted() };
+    assert!(matches!(lifted().turns(VICTIM, &no_replica), Some(..=6)));
+    assert!(matches!(lifted().turns(VICTIM, &uncounted().missing(2 * LIMIT)), Some(..=201)));
+}
+
+#[test]
+fn no_filter_is_lifted_during_a_pause_since_it_could_not_come_back() {
+    let mut rig = Rig::flooded();
+    rig.apply(floodwall_rules::Command::Pause(true)).unwrap();
+    rig.pass(1700, &uncounted());
+    assert_eq!(rig.turns(VICTIM, &uncounted()), None);
+}
+
+#[test]
+fn an_operator_who_takes_over_a_lifted_rule_gets_its_filter_back() {
+    let mut rig = lifted();
+    rig.apply(block(VICTIM)).unwrap();
+    assert_eq!(rig.ledger.filters().next().unwrap().classes, ClassSet::ALL);
 }
 
 #[test]

@@ -32,11 +32,11 @@ proptest! {
                 _ => Command::Answer(vec![rig.crossing(&target, class)]),
             };
             let mut restored: Ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
-            let before: (u64, Vec<Filter>) = (restored.version(), restored.filters().cloned().collect());
+            let before: (u64, Vec<Filter>) = (restored.version(), restored.filters().collect());
             prop_assert_eq!(restored.apply(&command, rig.now, &rig.plan), rig.apply(command.clone()));
             prop_assert_eq!(&restored, &rig.ledger);
 
-            prop_assert!(restored.version() > before.0 || restored.filters().eq(&before.1));
+            prop_assert!(restored.version() > before.0 || restored.filters().eq(before.1));
             prop_assert!(restored.rules().len() <= budget as usize);
             for filter in restored.filters() {
                 prop_assert_eq!(*targets_by_id.entry(filter.rule_id.clone()).or_insert(filter.target), filter.target);

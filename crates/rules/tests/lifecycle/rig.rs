@@ -71,6 +71,8 @@ pub(crate) struct Second {
     pub(crate) uncounted: bool,
     /// The edges are stuck at this version of the rule set.
     pub(crate) stuck_at: Option<u64>,
+    /// The edges are full, with room for this many rules.
+    pub(crate) room_for: Option<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -92,6 +94,7 @@ impl Second {
             edges: [Some(0); 2],
             uncounted: false,
             stuck_at: None,
+            room_for: None,
         }
     }
 
@@ -167,7 +170,7 @@ impl Rig {
 
     /// Fresh proof of a flood at twice a host's limit, from a replica that knows the rules.
     pub(crate) fn crossing(&self, target: &str, class: Class) -> Crossing {
-        let matched = self.ledger.rule(net(target)).map_or(ClassSet::NONE, |rule| rule.filter.classes);
+        let matched = self.ledger.rule(net(target)).map_or(ClassSet::NONE, |rule| rule.matched());
         Crossing {
             target: net(target),
             level: Level::Host,
@@ -202,6 +205,10 @@ impl Rig {
 
     pub(crate) fn provisional(&mut self) -> Vec<Filter> {
         self.decider.poll_provisional(context!(self)).map_or(Vec::new(), |provisional| provisional.filters)
+    }
+
+    pub(crate) fn provisionally_widened(&mut self) -> Vec<Filter> {
+        self.decider.poll_provisional(context!(self)).map_or(Vec::new(), |provisional| provisional.widened)
     }
 
     pub(crate) fn rule(&self, target: &str) -> Arc<Rule> {
@@ -254,6 +261,15 @@ impl Rig {
         })
     }
 
+    /// The same, until a target's filter is lifted or put back.
+    pub(crate) fn turns(&mut self, target: &str, second: &Second) -> Option<u32> {
+        let was_lifted = self.rule(target).is_lifted();
+        (0..600).find(|_| {
+            self.pass(1, second);
+            self.rule(target).is_lifted() != was_lifted
+        })
+    }
+
     pub(crate) fn send_readings(&mut self, epoch: Epoch, second: &Second) {
         for (index, told) in second.replicas.iter().enumerate() {
             let Some(told) = told else { continue };
@@ -293,18 +309,17 @@ impl Rig {
     fn report_drops(&mut self, epoch: Epoch, second: &Second) {
         for (index, count) in second.edges.iter().enumerate() {
             let Some(dropped) = count.map(packets) else { continue };
-            let filters = self.ledger.filters().map(|filter| Dropped {
-                target: filter.target,
-                rate: dropped,
-                added: dropped,
-            });
+            let held = || self.ledger.filters().filter(|filter| !filter.classes.is_empty());
+            let filters =
+                held().map(|filter| Dropped { target: filter.target, rate: dropped, added: dropped });
             let filters = filters.filter(|_| dropped != Volume::ZERO).collect();
-            let targets = self.ledger.filters().map(|filter| filter.target);
+            let targets = held().map(|filter| filter.target);
             let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
             let drops = Some(Drops { epoch, filters, uncounted });
             let report = EdgeReport {
                 installed: vec![(second.stuck_at.unwrap_or(self.ledger.version()), self.now)],
                 drops,
+                room_for: second.room_for,
                 ..EdgeReport::default()
             };
             self.decider.handle_edge(&format!("edge-{index}").into(), &report, context!(self));

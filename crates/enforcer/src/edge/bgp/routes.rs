@@ -69,13 +69,8 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
             let mut blocking = Route { spares: false, ..sparing.clone() };
             blocking.attributes.push(traffic_rate(filter.action));
 
-            let sources = trusted.iter().filter(|source| afi(**source) == afi(filter.target));
-            let spared = (filter.except.iter().map(|range| flowspec_key(*range, &[]))).chain(
-                sources
-                    .map(|source| flowspec_key(filter.target, &flowspec_prefix(component::SOURCE, *source))),
-            );
             // A range that one filter spares may be the very target of its owner's, and then the block wins.
-            for key in spared {
+            for key in spared(filter, trusted) {
                 routes.entry(key).or_insert_with(|| sparing.clone());
             }
             routes.extend(
@@ -96,6 +91,19 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
         }
     }
     routes
+}
+
+/// How many FlowSpec routes a filter takes, if it shares none with another.
+pub(super) fn flowspec_count(filter: &Filter, trusted: &[IpNet]) -> usize {
+    matches(filter).len() + spared(filter, trusted).count()
+}
+
+/// The routes with no action that go with a filter.
+fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
+    let sources = trusted.iter().filter(|source| afi(**source) == afi(filter.target));
+    let sources =
+        sources.map(|source| flowspec_key(filter.target, &flowspec_prefix(component::SOURCE, *source)));
+    filter.except.iter().map(|range| flowspec_key(*range, &[])).chain(sources)
 }
 
 /// For each route of a filter, its components after the destination.
