@@ -130,6 +130,26 @@ here are worked out, not measured.
 The price is that a ten-second flood keeps its filter for half an hour on an edge that is set up neither way. The
 rule says so, with the time left. A script that posts counters and dies falls back to the long hold.
 
+### Looking, in place of ending
+
+The long hold still *ended* the rule, mid-flood and with no quiet second: an end and a start for every hook, a new id,
+and a history that said the flood was over. Now only the filter goes. Three ways to lift it were weighed:
+
+| lift it | against |
+| --- | --- |
+| at the enforcer, on its own timer | Edges look at different moments, so no second shows the whole flood. Aggregators take the traffic for matched, and prove nothing. |
+| by taking it out of the rule set | Aggregators read only ruled targets, so the quiet seconds could not be counted. |
+| **by having it match nothing** | Chosen. The flood is then one that gets past its rule, and comes back by the path of any widening, ahead of the commit. |
+
+"Lifted" is the last step of the rule's timeline and not a new field, so snapshots keep their format, and any later
+change puts the filter back without a word about it. The same look replaced the end of a cover that innocent traffic
+holds. Three things came up while writing it:
+
+- A pause refuses widenings, so nothing may be lifted during one.
+- A look can be blind. Giving up at the first second that is not quiet would never end a rule behind routers that
+  export once a minute, so it gives up when no replica reports, or when late records can no longer explain the wait.
+- A wider target leaves out the traffic of ruled ones inside it, and would have missed a carpet under a lifted cover.
+
 ## The time of the acknowledgement
 
 `acknowledged_at` was the leader's stamp on the proposal: with disks that take 1 s, 1,001 ms before the commit. The

@@ -53,3 +53,26 @@ The search is a pass over all rules, about 0.1 ms. At first every decider ran it
 unanswered crossing; with 3,500 floods that have no neighbour, that would have taken most of a core in the
 middle of the largest attack. Now only the ledger searches everywhere, once for each flood, and repeats look at
 the two adjacent rules. Applying the 10,000 sparse floods still takes 1.1 s in all, in commands of 1,000.
+
+## Routes, not rules
+
+A rule is up to four FlowSpec routes, and one more for each range that it spares and each trusted source. With nine
+trusted sources, the default budget allowed 30,000 routes. The docs told the operator to do that sum.
+
+| option | against |
+| --- | --- |
+| Count routes in the ledger | Simulated and nftables edges would lose rules for nothing, and the plan does not say which kind an edge is. |
+| Divide the budget by the worst case | A quarter of the budget at best, though most rules take one route. |
+| Merge a rule's routes into whole protocols when short | It drops the victim's other traffic, and saves none of the sparing routes. |
+| **The edge holds to the budget, and says how many rules fit** | Chosen. A new flood at a full edge waits for one report and one commit. |
+
+The edge needs no controller to keep its routers safe. The count that it sends is of rules that fit, and not of rules
+too many, so that a stale or repeated report makes no further cover. A cover that spares more ranges than its pair is
+passed over: otherwise one row with many customers inside it could turn every rule into a cover and still not fit.
+
+## Narrowing
+
+"Block first, refine later" assumes that the first block is a blanket. Here the proof already has the traffic by class,
+so the first filter is the refined one, and there is nothing to narrow. What stays matched is a vector that has stopped.
+Edges count a filter as a whole and may not export what they drop, so only lifting that vector could show that it has, and a
+flood that alternates would get through at every turn. It stays.

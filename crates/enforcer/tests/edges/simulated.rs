@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Class, Volume};
+use floodwall_model::{Class, Filter, Volume};
 use floodwall_node::memory::{Conditions, DiskImage};
 
 use crate::rig::*;
