@@ -78,6 +78,10 @@ pub(crate) fn output(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
+pub(crate) fn ip(words: &str) -> Result<()> {
+    output(Command::new("ip").args(words.split(' '))).map(drop)
+}
+
 pub(crate) fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
     address.to_socket_addrs()?.find(SocketAddr::is_ipv4).context("a host has no IPv4 address")
 }
@@ -135,7 +139,7 @@ impl Cluster {
     }
 
     pub(crate) fn init(binary: &Path, folder: &Path, plan: &Plan) -> Result<Self> {
-        output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+        ip("link set lo up")?;
         let (dir, customers) = (folder.join("cluster"), folder.join("customers.csv"));
         fs::write(&customers, plan.customers.csv())?;
         let sizes = [
@@ -144,7 +148,11 @@ impl Cluster {
             ("enforcers", plan.enforcers),
             ("controllers", plan.controllers),
         ];
-        let sizes = sizes.map(|(role, count)| format!("--{role}={count}"));
+        let mut sizes = sizes.map(|(role, count)| format!("--{role}={count}")).to_vec();
+        if let Some(inventory) = &plan.inventory {
+            fs::write(folder.join("hosts.toml"), inventory)?;
+            sizes = vec![format!("--inventory={}", folder.join("hosts.toml").display())];
+        }
         output(Command::new(binary).arg("init").arg(&dir).arg("--customers").arg(customers).args(sizes))?;
         let mut cluster = Self::open(binary, folder, &folder.join("logs"))?;
         cluster.token = output(&mut cluster.command("token"))?.trim().into();

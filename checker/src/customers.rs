@@ -31,6 +31,7 @@ pub(crate) struct Row {
     pub prefix: IpNet,
     /// Host, subnet and prefix limits in records a second, where they are not the defaults.
     pub limits: Option<[f64; 3]>,
+    pub blackhole: bool,
 }
 
 #[derive(Default)]
@@ -41,10 +42,11 @@ pub(crate) struct Customers {
 }
 
 impl Customers {
-    pub(crate) fn add(&mut self, customer: &str, prefix: IpNet, limits: Option<[f64; 3]>) {
+    pub(crate) fn add(&mut self, customer: &str, prefix: IpNet, limits: Option<[f64; 3]>) -> &mut Row {
         self.by_prefix.insert(prefix, self.rows.len());
         self.lengths.insert(prefix.prefix_len());
-        self.rows.push(Row { customer: customer.into(), prefix, limits });
+        self.rows.push(Row { customer: customer.into(), prefix, limits, blackhole: false });
+        self.rows.last_mut().expect("just added")
     }
 
     /// The index of the row that owns `address`.
@@ -54,12 +56,14 @@ impl Customers {
 
     pub(crate) fn csv(&self) -> String {
         let mut text =
-            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps\n".to_owned();
+            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps,blackhole\n"
+                .to_owned();
         for row in &self.rows {
             // 10,000 bits a packet, as in the defaults.
             let cells = |limit: f64| format!("{0}k,{0}0M", limit.ceil());
             let limits = row.limits.map_or(",,,,,".into(), |limits| limits.map(cells).join(","));
-            writeln!(text, "{},{},{limits}", row.customer, row.prefix).expect("strings grow");
+            let blackhole = if row.blackhole { "yes" } else { "" };
+            writeln!(text, "{},{},{limits},{blackhole}", row.customer, row.prefix).expect("strings grow");
         }
         text
     }

@@ -85,14 +85,19 @@ impl Encoder {
         at_ms + at_ms * self.router.drift_ppm / 1_000_000
     }
 
+    fn sampling(&self, flow: &Flow) -> u32 {
+        let new = self.router.new_sampling.filter(|new| flow.end_ms as f64 >= new.from * 1000.0);
+        new.map_or(self.router.sampling, |new| new.rate)
+    }
+
     fn counters(&self, flow: &Flow) -> (u32, u32) {
-        let packets = (flow.weight * SCALE) as u32 / self.router.sampling;
+        let packets = (flow.weight * SCALE) as u32 / self.sampling(flow);
         (packets, packets * u32::from(flow.sample.size))
     }
 
     fn v5(&mut self, flows: &[Flow], wall_ms: i64, now_ms: i64) -> usize {
         put!(self.out; 5u16, flows.len() as u16, self.uptime(now_ms), (wall_ms / 1000) as u32);
-        put!(self.out; (wall_ms % 1000) as u32 * 1_000_000, self.sequence, 0u16, self.router.sampling as u16);
+        put!(self.out; (wall_ms % 1000) as u32 * 1_000_000, self.sequence, 0u16, self.sampling(&flows[0]) as u16);
         for flow in flows {
             let (packets, bytes) = self.counters(flow);
             addresses(&mut self.out, flow.sample.to);
@@ -112,7 +117,7 @@ impl Encoder {
                 put!(this.out; TEMPLATE_OPTIONS, 4u16, fields.len() as u16 * 2, 1u16, 4u16);
                 fields.iter().for_each(|field| put!(this.out; field));
             });
-            self.options();
+            self.options(now_ms);
         }
         self.data(flows, |this, flow| put!(this.out; this.uptime(flow.start_ms), this.uptime(flow.end_ms)));
         1
@@ -127,7 +132,7 @@ impl Encoder {
                 put!(this.out; TEMPLATE_OPTIONS, 1 + fields.len() as u16 / 2, 1u16, 149u16, 4u16);
                 fields.iter().for_each(|field| put!(this.out; field));
             });
-            self.options();
+            self.options(now_ms);
         }
         self.data(
             flows,
@@ -152,9 +157,11 @@ impl Encoder {
         if self.router.timeout.is_some() { &[34, 4, 36, 2] } else { &[34, 4] }
     }
 
-    fn options(&mut self) {
+    fn options(&mut self, now_ms: i64) {
+        let new = self.router.new_sampling.filter(|new| now_ms as f64 >= (new.announced * 1000.0).floor());
+        let rate = new.map_or(self.router.sampling, |new| new.rate);
         self.set(TEMPLATE_OPTIONS, |this| {
-            put!(this.out; this.router.domain, this.router.sampling);
+            put!(this.out; this.router.domain, rate);
             if let Some(timeout) = this.router.timeout {
                 put!(this.out; timeout);
             }
@@ -195,8 +202,9 @@ impl Encoder {
             let (input, output) = if egress { (2u32, 1u32) } else { (1, 2) };
             let header: u32 = if to.is_ipv4() { 56 } else { 76 };
             self.samples = self.samples.wrapping_add(1);
-            let pool = self.samples.wrapping_mul(self.router.sampling);
-            put!(self.out; 1u32, header + 56, self.samples, 1u32, self.router.sampling, pool, 0u32);
+            let rate = (flow.weight * SCALE) as u32;
+            let pool = self.samples.wrapping_mul(rate);
+            put!(self.out; 1u32, header + 56, self.samples, 1u32, rate, pool, 0u32);
             put!(self.out; input, output, 1u32);
             put!(self.out; 1u32, header + 16, 1u32, u32::from(size), 4u32, header, 2u64, 1u32);
             if to.is_ipv4() {

@@ -57,8 +57,11 @@ pub(crate) struct Router {
     pub domain: u32,
     /// Each gets every datagram.
     pub collectors: Vec<usize>,
-    /// Divides `SCALE`. A flow record's counters are multiplied to match.
+    /// When it turns to another collector, and which.
+    pub moves: Option<(f64, usize)>,
+    /// Divides `SCALE`. A flow record's counters are multiplied to match. An sFlow sample states its own weight.
     pub sampling: u32,
+    pub new_sampling: Option<NewSampling>,
     pub clock_error_ms: i64,
     /// When its wall clock steps, and by how many milliseconds.
     pub clock_step: Option<(f64, i64)>,
@@ -74,8 +77,11 @@ pub(crate) struct Router {
     pub stall: Range<f64>,
     /// Whether what it held in a stall is stamped with the time of sending.
     pub restamps: bool,
-    /// When a queue on its path delays it: by up to 350 ms, which builds and drains over 0.7 s.
+    /// The most records that it sends in one turn, which bounds how fast a backlog drains.
+    pub most_at_once: usize,
+    /// When a queue on its path delays it, and by how much. The queue builds and drains over twice that time.
     pub queued: Range<f64>,
+    pub delay: f64,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
     /// When it sends templates and options, once a second.
@@ -90,6 +96,16 @@ pub(crate) struct Router {
     pub loses_one_copy: bool,
 }
 
+/// A change of a router's sampling rate.
+#[derive(Clone, Copy)]
+pub(crate) struct NewSampling {
+    pub rate: u32,
+    /// Flows that end from then on have it.
+    pub from: f64,
+    /// When its options first say so.
+    pub announced: f64,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
     pub to: IpAddr,
@@ -100,6 +116,7 @@ pub(crate) struct Sample {
     pub egress: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Stream {
     pub table: Vec<Sample>,
     /// Records a second.
@@ -156,6 +173,8 @@ pub(crate) struct Plan {
     pub shards: usize,
     pub enforcers: usize,
     pub controllers: usize,
+    /// In place of those numbers, an inventory for `floodwall init`.
+    pub inventory: Option<String>,
     pub customers: Customers,
     pub routers: Vec<Router>,
     pub streams: Vec<Stream>,
@@ -200,6 +219,7 @@ impl Plan {
             shards: 2,
             enforcers: 2,
             controllers: 3,
+            inventory: None,
             customers,
             routers,
             streams: Vec::new(),
@@ -342,6 +362,8 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         domain: 1,
         collectors: vec![collector],
         sampling: if format == Format::Sflow || index % 8 < 4 { 1000 } else { 500 },
+        new_sampling: None,
+        moves: None,
         clock_error_ms: 0,
         clock_step: None,
         drift_ppm: 0,
@@ -352,7 +374,9 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         lag: 0.0,
         stall: 0.0..0.0,
         restamps: false,
+        most_at_once: usize::MAX,
         queued: 0.0..0.0,
+        delay: 0.35,
         timeout: None,
         announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,

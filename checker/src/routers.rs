@@ -14,7 +14,6 @@ use crate::record::{Clock, Played};
 const TICK_MS: i64 = 1000 / TICKS;
 /// floodwall takes a router's quickest datagrams to arrive within this time.
 const PROMPT: f64 = 0.02;
-pub(crate) const LONGEST_QUEUE: f64 = 0.35;
 
 pub(crate) fn address(router: usize) -> Ipv4Addr {
     Ipv4Addr::from((127 << 24) + (1 << 16) + 1 + router as u32)
@@ -24,6 +23,7 @@ struct Exporter<'a> {
     router: &'a Router,
     socket: UdpSocket,
     collectors: Vec<SocketAddr>,
+    moves: Option<(f64, SocketAddr)>,
     encoder: Encoder,
     random: StdRng,
     waiting: VecDeque<Flow>,
@@ -103,6 +103,7 @@ impl<'a> Exporter<'a> {
             router,
             socket: UdpSocket::bind((address(router.chassis), 0))?,
             collectors: router.collectors.iter().map(|&collector| collectors[collector]).collect(),
+            moves: router.moves.map(|(at, collector)| (at, collectors[collector])),
             encoder,
             random: StdRng::seed_from_u64(plan.random.clone().random::<u64>() ^ index as u64),
             waiting: VecDeque::new(),
@@ -113,6 +114,9 @@ impl<'a> Exporter<'a> {
     }
 
     fn export(&mut self, due: f64, clock: Clock, sent: &mut Played) -> Result<()> {
+        if let Some((_, collector)) = self.moves.take_if(|(at, _)| *at <= due) {
+            self.collectors = vec![collector];
+        }
         while let Some((_, datagram)) = self.queue.pop_front_if(|(arrives, _)| *arrives <= due) {
             self.socket.send_to(&datagram, self.collectors[0])?;
         }
@@ -126,14 +130,15 @@ impl<'a> Exporter<'a> {
             self.waiting.iter_mut().for_each(|flow| (flow.start_ms, flow.end_ms) = (now_ms, now_ms));
         }
         let ripe_ms = tick(due - self.router.lag) * TICK_MS;
-        let ripe = self.waiting.partition_point(|flow| flow.end_ms <= ripe_ms);
+        let ripe = self.waiting.partition_point(|flow| flow.end_ms <= ripe_ms).min(self.router.most_at_once);
         let capacity = self.encoder.capacity();
         let sflow = self.router.format == Format::Sflow;
         let batches = self.waiting.make_contiguous()[..ripe].chunk_by(|a, b| !sflow || a.end_ms == b.end_ms);
         for flows in batches.flat_map(|batch| batch.chunks(capacity)) {
             let templates = due >= self.templates_due && self.router.announcing.contains(&due);
             if templates {
-                self.templates_due = due + 1.0;
+                let change = self.router.new_sampling.map(|new| new.announced).filter(|&at| at > due);
+                self.templates_due = change.unwrap_or(f64::INFINITY).min(due + 1.0);
             }
             let datagram = self.encoder.datagram(flows, templates, (clock.now() * 1000.0) as i64);
             sent.records += flows.len() as u64;
@@ -146,7 +151,7 @@ impl<'a> Exporter<'a> {
             }
             if self.router.queued.contains(&due) {
                 let depth = (due - self.router.queued.start).min(self.router.queued.end - due);
-                self.queue.push_back((due + (depth / 2.0).min(LONGEST_QUEUE), datagram.to_vec()));
+                self.queue.push_back((due + (depth / 2.0).min(self.router.delay), datagram.to_vec()));
                 continue;
             }
             if self.overtaken.is_none() && self.random.random_bool(self.router.reorder) {

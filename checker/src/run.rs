@@ -324,6 +324,34 @@ impl Run {
         }
     }
 
+    /// Reports a missed deadline unless `probe` holds within `seconds`, and a wrong answer if it takes 10 s more.
+    pub(crate) fn expect_within(
+        &mut self,
+        seconds: f64,
+        promise: &'static str,
+        mut probe: impl FnMut(&mut Self) -> bool,
+    ) {
+        let began = self.clock.now();
+        if self.wait(seconds, |run| probe(run).then_some(())).is_none() {
+            let kind = self.wait(10.0, |run| probe(run).then_some(Kind::Late)).unwrap_or(Kind::Wrong);
+            self.report.add(kind, promise, format!("not from {began:.2} to {:.2}", self.clock.now()));
+        }
+    }
+
+    /// The rule on `target`, as a controller lists it, or null.
+    pub(crate) fn rule(&self, controller: &str, target: IpNet) -> Value {
+        let (_, listing) = self.get(controller, "/api/v1/rules");
+        let mut rules = listing["rules"].as_array().into_iter().flatten();
+        rules.find(|rule| rule["target"] == target.to_string()).cloned().unwrap_or_default()
+    }
+
+    /// Runs `floodwall` on the cluster's folder: the first word is the command.
+    pub(crate) fn operate(&self, words: &str) -> Result<String> {
+        println!("{:8.2} floodwall {words}", self.clock.now());
+        let mut words = words.split(' ');
+        output(self.cluster.command(words.next().unwrap_or_default()).args(words))
+    }
+
     /// Expects the filter on `target` to match two protocols by now.
     pub(crate) fn expect_widened(&mut self, target: IpNet) {
         let (_, listing) = self.get("enforcer-0", "/api/v1/filters");

@@ -124,7 +124,6 @@ fn window(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
         bodies(answers).find(|(answer, body)| test(answer, body)).map(|(answer, _)| answer)
     };
     let first_complete = find(&|_, body| body.status == Status::Complete);
-    let lost = record.outages.iter().any(|outage| outage.end > start - WARM_UP);
     if let Some(first) = first_complete {
         let undone =
             |after: f64| find(&|answer, body| answer.during.start > after && body.status != Status::Complete);
@@ -144,7 +143,10 @@ fn window(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
     }
     let gone =
         answers.iter().find(|a| a.code == 404 && (end + SETTLING..end + 120.0).contains(&a.during.end));
-    say(Kind::Wrong, "a window stays for two minutes", gone.copied().filter(|_| !lost));
+    let is_lost = |answer: &&Answer| {
+        record.outages.iter().any(|time| overlap(time, &(start - WARM_UP..answer.during.end)))
+    };
+    say(Kind::Wrong, "a window stays for two minutes", gone.copied().filter(|answer| !is_lost(answer)));
     first_complete.is_some()
 }
 

@@ -9,10 +9,11 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::events::{self, Event};
-use super::workload::CATCHING_UP;
+use super::workload::{CATCHING_UP, Planned};
 use super::{Setup, workload};
 use crate::check::{self, Blocked, Kind, Report, percentiles};
 use crate::record::{Clock, Fault, Harm, Listings, Period, Record, Status, overlap};
+use crate::scenarios::soak::Trouble;
 
 /// The goals for time to block across sites: the 99th percentile with no fault, and the longest through one.
 const HEALTHY_GOAL: f64 = 0.9;
@@ -34,6 +35,9 @@ struct Failure {
     on: Vec<String>,
     /// None for harm that excuses nothing, such as a slow disk.
     harm: Option<Harm>,
+    /// Whether it leaves no majority, as a power cut everywhere does.
+    #[serde(default)]
+    outage: bool,
     from: f64,
     until: f64,
 }
@@ -44,6 +48,8 @@ struct Usage {
     seconds: f64,
     /// When it was measured, and its resident MiB then.
     memory: Vec<(f64, f64)>,
+    /// The cores that it used in each stretch of the hot victim's minute.
+    hot_cores: Vec<f64>,
 }
 
 #[derive(Default)]
@@ -88,10 +94,14 @@ pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) ->
             .for_each(|b| b.due = None);
     }
     let blocked = check::all(&plan, &record, &mut report);
-    let seeded: Vec<_> = workload::faults(&setup).into_iter().map(|fault| fault.during).collect();
+    let seeded = workload::faults(&setup);
     report.figure(format!("{} seeded faults, {} from outside", seeded.len(), failures.len()));
     let phases = Phases { record: &record, blocked: &blocked, seconds: plan.seconds as i64 };
-    phases.report(&failures, &seeded, &mut report);
+    let healthy = phases.report(&failures, &seeded, &mut report);
+    if let Some(during) = workload::hot_minute(setup.load) {
+        let beside = phases.phase("beside the hot victim", |at| during.contains(&at), &mut report);
+        report_hot_victim(&setup, &usage, beside.zip(healthy), &mut report);
+    }
     report_usage(&setup, &usage, plan.seconds, &mut report);
     Ok(report)
 }
@@ -118,6 +128,10 @@ impl Gathered {
                 usage.cpu += cpu;
                 usage.seconds += during.end - during.start;
                 usage.memory.push((during.end, mib));
+                let middle = during.start.midpoint(during.end);
+                if workload::hot_minute(setup.load).is_some_and(|hot| hot.contains(&middle)) {
+                    usage.hot_cores.push(cpu / (during.end - during.start));
+                }
             }
             Event::Answer(answer) => self.record.answers.push(answer),
             Event::Listing { node, change } => {
@@ -143,7 +157,7 @@ impl Gathered {
 /// Adds the timeline's faults to the record, and returns each failure's name and time.
 fn add_failures(setup: &Setup, timeline: Timeline, record: &mut Record) -> Result<Vec<(String, Range<f64>)>> {
     let (clock, mut failures) = (Clock { origin: record.origin }, Vec::new());
-    for Failure { name, on, harm, from, until } in timeline.failure {
+    for Failure { name, on, harm, outage, from, until } in timeline.failure {
         let during = clock.at_unix_ms(from * 1000.0)..clock.at_unix_ms(until * 1000.0);
         for place in &on {
             let hit = setup.nodes.iter().filter(|node| [&node.place.host, &node.place.site].contains(&place));
@@ -152,6 +166,7 @@ fn add_failures(setup: &Setup, timeline: Timeline, record: &mut Record) -> Resul
                 hit.filter_map(|n| Some(Fault { node: n.name.clone(), harm: harm?, during: during.clone() }));
             record.faults.extend(faults);
         }
+        record.outages.extend(outage.then(|| during.clone()));
         failures.push((name, during));
     }
     Ok(failures)
@@ -165,10 +180,17 @@ struct Phases<'a> {
 }
 
 impl Phases<'_> {
-    fn report(&self, failures: &[(String, Range<f64>)], seeded: &[Range<f64>], report: &mut Report) {
+    /// Returns the times with no fault.
+    fn report(
+        &self,
+        failures: &[(String, Range<f64>)],
+        seeded: &[Planned],
+        report: &mut Report,
+    ) -> Option<[f64; 3]> {
         // A flood that began just before a fault, or while nodes caught up after it, went through it.
         let hits = |fault: &Range<f64>, at: f64| overlap(&(at - CATCHING_UP..at + FAILURE_GOAL), fault);
-        let faults = || failures.iter().map(|(_, during)| during).chain(seeded);
+        let faults =
+            || failures.iter().map(|(_, during)| during).chain(seeded.iter().map(|fault| &fault.during));
         self.phase("the whole run", |_| true, report);
         let healthy = self.phase("no fault", |at| !faults().any(|fault| hits(fault, at)), report);
         if let Some([_, p99, _]) = healthy.filter(|times| times[1] > HEALTHY_GOAL) {
@@ -181,7 +203,14 @@ impl Phases<'_> {
                 report.add(Kind::Late, "through one failure, time to block is 2 s at most", evidence);
             }
         }
-        self.phase("seeded faults", |at| seeded.iter().any(|fault| hits(fault, at)), report);
+        self.phase("seeded faults", |at| seeded.iter().any(|fault| hits(&fault.during, at)), report);
+        for role in ["collector", "aggregator", "controller"] {
+            let cuts =
+                seeded.iter().filter(|f| f.node.role == role && matches!(f.trouble, Trouble::Cut { .. }));
+            let name = format!("of those, {role}s cut off");
+            self.phase(&name, |at| cuts.clone().any(|fault| hits(&fault.during, at)), report);
+        }
+        healthy
     }
 
     fn phase(&self, name: &str, covers: impl Fn(f64) -> bool, report: &mut Report) -> Option<[f64; 3]> {
@@ -202,6 +231,33 @@ impl Phases<'_> {
             windows().count(),
         ));
         Some(times)
+    }
+}
+
+/// F3. `times` are those to block beside the victim, and with no fault.
+fn report_hot_victim(
+    setup: &Setup,
+    usage: &BTreeMap<String, Usage>,
+    times: Option<([f64; 3], [f64; 3])>,
+    report: &mut Report,
+) {
+    let mut shards = vec![0.0; setup.load.shards.into()];
+    for node in &setup.nodes {
+        if let Some((shard, usage)) = node.shard.zip(usage.get(&node.name)) {
+            shards[shard] += usage.hot_cores.iter().sum::<f64>() / usage.hot_cores.len() as f64;
+        }
+    }
+    let ratio = shards.iter().copied().fold(0.0, f64::max) * shards.len() as f64 / shards.iter().sum::<f64>();
+    let text = format!(
+        "beside the hot victim, shards used {shards:.2?} cores: the busiest {ratio:.2} times the mean"
+    );
+    if ratio > 1.5 {
+        report.add(Kind::Late, "F3: no shard uses over 1.5 times the mean CPU", text.clone());
+    }
+    report.line(text);
+    if let Some((beside, healthy)) = times.filter(|(beside, healthy)| beside[0] > healthy[0] + 0.05) {
+        let evidence = format!("{:.3} s at the median, against {:.3} s", beside[0], healthy[0]);
+        report.add(Kind::Late, "F3: other floods are blocked as fast as ever", evidence);
     }
 }
 

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::Setup;
 use crate::cluster::Node;
 use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
-use crate::plan::{Plan, UDP};
+use crate::plan::{Plan, Stream, UDP};
 use crate::scenarios::soak::{CALM, Load, Trouble, trouble};
 
 /// How wrong a node's clock may be throughout.
@@ -25,6 +25,8 @@ const FLOOD_SECONDS: Range<u32> = 4..197;
 /// When a carpet over a /16 and a spray over an IPv6 /32 first come, and how often.
 const WIDE_FROM: u32 = 150;
 const WIDE_EVERY: usize = 300;
+/// The share of all records that a hot victim has.
+const HOT_SHARE: f64 = 0.4;
 /// A node has this long to catch up, so no round of faults follows another sooner.
 pub(super) const CATCHING_UP: f64 = 10.0;
 
@@ -48,6 +50,9 @@ pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
         let turns = stream.routers.iter().flat_map(|&router| std::iter::repeat_n(router, weights[router]));
         stream.routers = turns.collect();
         stream.routers.shuffle(&mut plan.random);
+    }
+    if let Some(during) = hot_minute(load) {
+        hot_victim(&mut plan, load.rate.into(), during);
     }
     for router in &mut plan.routers {
         router.clock_error_ms = plan.random.random_range(-2000..2000);
@@ -80,6 +85,25 @@ pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
         }
     }
     plan
+}
+
+pub(super) fn hot_minute(load: Load) -> Option<Range<f64>> {
+    load.hot_victim.map(|from| f64::from(from)..f64::from(from + 60))
+}
+
+/// A flood takes the place of a share of the everyday traffic, so that the rate of records stays the same.
+fn hot_victim(plan: &mut Plan, rate: f64, during: Range<f64>) {
+    let mut later = Vec::new();
+    for stream in plan.streams.iter_mut().filter(|stream| stream.inner) {
+        let less = stream.rate * (1.0 - HOT_SHARE);
+        later.push(Stream { rate: less, during: during.clone(), ..stream.clone() });
+        later.push(Stream { during: during.end..stream.during.end, ..stream.clone() });
+        stream.during.end = during.start;
+    }
+    plan.streams.extend(later);
+    let victim = plan.victim();
+    spread(plan, victim, rate * HOT_SHARE, during.clone(), true);
+    plan.block(victim, during);
 }
 
 /// It is even while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.

@@ -9,7 +9,7 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
 use crate::check::Report;
-use crate::cluster::output;
+use crate::cluster::ip;
 use crate::fleet::{judge, prepare};
 use crate::record::Clock;
 use crate::run::Setting;
@@ -22,10 +22,10 @@ const FAULTS_FROM: u32 = 35;
 pub(super) fn fleet(setting: &Setting) -> Result<Report> {
     let (folder, dir) = (&setting.folder, setting.folder.join("fleet"));
     let hosts: Vec<String> = (1..=6).map(|host| format!("198.51.100.{host}")).collect();
-    output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+    ip("link set lo up")?;
     let mut inventory = "exporters = ['127.0.0.0/8']\n".to_owned();
     for (index, host) in hosts.iter().enumerate() {
-        output(Command::new("ip").args(["address", "add", host, "dev", "lo"]))?;
+        ip(&format!("address add {host} dev lo"))?;
         inventory += &format!(
             "[[host]]\naddress = '{host}'\nsite = '{}'\ncontroller = {}\naggregators = {}\ncollectors = 1\nenforcers = 1\n",
             SITES[index % SITES.len()],

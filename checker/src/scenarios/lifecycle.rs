@@ -1,8 +1,8 @@
 //! How long rules stay: P3, and the operator's own rules.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ipnet::IpNet;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::check::Report;
 use crate::cluster::{Disk, output};
@@ -107,11 +107,6 @@ pub(super) fn lossy_withdrawal(setting: &Setting) -> Result<Report> {
     Run::start(setting, plan)?.finish()
 }
 
-fn listed(run: &Run, target: IpNet) -> Option<Value> {
-    let (_, listing) = run.get("controller-0", "/api/v1/rules");
-    listing["rules"].as_array()?.iter().find(|rule| rule["target"] == target.to_string()).cloned()
-}
-
 /// An operator adds a rule twice, takes over an automatic one, and ends another while its flood goes on.
 pub(super) fn operator(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 32.0);
@@ -126,9 +121,13 @@ pub(super) fn operator(setting: &Setting) -> Result<Report> {
         let (code, body) =
             run.at(12.0).call(name, "POST", "/api/v1/rules", Some(json!({ "target": target })));
         run.expect((200..300).contains(&code), "any controller takes an operator's rule", body);
-        run.expect(listed(&run, target.into()).is_some(), "an acknowledged rule is listed", target);
+        run.expect(
+            run.rule("controller-0", target.into()).is_object(),
+            "an acknowledged rule is listed",
+            target,
+        );
     }
-    let rule = listed(run.at(15.5), ended).context("the flood has no rule")?;
+    let rule = run.at(15.5).rule("controller-0", ended);
     let times = ["detected_at", "acknowledged_at", "installed_at"].map(|field| rule[field].as_u64());
     run.expect(
         rule["state"] == "installed" && times.iter().all(Option::is_some),

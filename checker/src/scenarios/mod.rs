@@ -4,12 +4,19 @@ mod collectors;
 mod commands;
 mod controllers;
 mod detection;
+mod edges;
 mod fleet;
+mod history;
+mod hooks;
 mod interface;
 mod lifecycle;
+mod members;
+mod overload;
 mod routers;
+mod sampling;
 mod shards;
 pub(crate) mod soak;
+mod timing;
 
 use anyhow::{Context, Result};
 
@@ -23,6 +30,13 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("fleet", fleet::fleet),
     ("full-disks", shards::full_disks),
     ("saved-minutes", shards::saved_minutes),
+    ("bgp-edge", edges::bgp),
+    ("reports", history::reports),
+    ("retention", history::retention),
+    ("one-node-cut", overload::one_node_cut),
+    ("overload", overload::starved_replicas),
+    ("nftables-edge", edges::nftables),
+    ("retire", members::retire),
     ("long-flows", detection::long_flows),
     ("dual-old-shard", routers::dual_old_shard),
     ("hidden-flood", lifecycle::hidden_flood),
@@ -59,6 +73,17 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("slow-path", routers::slow_path),
     ("late-records", routers::late_records),
     ("bursty-exporters", routers::bursty_exporters),
+    ("replace", members::replace),
+    ("hooks", hooks::hooks),
+    ("new-rates", sampling::new_rates),
+    ("late-rates", sampling::late_rates),
+    ("ending-delays", timing::ending_delays),
+    ("slow-backlogs", timing::slow_backlogs),
+    ("rare-backlogs", timing::rare_backlogs),
+    ("bursty-steps", timing::bursty_steps),
+    ("lagging-timers", timing::lagging_timers),
+    ("dual-long-flows", timing::dual_long_flows),
+    ("warming-collectors", timing::warming_collectors),
     ("widening", controllers::widening),
     ("new-limits", lifecycle::new_limits),
     ("growth", commands::growth),

@@ -8,7 +8,6 @@ use crate::cluster::Disk;
 use crate::customers::HOST_LIMIT;
 use crate::plan::{Format, Plan, TICKS, UDP};
 use crate::record::Status;
-use crate::routers::LONGEST_QUEUE;
 use crate::run::{Run, Setting};
 
 /// IPFIX clocks step by 0.15 to 3 s, either way, among flows that leave up to 700 ms out of order.
@@ -67,7 +66,8 @@ pub(super) fn slow_path(setting: &Setting) -> Result<Report> {
     }
     // The second in which it must be found runs from its records' arrival.
     let (victim, from) = (plan.victim(), plan.phase(14.0));
-    plan.flood(victim, HOST_LIMIT * 2.05, from..34.0).due = Some(from + LONGEST_QUEUE + 1.0);
+    let due = from + plan.routers[0].delay + 1.0;
+    plan.flood(victim, HOST_LIMIT * 2.05, from..34.0).due = Some(due);
     let mut run = Run::start(setting, plan)?;
     run.record.disturbed.push(11.0..25.0);
     run.finish()
@@ -87,7 +87,7 @@ pub(super) fn line_cards(setting: &Setting) -> Result<Report> {
 }
 
 /// Eight routers that each export to both of two collectors, and have `innocents` targets at 0.85 times the limit.
-fn dual(seed: u64, seconds: f64, innocents: usize) -> Plan {
+pub(super) fn dual(seed: u64, seconds: f64, innocents: usize) -> Plan {
     let mut plan = Plan::usual(seed, seconds);
     plan.collectors = 2;
     for router in 0..8 {

@@ -77,7 +77,7 @@ pub(super) fn outage(setting: &Setting) -> Result<Report> {
 }
 
 /// The start of the minute that `time` is in.
-fn minute_at(run: &Run, time: i64) -> i64 {
+pub(super) fn minute_at(run: &Run, time: i64) -> i64 {
     time - (run.clock.origin + time) % 60
 }
 
@@ -85,7 +85,7 @@ fn is_saved(run: &mut Run, controller: &str, minute: i64) -> bool {
     run.ask(controller, Period::Minute(minute)).is_some_and(|body| body.saved)
 }
 
-fn expect_saved(run: &mut Run, minute: i64, seconds: f64, promise: &'static str) {
+pub(super) fn expect_saved(run: &mut Run, minute: i64, seconds: f64, promise: &'static str) {
     let saved = run.wait(seconds, |run| is_saved(run, "controller-0", minute).then_some(()));
     run.expect(saved.is_some(), promise, format!("minute {minute} is not served as saved"));
 }

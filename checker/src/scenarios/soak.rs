@@ -48,6 +48,9 @@ pub(crate) struct Load {
     /// New floods a minute.
     #[arg(long, default_value_t = 60)]
     pub floods: u32,
+    /// On several machines, the second from which one victim has 40% of the records, for a minute.
+    #[arg(long)]
+    pub hot_victim: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Debug)]

@@ -1,0 +1,146 @@
+//! The hardest cases of placing a router's records in time. Each has targets just under what may never be blocked.
+
+use anyhow::Result;
+use rand::Rng;
+
+use super::routers::dual;
+use crate::check::Report;
+use crate::cluster::Disk;
+use crate::customers::HOST_LIMIT;
+use crate::plan::{Format, Plan, TICKS, UDP};
+use crate::run::{Run, Setting};
+
+/// Routers of the given formats with everyday traffic, and a target each at 0.89 times its limit.
+fn with_innocents(seed: u64, seconds: f64, formats: &[Format], rate: f64) -> Plan {
+    let mut plan = Plan::silent(seed, seconds, formats.len(), 4);
+    for (router, &format) in plan.routers.iter_mut().zip(formats) {
+        router.format = format;
+    }
+    plan.background(rate, 40);
+    for router in 0..formats.len() {
+        let innocent = plan.victim();
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.89, 0.0..seconds).routers = vec![router];
+    }
+    plan
+}
+
+/// Delays of 0.2 to 1 s end, after they were there from the first datagram or stayed level for over 20 s.
+pub(super) fn ending_delays(setting: &Setting) -> Result<Report> {
+    let formats = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow].repeat(6);
+    let mut plan = with_innocents(setting.seed, 56.0, &formats, 24_000.0);
+    for index in 0..formats.len() {
+        let (until, router) = (plan.phase(36.0), &mut plan.routers[index]);
+        router.delay = [0.2, 0.35, 1.0][index / 4 % 3];
+        router.queued = if index < 12 { -9.0 } else { 8.0 }..until;
+    }
+    // No count is promised to be in its own second while no datagram comes within 20 ms.
+    (plan.margin, plan.slow_exporters) = (TICKS + 5, true);
+    plan.host_flood(46.0, 56.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(0.0..44.0);
+    run.finish()
+}
+
+/// sFlow agents stall, restamp their backlogs, and send them at only 1.2 to 3 times their usual rate.
+pub(super) fn slow_backlogs(setting: &Setting) -> Result<Report> {
+    let mut plan = with_innocents(setting.seed, 44.0, &[Format::Sflow; 12], 12_000.0);
+    let usual = (1000.0 + 100.0 + HOST_LIMIT * 0.89) / TICKS as f64;
+    for index in 0..12 {
+        let (from, router) = (plan.phase(12.0), &mut plan.routers[index]);
+        (router.stall, router.restamps) = (from..from + [0.3, 1.0, 2.0][index / 4], true);
+        router.most_at_once = (usual * [1.2, 1.5, 2.0, 3.0][index % 4]).ceil() as usize;
+    }
+    plan.margin = 2 * TICKS + 5;
+    plan.host_flood(34.0, 44.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(11.0..32.0);
+    run.finish()
+}
+
+/// sFlow agents that send every 100 to 500 ms miss some turns, and restamp what they held.
+pub(super) fn rare_backlogs(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 32.0, 12, 4);
+    for index in 0..12 {
+        let (from, innocent) = (plan.phase(14.0), plan.victim());
+        plan.traffic(innocent, UDP, HOST_LIMIT * 0.89, 0.0..32.0).routers = vec![index];
+        let router = &mut plan.routers[index];
+        (router.format, router.every) = (Format::Sflow, [10, 20, 25, 50][index % 4]);
+        (router.stall, router.restamps) = (from..from + [0.5, 1.0, 2.0][index / 4], true);
+    }
+    plan.margin = 55;
+    let victim = plan.victim();
+    plan.flood(victim, HOST_LIMIT * 2.05, 24.0..32.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(13.0..22.0);
+    run.finish()
+}
+
+/// IPFIX clocks step in routers that send in bursts 100 ms to 1 s apart.
+pub(super) fn bursty_steps(setting: &Setting) -> Result<Report> {
+    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 24], 6_000.0);
+    for index in 0..24 {
+        let (at, router) = (plan.phase(24.0), &mut plan.routers[index]);
+        router.clock_step = Some((at, [-1000, -400, -150, 150, 400, 1000][index / 4]));
+        router.every = [10, 25, 34, 97][index % 4];
+    }
+    // They send too few datagrams for counts to be promised in their own second.
+    plan.margin = TICKS + 5;
+    let victim = plan.victim();
+    plan.flood(victim, HOST_LIMIT * 2.05, 36.0..46.0);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(21.0..33.0);
+    run.finish()
+}
+
+/// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. No window is complete and wrong.
+pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
+    let mut plan = with_innocents(setting.seed, 40.0, &[Format::Ipfix; 8], 20_000.0);
+    for (index, router) in plan.routers.iter_mut().enumerate() {
+        (router.every, router.lag) = ([10, 17, 25, 34][index / 2], [0.1, 0.4][index % 2]);
+        router.clock_error_ms = plan.random.random_range(-2000..2000);
+    }
+    Run::start(setting, plan)?.finish()
+}
+
+/// Floods come as single records of 10 s, just as the collector whose copy was counted dies.
+pub(super) fn dual_long_flows(setting: &Setting) -> Result<Report> {
+    const DEATH: f64 = 24.0;
+    let mut plan = dual(setting.seed, 44.0, 0);
+    plan.slow_exporters = true;
+    plan.routers.iter_mut().for_each(|router| router.timeout = Some(10));
+    for router in [0, 1, 4, 5] {
+        for offset in [-0.1, -0.02, 0.05, 0.15, 0.3] {
+            let (victim, sent) = (plan.victim(), DEATH + offset);
+            let stream = plan.traffic(victim, UDP, 100.0, sent..sent + 0.01);
+            (stream.routers, stream.span) = (vec![router], 10 * TICKS);
+            stream.weight = (HOST_LIMIT * 2.05 * 10.0) as u64;
+            plan.block(victim, sent - 10.0..sent).due = Some(sent + 3.0);
+        }
+    }
+    let mut run = Run::start(setting, plan)?;
+    // The collector that has had a router longest is counted.
+    run.at(2.0).kill("collector-1")?;
+    run.at(4.0).restart("collector-1", Disk::Own)?;
+    run.record.disturbed.push(0.0..44.0);
+    run.at(DEATH).kill("collector-0")?;
+    run.at(DEATH + 4.0).restart("collector-0", Disk::Own)?;
+    run.finish()
+}
+
+/// Collectors restart again and again under routers whose clocks are up to 2 s wrong. While they measure those, no
+/// window is above the truth.
+pub(super) fn warming_collectors(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::silent(setting.seed, 70.0, 16, 4);
+    plan.background(100_000.0, 200);
+    for router in &mut plan.routers {
+        (router.clock_error_ms, router.duplicate) = (plan.random.random_range(-2000..2000), 0.01);
+    }
+    let times: Vec<f64> = (0..10).map(|round| plan.phase(12.0 + 5.0 * f64::from(round))).collect();
+    let mut run = Run::start(setting, plan)?;
+    for (round, time) in times.into_iter().enumerate() {
+        let name = format!("collector-{}", round % 4);
+        run.at(time).kill(&name)?;
+        run.at(time + 0.3 * (round % 3) as f64).restart(&name, [Disk::Own, Disk::Empty][round / 4 % 2])?;
+    }
+    run.finish()
+}
