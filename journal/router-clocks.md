@@ -277,3 +277,53 @@ datagram was blocked in 521 to 537 ms, or 1,013 ms for IPFIX, and one with a clo
 Old and new builds of `cargo bench -p floodwall-exporters`, run side by side under `perf` on a busy machine, took
 within 1% of the same CPU time. Run in turn, the best of five was up to 66% slower or 6% faster, so a cost of some
 nanoseconds a record is not ruled out.
+
+## The first records after a restart
+
+In the carrier soak a collector restarted at second 827.1, and 25,410 records of window 827 counted in 828. The first
+guess was that whole-second headers had left the clocks unknown, and that they should be saved across a restart. But those
+routers were prompt, and a prompt router's clock is known from its first flow. The second guess was the collector's own
+clock, which that run skews. It waits for true time before it reads.
+
+The cause was the limit on records that wait for a clock: 100,000, at a collector that took 200,000 to 300,000 a second.
+Beyond it records are placed at once. A clock that has not yet ticked was taken for one that never will, whose header
+means "now", so each flow landed late by its fraction of the header's second. Every test had stayed under the limit.
+
+| one IPFIX router, in simulated time | furthest record before | after |
+| --- | --- | --- |
+| 300,000 records a second | 714 ms | under 25 ms, with 700 ms of lag too |
+| 1,000,000, prompt | 934 ms | under 25 ms |
+
+A clock that stamps flows is now taken to run until its tick is overdue, and 500,000 records may wait. What is left is a
+lagging router beyond that limit. Its first records are late, and the time is taken back too slowly to look like a burst.
+
+| option, on paper | why not |
+| --- | --- |
+| save each clock | It does nothing for an empty disk, and a saved clock is not proved until the same tick. |
+| leave out what cannot wait | At 4 M records a second that is most of a second, though a prompt router's could be placed exactly. |
+
+## Timers again
+
+Two faults were left. A prompt router on a 340 ms timer was partial for 9 to 15 s, because a timer was known only by
+ticks at the same point of the second, and 340 ms moves by 20 ms each time. A timer is now also known by its even pauses.
+And a lagging router on a timer was complete, with records up to a period late.
+
+"No evidence separates the two routers" was too quick. If the latest flow ended before the header's second began, the router
+is proved to lag, and that is so whenever the lag is longer than the period. Where it is not proved, true time is a second
+witness: a clock that would be slow if the router were prompt, and right if it lagged, may be either. Both cases are now partial.
+Only a wrong clock with a lag under one period is left, and that is a stated assumption.
+
+| option | result |
+| --- | --- |
+| partial whenever the clock is not known within 50 ms | Tried earlier: a prompt router on a 100 ms timer had 0 of 38 windows complete. |
+| believe an estimate that agrees with true time | On paper: a clock 300 ms fast, with a lag and a timer on true seconds, agrees with it exactly. |
+| place records in the middle of what is possible | Kept, up to 50 ms. The estimate only ever errs late, and the margin is 50 ms each way, so a lagging router on a 100 ms timer is complete and within it. |
+| partial only if a record lands where it may belong to the window before | Kept. Traffic that keeps clear of the edges is complete on a 250 ms timer. |
+
+The price is that a prompt router whose clock is slow by between 100 ms and its period can be partial for good.
+
+## Records that were not lost
+
+One run beside the other tools counted 0.8% fewer sFlow records than were sent. In ten more, three were short, by 0.13
+to 0.38%. Each time the collector's count of datagrams was already whole, and so was the count of records 1.5 s later.
+Routers' metrics are renewed twice a second, and the harness asked 0.3 s after the last record. The script now waits.

@@ -12,6 +12,7 @@ mod exporters;
 mod gaps;
 mod health;
 mod held;
+mod margin;
 mod pace;
 mod placer;
 mod rate_changes;

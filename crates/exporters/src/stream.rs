@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backlog::{Backlog, FIRST_LOOK};
 use crate::gaps::{Lack, Marks, Reason};
+use crate::margin::Margin;
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::rate_changes::RateChanges;
 use crate::sequence::{Numbers, Order, Sequence};
@@ -35,8 +36,9 @@ const LONGEST_HOLD: Ms = 2_200;
 const HICCUP: Ms = 250;
 /// This much of one window's traffic, left in the next, cannot lift 0.9 times a limit over it.
 const HARMLESS: Ms = 105;
-/// Records that a collector holds while clocks settle, about 10 MiB. Beyond that they are placed as they come.
-const MAX_HELD_RECORDS: usize = 100_000;
+/// Records that a collector holds while clocks settle, about 45 MiB: over a second of a carrier's collector.
+/// Beyond that they are placed as they come.
+const MAX_HELD_RECORDS: usize = 500_000;
 /// sFlow data sources whose drop counters are watched, in one stream.
 const MAX_SAMPLE_SOURCES: usize = 1_024;
 
@@ -68,6 +70,7 @@ pub(crate) struct Stream {
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
     stepped_at: Ms,
+    margin: Margin,
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     /// The first datagrams after a silence.
@@ -98,6 +101,7 @@ impl Stream {
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
+            margin: Margin::default(),
             backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
             awaiting_look: Vec::new(),
@@ -202,6 +206,9 @@ impl Stream {
             *cx.outlet.held_records += datagram.records.len();
             self.awaiting_clock.push_back((datagram.clone(), arrived));
         } else {
+            if self.timeline.is_settling() {
+                self.timeline.stop_settling();
+            }
             self.release_settled(cx);
             self.look_and_place(datagram, arrived, cx);
         }
@@ -304,11 +311,10 @@ impl Stream {
             latest: Time(placer.sent.to + shift),
         };
         placer.untimed = self.stall_of(datagram, placer.sent, shift).unwrap_or(placer.sent);
-        if self.timeline.is_loose(self.pace.per_second().datagrams >= BUSY) {
-            self.marks.add(Reason::LooseClock, placer.sent, 0.0);
-        }
+        let is_busy = self.pace.per_second().datagrams >= BUSY;
+        self.margin.update(self.timeline.lateness(arrived, is_busy, shift), arrived);
         let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
-        let mut first_end = placer.sent.to;
+        let (mut first_end, mut is_loose) = (placer.sent.to, false);
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
         for record in &datagram.records {
@@ -318,6 +324,8 @@ impl Stream {
                 cx.counters.unusable += 1;
                 continue;
             };
+            let span = self.margin.lean(span);
+            is_loose |= self.margin.is_overstepped(span, shift);
             if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
                 self.marks.add(Reason::RateChange, span, 1.0);
                 rate = lowest;
@@ -327,6 +335,10 @@ impl Stream {
             let (stream, first) = (&datagram.header.stream, placed == 0);
             late += u64::from(cx.outlet.emit(stream, &sending, first, record, span, rate.get()));
             placed += 1;
+        }
+        if is_loose {
+            let sent = Span { from: placer.sent.from - self.margin.late(), ..placer.sent };
+            self.marks.add(Reason::LooseClock, sent, 0.0);
         }
         cx.counters.records += placed;
         cx.counters.untimed_records += untimed;

@@ -6,6 +6,7 @@
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
 use crate::clock::{Clock, EXACT, Reading, Stamps};
+use crate::margin::Lateness;
 use crate::placer::{Placer, Scale, TOLERANCE, unix_times, uptimes};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -82,6 +83,10 @@ impl Timeline {
         self.clocks().any(Clock::is_settling)
     }
 
+    pub(crate) fn stop_settling(&mut self) {
+        self.uptime.iter_mut().chain(&mut self.wall).for_each(Clock::stop_settling);
+    }
+
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
         self.clocks().filter_map(Clock::doubted_since).min()
     }
@@ -91,15 +96,17 @@ impl Timeline {
         self.stamps_uptime || self.stamps_wall
     }
 
-    /// Whether records may for now land further from their true times than they will once the clock is known.
+    /// How late the records of a datagram may be placed. `shift` is true time less monotonic time.
     ///
-    /// Bursts on the router's own timer never pin its clock, so its estimate is as good as it will get.
-    pub(crate) fn is_loose(&self, is_busy: bool) -> bool {
-        let is_loose = |clock: &Clock| match clock.precision() {
-            ..=EXACT => clock.is_slewing(),
-            _ => is_busy && (clock.is_slewing() || !clock.is_on_a_timer()),
-        };
-        self.fine_stamps && self.clocks().any(is_loose)
+    /// None is counted for a stream that is too coarse or too slow to be promised exactness.
+    pub(crate) fn lateness(&self, arrived: Ms, is_busy: bool, shift: Ms) -> Lateness {
+        let (clock, right) = if self.in_use().1 { (&self.wall, Some(-shift)) } else { (&self.uptime, None) };
+        let promised =
+            clock.as_ref().filter(|clock| self.fine_stamps && (is_busy || clock.precision() <= EXACT));
+        promised.map_or(Lateness::default(), |clock| Lateness {
+            play: clock.play(right),
+            slew: clock.offset_in_use(arrived) - clock.offset(),
+        })
     }
 
     pub(crate) fn precision(&self) -> Ms {

@@ -46,6 +46,10 @@ impl Dial {
         }
     }
 
+    pub(super) fn watched_for(&self) -> Ms {
+        self.newest_arrived - self.first.1
+    }
+
     /// Moves to a new reading.
     pub(super) fn advance(&mut self, header: i64, arrived: Ms) {
         let step = header - self.newest;
@@ -62,7 +66,7 @@ impl Dial {
         }
         (self.newest, self.newest_arrived) = (header, arrived);
         let advanced = header - self.first.0;
-        self.runs |= advanced >= CALM / 2 && 2 * advanced >= arrived - self.first.1;
+        self.runs |= advanced >= CALM / 2 && 2 * advanced >= self.watched_for();
     }
 
     /// The residual of the newest reading, whose datagram had this latest flow end.

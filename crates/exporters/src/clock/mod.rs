@@ -37,6 +37,8 @@ use crate::step::Lags;
 const STEP: Ms = 80;
 /// Records are promised to land within this of their true time.
 pub(crate) const EXACT: Ms = 50;
+/// A flow that ends this soon before its header is as good as under way.
+const PROMPT: Ms = 10;
 /// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
 const CREEP: Ms = 30;
 const CALM: Ms = 200;
@@ -133,7 +135,12 @@ impl Clock {
 
     /// How long after its reading a header may have been written.
     pub(crate) fn grain(&self) -> Ms {
-        if self.dial.whole_seconds && self.dial.runs { SECOND - 1 } else { 0 }
+        if self.dial.whole_seconds && self.runs() { SECOND - 1 } else { 0 }
+    }
+
+    /// A whole-second clock that stamps flows is taken to run until its first tick is overdue.
+    fn runs(&self) -> bool {
+        self.dial.runs || (self.has_seen_flows && self.dial.watched_for() < LONGEST_TICK)
     }
 
     pub(crate) fn has_whole_seconds(&self) -> bool {
@@ -147,16 +154,26 @@ impl Clock {
 
     /// By how much the offset may be wrong, the path's own delay aside.
     pub(crate) fn precision(&self) -> Ms {
-        if self.dial.runs && self.dial.whole_seconds { self.floor.depth(self.offset) } else { 0 }
+        if self.grain() > 0 { self.floor.depth(self.offset) } else { 0 }
     }
 
-    pub(crate) fn is_on_a_timer(&self) -> bool {
-        self.floor.is_on_a_timer()
+    /// How far below its estimate the offset may plausibly be. `right` is the offset of a clock with no error.
+    ///
+    /// Bursts on a timer may never say more than [`Self::precision`]. A router whose flows lag by less than that
+    /// sends the very same datagrams as a prompt one whose clock is slower. So it is taken to be prompt if it can be,
+    /// unless it can also be a lagging one that has the right time.
+    pub(crate) fn play(&self, right: Option<Ms>) -> Ms {
+        let precision = self.precision();
+        let may_be_prompt = || self.front.lags(self.offset).is_some_and(|lags| lags.end.from <= PROMPT);
+        if precision <= CREEP || !(self.floor.is_on_a_timer() && may_be_prompt()) {
+            return precision;
+        }
+        right.map(|right| self.offset - right).filter(|lag| (0..precision).contains(lag)).unwrap_or(0)
     }
 
-    /// Whether records are being placed well after where the estimate says.
-    pub(crate) fn is_slewing(&self) -> bool {
-        self.slewing.to - self.dial.newest_arrived > (EXACT - self.precision()).max(CREEP / 3) * SLEW_RATIO
+    /// Gives up the wait for a better estimate, because records must be placed now. A later fall is then slewed.
+    pub(crate) fn stop_settling(&mut self) {
+        self.settling = None;
     }
 
     /// Whether records placed now could land on others.
@@ -193,7 +210,7 @@ impl Clock {
     /// The offset by which to place the records of a datagram that was observed earlier.
     pub(crate) fn offset_for(&self, header: i64, arrived: Ms) -> Ms {
         let residual = arrived - header;
-        if !self.dial.runs {
+        if !self.runs() {
             return residual;
         }
         match self.previous {
@@ -250,6 +267,7 @@ impl Clock {
             let delay =
                 stamps.map_or(0, |_| self.front.delay().min((self.rounds.longest_pause() - CREEP).max(0)));
             self.floor.observe(header, arrived, ticks, delay, self.offset);
+            self.floor.observe_pause(pause);
         }
         step.or(self.handle_time(arrived)).or_else(|| self.rise(arrived))
     }

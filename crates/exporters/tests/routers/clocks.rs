@@ -294,53 +294,6 @@ fn drift_is_followed_in_a_router_that_sends_in_bursts() {
     }
 }
 
-/// About 250 datagrams a second, in bursts that `pause` spaces out.
-fn in_bursts(phase: i64, lag: i64, pause: impl Fn(i64) -> i64) -> Rig {
-    let mut rig = Rig::with(Format::Ipfix, |router| {
-        (router.period, router.packets, router.lag, router.wall) = (1, 30, lag, router.wall + phase);
-    });
-    while rig.now < 40_000 {
-        let now = rig.now;
-        rig.router().sending = true;
-        rig.run_to(now + 1).router().sending = false;
-        rig.run_to(now + pause(now + phase));
-    }
-    rig
-}
-
-#[test]
-fn a_busy_router_that_sends_in_bursts_from_its_start_has_no_complete_window_until_its_clock_is_pinned() {
-    for lag in [0, 100, 300] {
-        let mut complete = 0;
-        for phase in (0..1000).step_by(100) {
-            println!("lag {lag}, phase {phase}");
-            let rig = in_bursts(phase, lag, |seed| 100 + noise(seed, 240));
-            rig.assert_never_silently_wrong(50);
-            complete += (20..35).filter(|window| rig.reasons(*window).is_empty()).count();
-        }
-        assert!(complete >= 120, "{complete} of 150 later windows are complete");
-    }
-}
-
-#[test]
-fn bursts_on_a_timer_are_exact_if_their_flows_end_as_they_leave_and_otherwise_as_exact_as_health_says() {
-    for pause in [100, 200, 250, 1_000] {
-        for phase in (50..1000).step_by(200).chain([0]) {
-            println!("pause {pause}, phase {phase}");
-            let prompt = in_bursts(phase, 0, |_| pause);
-            prompt.assert_undisturbed(7..36);
-            prompt.assert_never_silently_wrong(50);
-
-            // To a collector, this router looks exactly like a prompt one whose clock is slower.
-            let lagging = in_bursts(phase, 300, |_| pause);
-            lagging.assert_undisturbed(7..36);
-            let precision = lagging.health().clock_precision_ms;
-            assert!(precision <= pause + 20, "{precision} ms");
-            lagging.assert_never_silently_wrong(precision.max(50));
-        }
-    }
-}
-
 #[test]
 fn a_delay_so_long_that_it_became_the_clock_is_no_burst_when_it_ends() {
     for format in FORMATS {

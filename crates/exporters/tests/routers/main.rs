@@ -1,5 +1,6 @@
 //! Each fault that real exporters have, played against the tracker in simulated time.
 
+mod bursts;
 mod cards;
 mod clocks;
 mod lag;
@@ -8,5 +9,6 @@ mod rates;
 mod records;
 mod rig;
 mod stalls;
+mod starts;
 mod steps;
 mod wire;

@@ -330,10 +330,34 @@ impl Rig {
         }
     }
 
+    /// No complete window has gained or lost a record that was over 50 ms from its edge.
+    #[track_caller]
+    pub(crate) fn assert_complete_windows_keep_the_bound(&self) {
+        let was_complete = |window| {
+            self.verdicts.get(&window).is_some_and(|all| all.iter().any(|(_, gaps)| gaps.is_empty()))
+        };
+        for counted in &self.counted {
+            let (time, window) = (self.truth[counted.number], counted.end.div_euclid(1000));
+            let may_be_there = (window * 1000 - 50..window * 1000 + 1_050).contains(&time);
+            assert!(
+                may_be_there || !(was_complete(window) || was_complete(time.div_euclid(1000))),
+                "{time} was placed at {}",
+                counted.end
+            );
+        }
+    }
+
     /// No one-second span holds so much that steady traffic at 0.9 times a limit would cross it.
     #[track_caller]
     pub(crate) fn assert_no_burst(&self) {
-        let (ratio, at) = self.fullest_span();
+        self.assert_no_burst_of(1);
+    }
+
+    /// The same for a router that samples this many packets at a time.
+    #[track_caller]
+    pub(crate) fn assert_no_burst_of(&self, packets: usize) {
+        let (fullest, at) = self.fullest_span();
+        let ratio = fullest / packets as f64;
         assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {at}", self.routers[0].format);
     }
 

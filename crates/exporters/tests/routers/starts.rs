@@ -1,0 +1,40 @@
+//! A collector that starts under more load than it can hold back while it measures its routers' clocks.
+
+use floodwall_flow::Format;
+
+use crate::rig::Rig;
+
+fn started(records_a_second: usize, phase: i64, lag: i64) -> Rig {
+    let mut rig = Rig::with(Format::Ipfix, |router| {
+        (router.packets, router.lag, router.wall) = (records_a_second / 200, lag, router.wall + phase);
+    });
+    rig.run_to(3_000);
+    rig
+}
+
+#[track_caller]
+fn assert_in_place(rig: &Rig) {
+    let errors = rig.counted.iter().map(|counted| (counted.end - rig.truth[counted.number]).abs());
+    let worst = errors.max().unwrap();
+    assert!(worst <= 25, "{worst} ms off");
+}
+
+#[test]
+fn a_carriers_first_records_wait_for_the_clock_whatever_their_lag() {
+    for (phase, lag) in [(600, 0), (900, 0), (900, 700)] {
+        assert_in_place(&started(300_000, phase, lag));
+    }
+}
+
+#[test]
+fn prompt_records_that_cannot_be_held_are_placed_by_their_own_ends() {
+    let rig = started(1_000_000, 800, 0);
+    assert!(rig.counted[0].at < 1_100, "they were held until the tick");
+    assert_in_place(&rig);
+}
+
+#[test]
+fn lagging_records_that_cannot_be_held_are_no_burst() {
+    let rig = started(1_000_000, 100, 700);
+    rig.assert_no_burst_of(5_000);
+}
