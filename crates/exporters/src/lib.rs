@@ -5,6 +5,7 @@
 //! exporter's health. [`Exporters`] is the way in.
 
 mod backlog;
+mod chart;
 mod clock;
 mod duplicates;
 mod exporter;
@@ -19,7 +20,6 @@ mod rate_changes;
 mod sequence;
 mod sift;
 mod span;
-mod squeeze;
 mod step;
 mod stream;
 mod succession;

@@ -12,42 +12,21 @@ use crate::span::{Ms, SECOND, Span};
 const PATH: Ms = 20;
 /// Beyond this much play, leaning saves hardly a window.
 const HOPELESS: Ms = 4 * EXACT;
-/// Leaning further squeezes traffic, so it grows by a millisecond in this many.
-const GROWTH_RATIO: Ms = 40;
 
-/// How much later than its true time a stream's estimate may place a record.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Lateness {
-    /// From none to this much, for all that is known.
-    pub(crate) play: Ms,
-    /// This much more, on purpose.
-    pub(crate) slew: Ms,
-}
-
-#[derive(Default)]
 pub(crate) struct Margin {
-    lean: Ms,
-    /// When the lean last grew, or had no need to.
-    grown_at: Option<Ms>,
     /// By how much records may still be late.
     late: Ms,
 }
 
 impl Margin {
-    pub(crate) fn update(&mut self, Lateness { play, slew }: Lateness, now: Ms) {
-        let wanted = if play > HOPELESS { 0 } else { (play + PATH - EXACT).clamp(0, EXACT) };
-        let growth = self.grown_at.map_or(EXACT, |at| (now - at).clamp(0, SECOND) / GROWTH_RATIO);
-        // Slewing squeezes as much as is safe.
-        let wanted = if slew > 0 { wanted.min(self.lean) } else { wanted };
-        if growth > 0 || wanted <= self.lean {
-            (self.lean, self.grown_at) = (wanted.min(self.lean + growth), Some(now));
-        }
-        self.late = play + slew - self.lean;
+    /// How far before the estimate the chart should aim. `play` is `None` where no exactness is promised.
+    pub(crate) fn lean(play: Option<Ms>) -> Ms {
+        play.filter(|play| *play <= HOPELESS).map_or(0, |play| (play + PATH - EXACT).clamp(0, EXACT))
     }
 
-    #[inline(always)]
-    pub(crate) fn lean(&self, span: Span) -> Span {
-        Span { from: span.from - self.lean, to: span.to - self.lean }
+    /// `slew` is how much later than its aim the chart is.
+    pub(crate) fn new(play: Option<Ms>, slew: Ms) -> Self {
+        Self { late: play.map_or(0, |late| late + slew - Self::lean(play)) }
     }
 
     pub(crate) fn late(&self) -> Ms {

@@ -1,88 +1,78 @@
 //! Gives each record of a datagram the stretch of time in which its traffic passed. This runs for every record.
 
-use floodwall_flow::{FlowTimes, Record};
+use floodwall_flow::FlowTimes;
 
+use crate::chart::Place;
 use crate::span::{Ms, SECOND, Span};
-use crate::step::{BELIEVABLE, Step};
+use crate::step::{BELIEVABLE, Charts, Stamped};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
 
-/// One clock, as it stood for one datagram.
-#[derive(Clone, Copy)]
-pub(crate) struct Scale {
-    /// The header's reading in monotonic time.
-    pub(crate) header: Ms,
-    pub(crate) grain: Ms,
-    /// How much later than the estimate says its records are being placed. Cut off at their sending, they would pile up.
-    pub(crate) slew: Ms,
-    pub(crate) step: Option<Step>,
+/// One clock, as it stands for one datagram.
+pub(crate) struct Scale<'a> {
+    /// The header's reading.
+    pub(crate) header: i64,
+    /// `None` for a clock that does not run. Its header then stands for the time of sending.
+    pub(crate) charts: Option<&'a mut Charts>,
 }
 
 /// Places the records of one datagram.
-pub(crate) struct Placer {
-    pub(crate) uptime: Option<(Scale, u32)>,
-    pub(crate) wall: Option<(Scale, i64)>,
+pub(crate) struct Placer<'a> {
+    pub(crate) uptime: Option<Scale<'a>>,
+    pub(crate) wall: Option<Scale<'a>>,
+    /// The uptime at the header. With no such clock, it was worked out from the time of day.
+    pub(crate) header_uptime: Option<u32>,
     pub(crate) sent: Span,
+    pub(crate) arrived: Ms,
+    /// How much later than the estimate says its records may be placed.
+    pub(crate) slew: Ms,
     /// Where a record with no time of its own goes.
-    pub(crate) untimed: Span,
+    pub(crate) untimed: Place,
     pub(crate) longest_span: Ms,
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
     pub(crate) fine_stamps: bool,
 }
 
-impl Placer {
-    /// When a record's traffic passed, and whether the record said so believably. `None` if a step of its
-    /// clock leaves that in doubt.
+impl Placer<'_> {
+    /// When a record's traffic passed, and whether the record said so believably.
     #[inline(always)]
-    pub(crate) fn place(&self, times: FlowTimes) -> Option<(Span, bool)> {
-        let Some((scale, stamped)) = self.stamped(times) else {
-            return Some((self.ending_now(self.length_of(times)), times == FlowTimes::AtExport));
-        };
-        let mut flow = Span { from: scale.header + stamped.from, to: scale.header + stamped.to };
-        if let Some(step) = &scale.step {
-            flow = step.read(flow, self.sent)?;
-        }
-        let length = (flow.to - flow.from).clamp(0, self.longest_span);
-        if !BELIEVABLE.contains(flow.to - self.sent.to) {
-            return Some((self.ending_now(length), false));
-        }
-        let to = if stamped.to <= scale.grain { flow.to.min(self.sent.to + scale.slew) } else { flow.to };
-        if length == 0 && !self.fine_stamps {
-            return Some((self.within_second(to), true));
-        }
-        Some((Span { from: to - length, to }, true))
-    }
-
-    /// Whether its stamps may be ones that a step back has used twice.
-    pub(crate) fn follows_a_step(&self) -> bool {
-        let steps =
-            [self.uptime.and_then(|(scale, _)| scale.step), self.wall.and_then(|(scale, _)| scale.step)];
-        steps
-            .iter()
-            .flatten()
-            .any(|step| self.sent.to - step.when.to < SECOND + (-step.size).clamp(0, 60 * SECOND))
-    }
-
-    /// A flow's end relative to its header, and as it is placed.
-    pub(crate) fn end_of(&self, record: &Record) -> Option<(Ms, Ms)> {
-        let (span, _) = self.place(record.times).filter(|(_, is_timed)| *is_timed)?;
-        Some((self.stamped(record.times)?.1.to, span.to))
-    }
-
-    /// A flow's times relative to its header, with the clock that stamped them.
-    #[inline(always)]
-    fn stamped(&self, times: FlowTimes) -> Option<(&Scale, Span)> {
-        match (times, &self.uptime, &self.wall) {
-            (FlowTimes::Uptime { start_ms, end_ms }, Some((scale, header)), _) => {
-                Some((scale, uptimes(start_ms, end_ms, *header)))
-            }
-            (FlowTimes::Unix { start_ms, end_ms }, _, Some((scale, header))) => {
-                Some((scale, unix_times(start_ms, end_ms, *header)))
-            }
+    pub(crate) fn place(&mut self, times: FlowTimes) -> (Place, bool) {
+        let stamped = match times {
+            FlowTimes::Uptime { start_ms, end_ms } => (self.uptime.as_mut().or(self.wall.as_mut()))
+                .zip(self.header_uptime.map(|header| uptimes(start_ms, end_ms, header))),
+            FlowTimes::Unix { start_ms, end_ms } => self.wall.as_mut().map(|scale| {
+                let since_header = unix_times(start_ms, end_ms, scale.header);
+                (scale, since_header)
+            }),
             _ => None,
-        }
+        };
+        let Some((scale, Span { from, to })) = stamped else {
+            return (self.ending_now(self.length_of(times)), times == FlowTimes::AtExport);
+        };
+        let length = (to - from).clamp(0, self.longest_span);
+        let place = if let Some(charts) = &mut scale.charts {
+            // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds'
+            // traffic could fall into one span.
+            let (margin, rounding) = if length == 0 && !self.fine_stamps {
+                (TOLERANCE, SECOND - 1 - 2 * TOLERANCE)
+            } else {
+                (0, 0)
+            };
+            let stamps = Span { from: scale.header + from + margin, to: scale.header + to + margin };
+            charts.place(&Stamped {
+                stamps,
+                rounding,
+                longest: self.longest_span,
+                sent: self.sent,
+                arrived: self.arrived,
+            })
+        } else {
+            let end = self.sent.to + to;
+            BELIEVABLE.contains(to).then_some(Place::whole(Span { from: end - length, to: end }))
+        };
+        place.map_or_else(|| (self.ending_now(length), false), |place| (place, true))
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
@@ -97,16 +87,12 @@ impl Placer {
     }
 
     #[inline(always)]
-    fn ending_now(&self, length: Ms) -> Span {
-        let Span { from, to } = self.untimed;
-        Span { from: (from - length).max(to - self.longest_span).min(from), to }
-    }
-
-    /// A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds'
-    /// traffic could fall into one span.
-    fn within_second(&self, start: Ms) -> Span {
-        let to = (start + SECOND - 1 - TOLERANCE).min(self.sent.to).max(start);
-        Span { from: (start + TOLERANCE).min(to), to }
+    fn ending_now(&self, length: Ms) -> Place {
+        let Span { from, to } = self.untimed.span;
+        Place {
+            span: Span { from: (from - length).max(to - self.longest_span).min(from), to },
+            ..self.untimed
+        }
     }
 }
 

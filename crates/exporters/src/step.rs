@@ -1,19 +1,22 @@
-//! Reads flow times that may have been stamped on either side of a step of their clock.
+//! Places one clock's stamps through its steps.
 //!
-//! A flow cache goes on exporting old stamps after a step, and a step back uses some stamps twice. Each flow
-//! has three readings: by the old clock, by the new one, or one end by each. The new clock may have stamped
-//! any flow, since some routers work out times of day only as they export. The old one cannot have stamped
-//! anything after the step. Of the possible readings, one wins if only it gives the flow a lag that is usual for
-//! its exporter. Otherwise the flow is left out, since either guess could pile it on other traffic.
+//! A step ahead is a fall of the offset like any other, and the [`Chart`] cuts it. A step back uses stamps twice,
+//! so it begins a new chart, and a flow cache goes on exporting stamps of the former one. Either may have stamped a
+//! flow: some routers work out times of day only as they export. One reading wins if only it gives the flow a lag
+//! that is usual for its exporter. Otherwise the flow is left out, since either guess could pile it on others.
+//!
+//! The two charts never share a moment. Each keeps the time that it was first to fill.
 
-use crate::span::{Ms, SECOND, Span};
+use crate::chart::{Chart, Place};
+use crate::clock::{Clock, EXACT, Era};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// A flow that ends further than this from its header has no believable time.
 pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
 /// What the errors of two offsets may amount to.
 const TOLERANCE: Ms = 40;
-/// Misreading a step of this size cannot lift traffic at 0.9 times a limit over it.
-const SLIGHT: Ms = 100;
+/// Records stamped before a step can be exported this long after it.
+pub(crate) const STEP_MEMORY: Ms = 180 * SECOND;
 
 /// How long before their export an exporter's flows end and start.
 #[derive(Clone, Copy)]
@@ -32,56 +35,199 @@ impl Lags {
         Self { end, longest_start: self.longest_start - amount }
     }
 
-    /// By how much a flow is younger or older than any of these, or ends before it starts.
-    fn misfit(&self, flow: Span, sent: Span) -> Ms {
-        let too_young = self.end.from - (sent.to - flow.to);
-        let too_old = (sent.from - flow.to - self.end.to).max(sent.from - flow.from - self.longest_start);
-        too_young.max(too_old).max(flow.from - flow.to).max(0)
+    /// By how much a flow that ended then is younger or older than any of these.
+    fn misfit(&self, end: Ms, sent: Span) -> Ms {
+        (self.end.from - (sent.to - end)).max(sent.from - end - self.end.to).max(0)
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Step {
-    /// What to add to a time read by the new clock, to read it by the old one.
-    pub(crate) size: Ms,
-    /// It happened at some moment in here.
-    pub(crate) when: Span,
-    pub(crate) lags: Lags,
-    /// A stamp stands for any moment in the second after it.
-    pub(crate) whole_seconds: bool,
+/// The clock as it ran until it was set back.
+struct Former {
+    chart: Chart,
+    /// It was set back at some moment in here.
+    ended: Span,
+    lags: Lags,
+    /// The earliest moment that the present chart has filled.
+    succeeded_at: Ms,
 }
 
-impl Step {
-    /// Takes a flow as the new clock reads it, and returns when it passed, unless that is in doubt.
+/// A step ahead that the flows have not reached. Its cut costs nothing if it is made where their stamps skip.
+#[derive(Clone, Copy)]
+struct Leap {
+    offset: Ms,
+    /// They skip at this stamp, if not before.
+    latest: i64,
+}
+
+/// A flow as a clock stamped it.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamped {
+    pub(crate) stamps: Span,
+    /// The stamps cover its traffic up to this long after its end, if that was rounded down.
+    pub(crate) rounding: Ms,
+    pub(crate) longest: Ms,
+    pub(crate) sent: Span,
+    pub(crate) arrived: Ms,
+}
+
+impl Stamped {
+    /// Whether it can have ended then. The chart may be later than the estimate that `sent` is known by.
+    #[inline(always)]
+    fn can_end(&self, end: Ms) -> bool {
+        (self.sent.to + BELIEVABLE.from..=self.arrived + BELIEVABLE.to).contains(&end)
+    }
+
+    /// The stamps that its traffic is spread over.
+    #[inline(always)]
+    fn covered(&self) -> Span {
+        let Span { from, to } = self.stamps;
+        Span { from: from.clamp(to - self.longest, to), to: to + self.rounding }
+    }
+}
+
+pub(crate) struct Charts {
+    present: Chart,
+    former: Option<Box<Former>>,
+    /// Steps that no record has been placed by yet: the first era that they ended, and whether any was back.
+    stepped: Option<(Era, bool)>,
+    leap: Option<Leap>,
+    /// How exact the estimate was when it was last followed.
+    precision: Ms,
+    /// The last step, and for how long after it flows' ages say nothing of their exporter's habits.
+    shaken_until: Ms,
+}
+
+impl Charts {
+    pub(crate) fn new() -> Self {
+        Self {
+            present: Chart::new(0),
+            former: None,
+            stepped: None,
+            leap: None,
+            precision: 0,
+            shaken_until: LONG_AGO,
+        }
+    }
+
+    pub(crate) fn lateness(&self) -> Ms {
+        self.present.lateness()
+    }
+
+    /// Whether flows sent then may have stamps that a step has used twice.
+    pub(crate) fn follows_a_step(&self, sent: Span) -> bool {
+        sent.to < self.shaken_until
+    }
+
+    /// The step's size is not yet known: the estimate may fall further while records are held.
+    pub(crate) fn handle_step(&mut self, clock: &Clock) {
+        let Some(era) = clock.last_era() else { return };
+        let back = clock.offset() - era.offset;
+        self.shaken_until = era.ended.to + SECOND + back.clamp(0, 60 * SECOND);
+        let (first, was_back) = self.stepped.unwrap_or((era, false));
+        let ended = if back > 0 { first.ended.cover(era.ended) } else { first.ended };
+        self.stepped = Some((Era { ended, ..first }, was_back || back > 0));
+    }
+
+    /// Follows the clock's estimate less `lean`, before a datagram is placed. `lag` is the longest that is usual.
+    pub(crate) fn follow(&mut self, clock: &Clock, lean: Ms, now: Ms, lag: Ms) {
+        self.former.take_if(|former| now - former.ended.to >= STEP_MEMORY);
+        let offset = clock.offset() - lean;
+        if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
+            if was_back {
+                let chart = std::mem::replace(&mut self.present, Chart::new(offset));
+                let lags = era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag });
+                self.former = Some(Box::new(Former { chart, ended: era.ended, lags, succeeded_at: Ms::MAX }));
+                self.leap = None;
+            } else {
+                self.leap.get_or_insert(Leap { offset, latest: era.ended.to - era.offset });
+            }
+        }
+        match &mut self.leap {
+            Some(leap) => leap.offset = offset,
+            // A coarse estimate was bound to fall, and nothing is left out for that.
+            None => self.present.steer(offset, (self.precision + EXACT + lean).min(SECOND)),
+        }
+        self.precision = clock.precision();
+    }
+
+    /// Returns `None` if the flow's times are not believable.
+    #[inline(always)]
+    pub(crate) fn place(&mut self, flow: &Stamped) -> Option<Place> {
+        if let Some(leap) = self.leap {
+            self.reach(leap, flow);
+        }
+        let end = self.present.at(flow.stamps.to) - self.present.lateness();
+        let is_believable = flow.can_end(end);
+        let place = match &mut self.former {
+            None => is_believable.then(|| self.present.place(flow.covered())),
+            Some(former) => former.place(&mut self.present, flow, is_believable.then_some(end)),
+        }?;
+        let to = place.span.to.min(flow.arrived + BELIEVABLE.to);
+        Some(Place {
+            span: Span { from: place.span.from.clamp(to - flow.longest - flow.rounding, to), to },
+            ..place
+        })
+    }
+
+    /// Makes the cut for a step ahead, if this flow ends beyond it.
     #[cold]
-    pub(crate) fn read(&self, flow: Span, sent: Span) -> Option<Span> {
-        let old = Span { from: flow.from + self.size, to: flow.to + self.size };
-        let grain = if self.whole_seconds { SECOND - 1 } else { 0 };
-        let before = |moment| moment <= self.when.to + TOLERANCE;
-        let after = |moment| moment + grain >= self.when.from - TOLERANCE;
-        let believable = |moment: Ms| BELIEVABLE.contains(moment - sent.to);
-        // The front would have been ahead if an old flow had been younger than usual.
-        let aged = sent.to - old.to >= self.lags.end.from - SLIGHT;
-        // So few flows are misread for a small step that it is not worth leaving out those that may be.
-        let may_be_restamped = sent.to >= self.when.from && !(-2 * SLIGHT..=SLIGHT).contains(&self.size);
-        let readings = [
-            (flow, after(flow.from) || may_be_restamped),
-            (old, before(old.to) && aged),
-            (Span { from: old.from, to: flow.to }, before(old.from) && after(flow.to) && old.from <= flow.to),
-        ];
-        let mut fits = readings.map(|(span, possible)| {
-            let possible = possible && believable(span.to);
-            possible.then(|| (self.lags.misfit(span, sent), span))
-        });
-        fits.sort_by_key(|fit| fit.map_or(Ms::MAX, |(misfit, _)| misfit));
-        // A flow with no believable time is no worse for the step.
-        let Some((misfit, best)) = fits[0] else { return (!believable(flow.to)).then_some(flow) };
-        let is_clear = fits[1].is_none_or(|(next, _)| next > 2 * misfit + TOLERANCE);
-        // The seconds on either side of the step may be short, or start less than a second apart.
-        let is_cut = self.whole_seconds
-            && self.when.overlaps(Span { from: best.from - SECOND / 2, to: best.to + grain });
-        // What looks like a step ahead may be the end of a delay, which has filled the time before it already.
-        let is_filled = self.size > 0 && best == flow && !after(flow.from);
-        ((is_clear || self.size.abs() <= SLIGHT) && !is_cut && !is_filled).then_some(best)
+    fn reach(&mut self, leap: Leap, flow: &Stamped) {
+        let end = flow.stamps.to;
+        let has_skipped = end + leap.offset >= self.present.filled() - TOLERANCE / 2;
+        if (has_skipped || end > leap.latest) && end + leap.offset <= flow.arrived + BELIEVABLE.to {
+            let fall = self.present.at(end) - end - leap.offset;
+            self.present.pass((end - fall - 1).min(leap.latest));
+            self.present.steer(leap.offset, 0);
+            self.leap = None;
+        }
+    }
+}
+
+impl Former {
+    /// `new_end` is the flow's end by the present clock, if that is believable.
+    #[cold]
+    fn place(&mut self, present: &mut Chart, flow: &Stamped, new_end: Option<Ms>) -> Option<Place> {
+        let Stamped { stamps, sent, .. } = *flow;
+        let old_end = self.read(stamps.to).filter(|end| flow.can_end(*end));
+        let misfit = |end: Option<Ms>| end.map(|end| self.lags.misfit(end, sent));
+        let is_clear = |best: Ms, other: Option<Ms>| other.is_none_or(|other| other > 2 * best + TOLERANCE);
+        match (misfit(old_end), misfit(new_end)) {
+            (None, None) => None,
+            (Some(old), new) if is_clear(old, new) => Some(self.place_old(flow)),
+            (old, Some(new)) if is_clear(new, old) => Some(self.place_new(present, flow)),
+            _ => Some(Place { span: sent, kept: 0.0 }),
+        }
+    }
+
+    /// When a stamp was made, if this clock can have made it.
+    fn read(&self, stamp: i64) -> Option<Ms> {
+        let moment = self.chart.at(stamp) - self.chart.lateness();
+        (moment <= self.ended.to + TOLERANCE && self.chart.cut_from(Span::at(stamp)) == 0).then_some(moment)
+    }
+
+    fn place_old(&mut self, flow: &Stamped) -> Place {
+        let stamps = flow.covered();
+        if self.chart.at(stamps.to) >= self.succeeded_at {
+            return Place { span: flow.sent, kept: 0.0 };
+        }
+        self.chart.place(stamps)
+    }
+
+    /// Counts only what passed after the former chart's time, at the least rate that the flow can have had.
+    fn place_new(&mut self, present: &mut Chart, flow: &Stamped) -> Place {
+        let Place { span, kept } = present.place(flow.covered());
+        let filled = self.chart.filled();
+        let oldest = flow.sent.from - self.lags.longest_start - TOLERANCE;
+        let is_inverted = flow.stamps.from > flow.stamps.to;
+        let old_start = self.read(flow.stamps.from).filter(|start| *start >= oldest || is_inverted);
+        let from = if is_inverted && old_start.is_some() { filled + 1 } else { span.from.max(filled + 1) };
+        // Nothing says that a flow stamped in whole seconds was spread evenly over its second.
+        if from > span.to || (from > span.from && flow.rounding > 0) {
+            return Place { span, kept: 0.0 };
+        }
+        self.succeeded_at = self.succeeded_at.min(from);
+        let start = old_start.map_or(span.from, |start| start.min(from));
+        let part = (span.to - from + 1) as f32 / (span.to - start + 1) as f32;
+        Place { span: Span { from, to: span.to }, kept: kept * part }
     }
 }

@@ -7,6 +7,7 @@ use floodwall_model::{ExporterCounters, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backlog::{Backlog, FIRST_LOOK};
+use crate::chart::{Place, Thinner};
 use crate::gaps::{Lack, Marks, Reason};
 use crate::margin::Margin;
 use crate::pace::{LONGEST_LAG, Pace};
@@ -70,7 +71,7 @@ pub(crate) struct Stream {
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
     stepped_at: Ms,
-    margin: Margin,
+    thinner: Thinner,
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     /// The first datagrams after a silence.
@@ -101,7 +102,7 @@ impl Stream {
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
-            margin: Margin::default(),
+            thinner: Thinner::default(),
             backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
             awaiting_look: Vec::new(),
@@ -297,35 +298,37 @@ impl Stream {
 
     fn place<F: FnMut(&Flow<'_>)>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) {
         let (timeout, lag) = (self.active_timeout(cx.router), self.lag(cx.router));
-        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag);
-        if self.timeline.is_squeezed(datagram, &placer, self.pace.usual_pause()) {
-            self.marks.add(Reason::ClockStep, placer.sent, 1.0);
-            cx.counters.unusable += datagram.records.len() as u64;
-            return;
-        }
+        let sent = self.timeline.sent(&datagram.header, arrived);
         let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
         let sending = Sending {
             source: self.source,
             sequence: datagram.header.sequence,
-            earliest: Time(placer.sent.from + shift - precision),
-            latest: Time(placer.sent.to + shift),
+            earliest: Time(sent.from + shift - precision),
+            latest: Time(sent.to + shift),
         };
-        placer.untimed = self.stall_of(datagram, placer.sent, shift).unwrap_or(placer.sent);
-        let is_busy = self.pace.per_second().datagrams >= BUSY;
-        self.margin.update(self.timeline.lateness(arrived, is_busy, shift), arrived);
-        let (mut earliest, mut placed, mut untimed, mut late) = (placer.sent.to, 0, 0, 0);
-        let (mut first_end, mut is_loose) = (placer.sent.to, false);
+        let stall = self.stall_of(datagram, sent, shift);
+        let play = self.timeline.play(self.pace.per_second().datagrams >= BUSY, shift);
+        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
+        let margin = Margin::new(play, placer.slew);
+        placer.untimed = stall.map_or(placer.untimed, Place::whole);
+        let (mut earliest, mut placed, mut untimed, mut late) = (sent.to, 0, 0, 0);
+        let (mut first_end, mut is_loose) = (sent.to, false);
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
         for record in &datagram.records {
             let Some(mut rate) = record.sampling_rate else { continue };
-            let Some((span, timed)) = placer.place(record.times) else {
-                self.marks.add(Reason::ClockStep, placer.sent, 1.0);
-                cx.counters.unusable += 1;
-                continue;
+            let (Place { span, kept }, timed) = placer.place(record.times);
+            let part;
+            let record = if kept < 1.0 {
+                self.marks.add(Reason::ClockStep, sent, 1.0);
+                part = self.thinner.thin(record, kept);
+                cx.counters.unusable += u64::from(part.is_none());
+                let Some(part) = &part else { continue };
+                part
+            } else {
+                record
             };
-            let span = self.margin.lean(span);
-            is_loose |= self.margin.is_overstepped(span, shift);
+            is_loose |= margin.is_overstepped(span, shift);
             if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
                 self.marks.add(Reason::RateChange, span, 1.0);
                 rate = lowest;
@@ -337,7 +340,7 @@ impl Stream {
             placed += 1;
         }
         if is_loose {
-            let sent = Span { from: placer.sent.from - self.margin.late(), ..placer.sent };
+            let sent = Span { from: sent.from - margin.late(), ..sent };
             self.marks.add(Reason::LooseClock, sent, 0.0);
         }
         cx.counters.records += placed;
@@ -345,11 +348,11 @@ impl Stream {
         cx.counters.late_records += late;
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
         let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
-        let lag = if unforeseen { arrived - earliest } else { placer.sent.to - earliest };
+        let lag = if unforeseen { arrived - earliest } else { sent.to - earliest };
         // What a backlog or a step makes of flows' ages is no reason to wait longer for minutes afterwards.
-        if placer.untimed == placer.sent && !placer.follows_a_step() {
+        if stall.is_none() && !self.timeline.follows_a_step(sent) {
             self.pace.observe_lag(lag, arrived);
-            self.pace.delay.observe(placer.sent.to - first_end, arrived);
+            self.pace.delay.observe(sent.to - first_end, arrived);
         }
     }
 

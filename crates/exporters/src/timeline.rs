@@ -5,13 +5,12 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
+use crate::chart::Place;
 use crate::clock::{Clock, EXACT, Reading, Stamps};
-use crate::margin::Lateness;
 use crate::placer::{Placer, Scale, TOLERANCE, unix_times, uptimes};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::squeeze::{LEEWAY, Squeeze};
-use crate::step::{BELIEVABLE, Lags, Step};
+use crate::step::{BELIEVABLE, Charts, Stamped};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
@@ -28,7 +27,10 @@ pub(crate) struct Timeline {
     fine_stamps: bool,
     on_time_through: Ms,
     delayed_at: Ms,
-    squeeze: Squeeze,
+    uptime_charts: Charts,
+    wall_charts: Charts,
+    /// The last two readings of the main clock that records were placed by.
+    turn: Span,
 }
 
 impl Timeline {
@@ -41,7 +43,9 @@ impl Timeline {
             fine_stamps: false,
             on_time_through: LONG_AGO,
             delayed_at: LONG_AGO,
-            squeeze: Squeeze::new(),
+            uptime_charts: Charts::new(),
+            wall_charts: Charts::new(),
+            turn: Span::at(LONG_AGO),
         }
     }
 
@@ -96,17 +100,24 @@ impl Timeline {
         self.stamps_uptime || self.stamps_wall
     }
 
-    /// How late the records of a datagram may be placed. `shift` is true time less monotonic time.
+    /// How late its estimate may place records. `shift` is true time less monotonic time.
     ///
-    /// None is counted for a stream that is too coarse or too slow to be promised exactness.
-    pub(crate) fn lateness(&self, arrived: Ms, is_busy: bool, shift: Ms) -> Lateness {
+    /// `None` for a stream that is too coarse or too slow to be promised exactness.
+    pub(crate) fn play(&self, is_busy: bool, shift: Ms) -> Option<Ms> {
         let (clock, right) = if self.in_use().1 { (&self.wall, Some(-shift)) } else { (&self.uptime, None) };
         let promised =
             clock.as_ref().filter(|clock| self.fine_stamps && (is_busy || clock.precision() <= EXACT));
-        promised.map_or(Lateness::default(), |clock| Lateness {
-            play: clock.play(right),
-            slew: clock.offset_in_use(arrived) - clock.offset(),
-        })
+        promised.map(|clock| clock.play(right))
+    }
+
+    /// How much later than the estimate says records are being placed.
+    fn lateness(&self) -> Ms {
+        self.uptime_charts.lateness().max(self.wall_charts.lateness())
+    }
+
+    /// Whether flows sent then may have stamps that a step has used twice.
+    pub(crate) fn follows_a_step(&self, sent: Span) -> bool {
+        self.uptime_charts.follows_a_step(sent) || self.wall_charts.follows_a_step(sent)
     }
 
     pub(crate) fn precision(&self) -> Ms {
@@ -115,7 +126,7 @@ impl Timeline {
     }
 
     pub(crate) fn clock_precision(&self) -> Ms {
-        self.clocks().map(Clock::precision).max().unwrap_or(0)
+        self.clocks().map(Clock::precision).max().unwrap_or(0) + self.lateness()
     }
 
     /// Monotonic time less the router's time of day.
@@ -183,7 +194,11 @@ impl Timeline {
     }
 
     fn after_steps(&mut self, steps: [Option<Span>; 2]) -> Option<Span> {
-        steps.into_iter().flatten().reduce(Span::cover).inspect(|_| self.squeeze.forget_stamp())
+        let clocks = [(&self.uptime, &mut self.uptime_charts), (&self.wall, &mut self.wall_charts)];
+        for ((clock, charts), step) in clocks.into_iter().zip(steps) {
+            clock.iter().filter(|_| step.is_some()).for_each(|clock| charts.handle_step(clock));
+        }
+        steps.into_iter().flatten().reduce(Span::cover)
     }
 
     /// When a datagram was sent: a moment, unless its header has whole seconds and it was delayed.
@@ -202,27 +217,6 @@ impl Timeline {
         }
     }
 
-    /// Whether a datagram must be left out, lest it land on traffic that has been placed already.
-    pub(crate) fn is_squeezed(&mut self, datagram: &Datagram, placer: &Placer, usual_pause: Ms) -> bool {
-        let longest_stride = 2 * usual_pause + BACKLOG / 2;
-        let Some((clock, header)) = self.main_reading(&datagram.header) else { return false };
-        if clock.grain() == 0 {
-            return self.squeeze.sheds(header, placer.sent.to, longest_stride, LEEWAY);
-        }
-        // Whole seconds say too little, and flows may end in the future, so this waits for the offset to fall.
-        let is_falling = clock.is_falling(placer.sent.to);
-        let watched = datagram.records.iter().take(if is_falling { usize::MAX } else { 1 });
-        let Some((since_header, placed)) = watched.filter_map(|record| placer.end_of(record)).max() else {
-            return false;
-        };
-        if is_falling {
-            // The fall had to grow large to be seen, and has used up half the leeway.
-            return self.squeeze.sheds(header + since_header, placed, 2 * longest_stride, LEEWAY / 2);
-        }
-        self.squeeze.follow(header + since_header, placed);
-        false
-    }
-
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
     pub(crate) fn placer(
         &mut self,
@@ -230,7 +224,8 @@ impl Timeline {
         arrived: Ms,
         timeout: Option<Ms>,
         lag: Ms,
-    ) -> Placer {
+        lean: Ms,
+    ) -> Placer<'_> {
         let header = &datagram.header;
         let sent = self.sent(header, arrived);
         if sent.to < arrived {
@@ -238,42 +233,52 @@ impl Timeline {
         } else if sent.from == sent.to {
             self.on_time_through = self.on_time_through.max(arrived);
         }
-        let scale = |(clock, reading): (&Clock, i64)| {
-            let era = clock.previous_era(arrived);
-            // After a step each flow is read on its own, whichever side of it the header seems to be from.
-            let offset = if era.is_some() && clock.grain() > 0 {
-                clock.offset_in_use(arrived)
-            } else {
-                clock.offset_for(reading, arrived)
-            };
-            let step = era.map(|era| Step {
-                size: era.offset - offset,
-                when: era.ended,
-                whole_seconds: !self.fine_stamps,
-                lags: era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag }),
-            });
-            // A datagram that was sent before the step and overtaken has only old stamps.
-            Scale {
-                header: reading + offset,
-                grain: clock.grain(),
-                slew: clock.offset_in_use(arrived) - clock.offset(),
-                step: step.filter(|step| step.size != 0),
-            }
+        let (uses_uptime, uses_wall) = self.in_use();
+        let main = self.main_reading(header).filter(|(clock, _)| clock.grain() == 0 && !self.has_stamps());
+        let turn = main.map(|(_, reading)| reading).map(|reading| self.turn_of(reading));
+        let scale = |clock: &Clock, header, is_used: bool, charts| {
+            let mut charts: Option<&mut Charts> = (clock.runs() && is_used).then_some(charts);
+            charts.iter_mut().for_each(|charts| charts.follow(clock, lean, arrived, lag));
+            Scale { header, charts }
         };
-        let wall = self.wall_reading(header).map(|reading| (scale(reading), reading.1));
-        let uptime = match header.uptime_ms {
-            Some(uptime) => self.uptime_reading(header).map(|reading| (scale(reading), uptime)),
-            None => wall.zip(datagram.boot_unix_ms).map(|((wall, unix), boot)| (wall, uptime_at(unix, boot))),
-        };
+        let mut uptime = (self.uptime.as_ref().zip(header.uptime_ms))
+            .map(|(clock, uptime)| scale(clock, clock.unwrap(uptime), uses_uptime, &mut self.uptime_charts));
+        let mut wall = (self.wall.as_ref().zip(header.unix_ms))
+            .map(|(clock, unix)| scale(clock, unix, uses_wall, &mut self.wall_charts));
+
+        let main = if uses_uptime { &mut uptime } else { &mut wall };
+        let untimed = main.as_mut().and_then(|scale| {
+            let turn = Stamped { stamps: turn?, rounding: 0, longest: DEFAULT_SPAN, sent, arrived };
+            scale.charts.as_mut()?.place(&turn).map(|place| Place { span: Span::at(place.span.to), ..place })
+        });
+        let since_boot = || Some(uptime_at(header.unix_ms?, datagram.boot_unix_ms?));
+        let charts = [&uptime, &wall].into_iter().flatten().filter_map(|scale| scale.charts.as_ref());
+        let slew = charts.map(|charts| charts.lateness()).max().unwrap_or(0);
         Placer {
+            slew,
             uptime,
             wall,
+            header_uptime: header.uptime_ms.or_else(since_boot),
             sent,
-            untimed: sent,
+            arrived,
+            untimed: untimed.unwrap_or(Place::whole(sent)),
             longest_span: timeout.unwrap_or(DEFAULT_SPAN),
             unknown_span: timeout.unwrap_or(0),
             fine_stamps: self.fine_stamps,
         }
+    }
+
+    /// The stamps whose samples a datagram carries: those since the reading before its own.
+    fn turn_of(&mut self, reading: i64) -> Span {
+        if reading != self.turn.to {
+            let from = if (1..DEFAULT_SPAN).contains(&(reading - self.turn.to)) {
+                self.turn.to + 1
+            } else {
+                reading
+            };
+            self.turn = Span { from, to: reading };
+        }
+        self.turn
     }
 }
 

@@ -154,10 +154,19 @@ impl Front {
             // The part of the step that the leeway hid is not in the surplus.
             return surplus >= (step.min(self.behind) - sure.behind.max(0)).max(LEEWAY / 2) as f32 / 3.0;
         }
-        let chance = SIGNIFICANT * records.sqrt() / self.records_per_ms;
+        let chance = SIGNIFICANT * (records.sqrt() / self.records_per_ms).min(self.unevenness());
         (0.5..=1.5).contains(&(surplus / self.behind as f32))
             && surplus > chance
             && self.behind <= step + LEEWAY
+    }
+
+    /// The most by which a recent second's records were not those of its length, in milliseconds of traffic.
+    fn unevenness(&self) -> f32 {
+        let pairs = self.seconds.iter().zip(self.seconds.iter().skip(1));
+        let surplus = |(second, next): (&Second, &Second)| {
+            (second.records as f32 / self.records_per_ms - (next.from - second.from) as f32).abs()
+        };
+        pairs.map(surplus).reduce(f32::max).filter(|_| self.seconds.len() > RECENT).unwrap_or(f32::INFINITY)
     }
 
     /// Up to when the clock is known to have run with this offset.

@@ -31,7 +31,7 @@ use self::rounds::{Rise, Rounds};
 use self::settling::Settling;
 use crate::sequence::Order;
 use crate::span::{Ms, SECOND, Span};
-use crate::step::Lags;
+use crate::step::{Lags, STEP_MEMORY};
 
 /// A smaller change of offset is drift or jitter.
 const STEP: Ms = 80;
@@ -48,13 +48,6 @@ const LONGEST_TICK: Ms = 1_200;
 const LONGEST_WAIT: Ms = 2_000;
 /// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5_000;
-/// Records stamped before a step can be exported this long after it.
-const STEP_MEMORY: Ms = 180_000;
-/// Steps this close together are looked at as one.
-const AFTERMATH: Ms = 6_000;
-/// Time already given to records is taken back at a twelfth of real time, so traffic at 0.9 times a limit
-/// stays under it.
-const SLEW_RATIO: Ms = 12;
 
 /// What one datagram says of a clock.
 pub(crate) struct Reading {
@@ -77,8 +70,6 @@ struct Trial {
 #[derive(Clone, Copy)]
 pub(crate) struct Era {
     pub(crate) offset: Ms,
-    /// The highest offset of this era and those just before it.
-    highest: Ms,
     /// It ended at some moment in here.
     pub(crate) ended: Span,
     /// How old its flows were when they left, if that was measured.
@@ -94,8 +85,6 @@ pub(crate) struct Clock {
     rounds: Rounds,
     settling: Option<Settling>,
     previous: Option<Era>,
-    /// While it lasts, the offset in use is above the estimate: see [`SLEW_RATIO`].
-    slewing: Span,
     has_seen_flows: bool,
     front: Front,
     floor: Floor,
@@ -114,7 +103,6 @@ impl Clock {
             rounds: Rounds::new(arrived),
             settling: Some(Settling::new(arrived, offset)),
             previous: None,
-            slewing: Span::at(arrived),
             has_seen_flows: false,
             front: Front::new(),
             floor: Floor::new(),
@@ -139,7 +127,7 @@ impl Clock {
     }
 
     /// A whole-second clock that stamps flows is taken to run until its first tick is overdue.
-    fn runs(&self) -> bool {
+    pub(crate) fn runs(&self) -> bool {
         self.dial.runs || (self.has_seen_flows && self.dial.watched_for() < LONGEST_TICK)
     }
 
@@ -186,14 +174,8 @@ impl Clock {
         self.rounds.doubted_since()
     }
 
-    pub(crate) fn previous_era(&self, now: Ms) -> Option<Era> {
-        self.previous.filter(|era| !era.restarted && now - era.ended.to < STEP_MEMORY)
-    }
-
-    /// Whether steps ahead have lately added up to so much that they may be a delay draining away.
-    pub(crate) fn is_falling(&self, now: Ms) -> bool {
+    pub(crate) fn last_era(&self) -> Option<Era> {
         self.previous
-            .is_some_and(|era| now - era.ended.to < AFTERMATH && era.highest - self.offset > 2 * STEP + CREEP)
     }
 
     /// Whether this in-order reading shows that the clock was set back.
@@ -207,7 +189,7 @@ impl Clock {
         self.dial.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
     }
 
-    /// The offset by which to place the records of a datagram that was observed earlier.
+    /// The offset that held for a datagram that was observed earlier.
     pub(crate) fn offset_for(&self, header: i64, arrived: Ms) -> Ms {
         let residual = arrived - header;
         if !self.runs() {
@@ -223,14 +205,8 @@ impl Clock {
             {
                 era.offset
             }
-            _ => self.offset_in_use(arrived),
+            _ => self.offset,
         }
-    }
-
-    /// The present era's offset, with what is still being slewed.
-    pub(crate) fn offset_in_use(&self, arrived: Ms) -> Ms {
-        self.offset
-            + if self.slewing.contains(arrived) { (self.slewing.to - arrived) / SLEW_RATIO } else { 0 }
     }
 
     /// Takes in a datagram. If that reveals a step, returns when the datagrams it affects were sent.
@@ -282,10 +258,12 @@ impl Clock {
 
     /// Whether a flow may have been stamped before the last step, and so says nothing of the clock now.
     fn may_be_old(&self, end: i64, arrived: Ms) -> bool {
-        self.previous_era(arrived).is_some_and(|era| {
-            let longest_lag = era.lags.map_or(SECOND, |lags| lags.end.to);
-            (arrived - longest_lag - STEP..=era.ended.to + STEP).contains(&(end + era.offset))
-        })
+        self.previous.filter(|era| !era.restarted && arrived - era.ended.to < STEP_MEMORY).is_some_and(
+            |era| {
+                let longest_lag = era.lags.map_or(SECOND, |lags| lags.end.to);
+                (arrived - longest_lag - STEP..=era.ended.to + STEP).contains(&(end + era.offset))
+            },
+        )
     }
 
     /// Follows a residual below the offset, unless it shows a step ahead. Returns whether it does.
@@ -293,16 +271,8 @@ impl Clock {
         let fall = self.offset - residual.value;
         if let Some(settling) = &mut self.settling {
             settling.handle_fall(residual.value, arrived);
-        } else if fall > STEP && self.dial.runs {
-            let is_step = fall > CREEP + self.slack;
-            // A coarse estimate has been placing records too late.
-            if self.dial.whole_seconds && (!is_step || self.slack > STEP) {
-                let owed = (self.slewing.to - arrived).max(0) + fall.min(self.slack + STEP) * SLEW_RATIO;
-                self.slewing = Span { from: arrived, to: arrived + owed.min(SECOND * SLEW_RATIO) };
-            }
-            if is_step {
-                return true;
-            }
+        } else if fall > STEP.max(CREEP + self.slack) && self.dial.runs {
+            return true;
         }
         (self.offset, self.slack) = (residual.value, residual.slack);
         false
@@ -362,21 +332,12 @@ impl Clock {
     }
 
     fn begin_era(&mut self, to: Residual, when: Span, restarted: bool) {
-        // After a fall, nothing may go where flows have been placed already: it may be a delay that ended.
-        let margin = if to.value < self.offset { STEP * 3 / 2 } else { 0 };
         let sure = self.front.sure_until(self.offset);
-        let from = sure.map_or(when.from, |sure| (sure + margin).clamp(when.from, when.to + margin));
+        let from = sure.map_or(when.from, |sure| sure.clamp(when.from, when.to));
         let from = self.previous.map_or(from, |era| from.max(era.ended.from));
         let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
-        let recent = self.previous.filter(|era| when.to - era.ended.to < AFTERMATH);
-        let highest = recent.map_or(self.offset, |era| era.highest.max(self.offset));
-        self.previous = Some(Era {
-            offset: self.offset,
-            highest,
-            ended: Span { from, to: when.to.max(from) },
-            lags,
-            restarted,
-        });
+        self.previous =
+            Some(Era { offset: self.offset, ended: Span { from, to: when.to.max(from) }, lags, restarted });
         (self.offset, self.slack) = (to.value, to.slack);
         (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
         (self.unsure_since, self.trial) = (None, None);

@@ -113,7 +113,9 @@ impl Rounds {
         let drifted = (offset + (now - round.began) / DRIFT_RATIO).clamp(best.least(), best.value);
         let value = if best.slack > EXACT { drifted } else { best.value };
         // Slack can make up most of a rise, and then it says nothing about the clock.
-        (best.value - offset <= STEP).then_some(Rise::Drift(Residual { value, ..best }))
+        // Nor does the tail of a delay that is draining.
+        let was_delayed = self.ended.iter().any(|round| round.low.least() - offset > STEP);
+        (best.value - offset <= STEP && !was_delayed).then_some(Rise::Drift(Residual { value, ..best }))
     }
 
     fn weigh_doubt(&mut self, last: Round, best: Residual, offset: Ms, now: Ms) -> Option<Rise> {

@@ -52,6 +52,7 @@ fn a_router_whose_flows_lag_by_more_than_its_timer_has_no_complete_window_that_i
         for phase in (50..1000).step_by(130).chain([0, -300]) {
             println!("pause {pause}, phase {phase}");
             let rig = in_bursts(phase, pause + 200, |_| pause);
+            rig.assert_no_burst_of(30);
             rig.assert_complete_windows_keep_the_bound();
             let precision = rig.health().clock_precision_ms;
             assert!(precision <= pause + 20, "{precision} ms");

@@ -306,8 +306,7 @@ fn a_delay_so_long_that_it_became_the_clock_is_no_burst_when_it_ends() {
                     vec![1 + if sent < from { 0 } else { (delay - drained).max(0) }]
                 });
                 let (fullest, at) = rig.run_to(80_000).fullest_span();
-                // The promise is 0.9, which this case does not keep: see "Known gaps" in docs/guarantees.md.
-                assert!(fullest * 0.8 < 1.0, "{format:?}: {fullest:.2} times at {at}");
+                assert!(fullest * 0.9 <= 1.0, "{format:?}: {fullest:.2} times at {at}");
                 rig.assert_complete(70..76);
             }
         }
@@ -327,8 +326,7 @@ fn a_whole_second_clock_is_no_burst_at_whatever_moment_its_delay_ends() {
                 });
                 let (fullest, at) = rig.run_to(35_000).fullest_span();
                 println!("{fullest:.3}: {delay} ms, {speed}%, lag {lag}, disorder {disorder}, phase {phase}");
-                // The promise is 0.9, which this case does not keep: see "Known gaps" in docs/guarantees.md.
-                assert!(fullest * 0.8 < 1.0, "{fullest:.2} times at {at}");
+                assert!(fullest * 0.9 <= 1.0, "{fullest:.2} times at {at}");
                 let in_time =
                     |flow: &Counted| flow.at - rig.truth[flow.number] <= delay + lag + disorder + 2_250;
                 assert!(rig.counted.iter().all(in_time));
@@ -348,8 +346,7 @@ fn a_backlog_that_drains_while_a_coarse_offset_is_slewed_does_not_pile_up() {
         let router = rig.run_to(10_050 + start).router();
         (router.sending, router.lag, router.most_at_once) = (true, 0, 16);
         let (fullest, at) = rig.run_to(20_000).fullest_span();
-        // The promise is 0.9, which this case does not keep: see "Known gaps" in docs/guarantees.md.
-        assert!(fullest * 0.8 < 1.0, "{fullest} at {at}, from {start}");
+        assert!(fullest * 0.9 <= 1.0, "{fullest} at {at}, from {start}");
     }
 }
 

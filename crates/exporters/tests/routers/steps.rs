@@ -19,12 +19,6 @@ fn stepped(step: i64, change: impl Fn(&mut Router), check: impl Fn(&Rig)) {
     }
 }
 
-fn assert_four_fifths_stay_under(rig: &Rig) {
-    let (fullest, at) = rig.fullest_span();
-    // The promise is 0.9, which this case does not keep: see "Known gaps" in docs/guarantees.md.
-    assert!(fullest * 0.8 < 1.0, "{fullest:.2} times at {at}");
-}
-
 #[test]
 fn a_step_among_flows_that_leave_out_of_order_is_no_burst_and_no_complete_window_is_wrong() {
     for (lag, disorder) in [(0, 100), (0, 300), (0, 1_000), (700, 300), (300, 3_000)] {
@@ -108,7 +102,7 @@ fn a_step_leaves_out_only_flows_whose_stamps_it_used_twice_or_may_have() {
 }
 
 #[test]
-fn a_step_between_a_routers_bursts_never_lifts_traffic_at_four_fifths_of_a_limit_over_it() {
+fn a_step_between_a_routers_bursts_is_no_burst() {
     for (period, disorder, flow_ms) in
         [(100, 300, 0), (250, 0, 0), (250, 300, 0), (1_000, 0, 0), (1_000, 0, 1_000)]
     {
@@ -116,7 +110,7 @@ fn a_step_between_a_routers_bursts_never_lifts_traffic_at_four_fifths_of_a_limit
             stepped(
                 step,
                 |router| (router.period, router.disorder, router.flow_ms) = (period, disorder, flow_ms),
-                assert_four_fifths_stay_under,
+                Rig::assert_no_burst,
             );
         }
     }
