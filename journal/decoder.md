@@ -61,9 +61,9 @@ and the known faults of exporters, with each fault tested on a datagram built fo
 
 ## Reading it against the specifications
 
-Read in full text: RFC 3954 sections 3.2 to 9, RFC 7011 sections 3 to 10.2 but for 3.4.1 and 6.2, and the XDR
+Read in full text: RFC 3954 sections 3.2 to 9, RFC 7011 sections 3 to 10.2, RFC 7012 sections 2 to 6, and the XDR
 definitions of sFlow v5's datagram and flow records. Of RFC 5477 and RFC 7133 only excerpts and others' summaries
-could be had, and RFC 7012 was not read. Each fix below has a test on a datagram built for it.
+could be had. Each fix below has a test on a datagram built for it.
 
 | text | what the code did | now |
 | --- | --- | --- |
@@ -73,6 +73,11 @@ could be had, and RFC 7012 was not read. Each fix below has a test on a datagram
 | 7133: a section starts `sectionOffset` into the packet | Read it as the start. | Skipped, in a partial window. |
 | 7133: layer 2 byte counters | Zero bytes, in a complete window. | Used if there are no IP bytes. |
 | sFlow: header protocol 10 is IP, and POS may be HDLC | Not IP, in a complete window. | Read. |
+| 3954, 6.1 and 7011, 3.4.2.1: a cache or metering process may be the scope | Took it for the system, as it once did line cards. | Caches must agree. |
+| 7012, 2.2: a scope limits every field of its record | The last timeout announced held for all. One template's 1 s would make another's 60 s flows bursts. | The longest holds. |
+| 7011, 3.4.1: a collector must not assume that IDs count up | Past 256 templates in a session the lowest went, which is often the one for flows. | The one sent longest ago goes. |
+| 3954, 9: templates expire | They never did while a collector ran. | They do after an hour of the router's silence, as saved ones already did. |
+| sFlow: zero means unknown | A frame length of zero was zero bytes, in a complete window. | Taken from the IP header. |
 
 Reading the callers found worse than the texts did:
 
@@ -86,8 +91,8 @@ Where the code still differs, on purpose:
 
 | text | why not |
 | --- | --- |
-| 3954, 9: templates expire | After a restart they would be needed most, and rates can take minutes to come again. A stale template whose records happen to fit the set is still misread. |
+| 3954, 9: each template expires by itself | Routers' refresh times differ and are not announced. A stale template whose records happen to fit the set is still misread. |
 | 7011, 9.1: discard a malformed message whole | One bad set would hide the others' traffic. |
 | 7011, 9: any padding is allowed | Eight bytes or more that are not zeros are the only sign of a wrong template. |
-| 7011, 3.4.2.2: IDs come in no order | Past 256 templates in a session the lowest goes. A wrong guess only makes windows partial. |
+| sFlow: header protocols 2 to 6, 8 and 9, such as token ring and frame relay | Not read, and counted under `not_ip`, unless the agent adds its own reading of the packet. |
 | 7011, 4.2 and 4.3: an exporter may report what it failed to meter or send | Not read. Counts are of what is exported. |

@@ -20,6 +20,8 @@ const MAX_EXPORTERS: usize = 4_096;
 const MAX_STREAMS: usize = 8_192;
 /// How often closed windows are looked at again.
 const REVIEW: Ms = 200;
+/// A router that has been silent this long may have been set up afresh, so its templates and rates expire.
+const TEMPLATES_LAST: Ms = 3_600 * SECOND;
 /// [`Exporters::seen_through`] waits no longer than this for a slow exporter.
 const FURTHEST_BEHIND: Ms = 2 * SECOND;
 
@@ -180,6 +182,9 @@ impl Exporters {
                 .admit(source, payload, arrived)
                 .and_then(|()| self.exporters.get_mut(&address).ok_or(Refusal::TooManyExporters))?,
         };
+        if arrived - exporter.last_heard > TEMPLATES_LAST {
+            self.decoder.forget(address);
+        }
         let seen = self.duplicates.check(source, payload, arrived);
         if seen != Seen::FromThisPort && self.decoder.decode(source, payload, &mut self.datagram).is_err() {
             exporter.handle_undecodable(source.port(), arrived);

@@ -1,6 +1,6 @@
 //! Tells the formats apart, and holds what exporters have said before.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,11 @@ impl Decoder {
             _ => return Err(Refused::UnknownFormat),
         }
         .ok_or(Refused::Truncated)
+    }
+
+    /// Lets an exporter's templates, rates and timeouts expire.
+    pub fn forget(&mut self, exporter: IpAddr) {
+        self.sessions.forget(exporter.to_canonical());
     }
 
     /// The sum of [`Datagram::skips`] over every call of `decode` so far.

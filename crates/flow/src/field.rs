@@ -28,6 +28,7 @@ pub(crate) mod id {
     pub(crate) const LAYER2_SECTION: u16 = 104;
     pub(crate) const END_REASON: u16 = 136;
     pub(crate) const LINE_CARD: u16 = 141;
+    pub(crate) const METERING_PROCESS: u16 = 143;
     pub(crate) const TEMPLATE: u16 = 145;
     pub(crate) const DOMAIN: u16 = 149;
     pub(crate) const START_SECONDS: u16 = 150;

@@ -1,9 +1,9 @@
 //! An options template, compiled: what its records announce about the exporter.
 
-use crate::RateChange;
 use crate::field::{Number, Offsets, id};
 use crate::rates::{RateFields, Scope};
 use crate::sessions::{Announced, Pass};
+use crate::{RateChange, Timeouts};
 
 #[derive(Clone, Debug)]
 pub(crate) struct OptionsLayout {
@@ -26,7 +26,7 @@ impl OptionsLayout {
             interface: all.number(id::INPUT).or(scopes.number(id::OUTPUT)),
             template: scopes.number(id::TEMPLATE),
             domain: scopes.number(id::DOMAIN),
-            line_card: scopes.number(id::LINE_CARD),
+            line_card: scopes.number(id::LINE_CARD).or(scopes.number(id::METERING_PROCESS)),
             sampler: all.number(id::SELECTOR).or(all.number(id::SAMPLER)),
             rate: RateFields::new(all),
             active_timeout: all.number(id::ACTIVE_TIMEOUT),
@@ -46,11 +46,11 @@ impl OptionsLayout {
     ) -> bool {
         let before = (announced.timeouts, announced.boot_unix_ms);
         let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
-        update(&mut announced.timeouts.active_s, seconds(self.active_timeout), pass);
-        update(&mut announced.timeouts.idle_s, seconds(self.idle_timeout), pass);
-        update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record), pass);
-
         let (sampler, scope) = (self.sampler.get(record), self.scope(record, domain));
+        let stated = Timeouts { active_s: seconds(self.active_timeout), idle_s: seconds(self.idle_timeout) };
+        announced.note_timeouts(scope, stated, pass);
+        pass.update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record));
+
         let old = announced.rates.get(sampler, scope);
         let new_rate = self.rate.is_some_and(|rate| {
             (pass == Pass::First || old.is_none())
@@ -73,10 +73,6 @@ impl OptionsLayout {
             (interface, template) => Scope::TemplateOnInterface(template, interface),
         }
     }
-}
-
-fn update<T: Copy>(known: &mut Option<T>, stated: Option<T>, pass: Pass) {
-    *known = if pass == Pass::First { stated.or(*known) } else { known.or(stated) };
 }
 
 /// The boot time in a record, unless it is absent, zero or beyond any calendar.

@@ -78,6 +78,7 @@ pub(crate) enum Scope {
     TemplateOnInterface(u16, u32),
     /// Another domain than the one that announced it.
     Domain(u32),
+    /// Or a flow cache, which a record does not name either.
     LineCard(u32),
 }
 

@@ -11,11 +11,13 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::rates::Rates;
+use crate::rates::{Rates, Scope};
 use crate::template::{Definition, Layout, Template, Unusable};
 use crate::{Format, StreamId, Timeouts};
 
 const MAX_TEMPLATES_IN_SESSION: usize = 256;
+/// Past this many scopes with timeouts in a session, the rest share the system's.
+const MAX_TIMEOUT_SCOPES: usize = 64;
 /// Past any of these, the session that has been idle longest is forgotten.
 const MAX_SESSIONS_OF_ADDRESS: usize = 256;
 const MAX_SESSIONS: usize = 8192;
@@ -48,12 +50,37 @@ pub(crate) enum Pass {
     Again,
 }
 
+impl Pass {
+    pub(crate) fn update<T: Copy>(self, known: &mut Option<T>, stated: Option<T>) {
+        *known = if self == Self::First { stated.or(*known) } else { known.or(stated) };
+    }
+}
+
 /// What a session's options records have said.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Announced {
     pub(crate) rates: Rates,
+    /// The longest of any scope. A flow's span is capped by them, and a cap that is too short makes it a burst.
     pub(crate) timeouts: Timeouts,
     pub(crate) boot_unix_ms: Option<i64>,
+    #[serde(skip)]
+    timeouts_by_scope: BTreeMap<Scope, Timeouts>,
+}
+
+impl Announced {
+    pub(crate) fn note_timeouts(&mut self, scope: Scope, stated: Timeouts, pass: Pass) {
+        if stated == Timeouts::default() {
+            return;
+        }
+        let scopes = &mut self.timeouts_by_scope;
+        let has_room = scopes.len() < MAX_TIMEOUT_SCOPES || scopes.contains_key(&scope);
+        let known = scopes.entry(if has_room { scope } else { Scope::System }).or_default();
+        pass.update(&mut known.active_s, stated.active_s);
+        pass.update(&mut known.idle_s, stated.idle_s);
+        let longest = |of: fn(&Timeouts) -> Option<u32>| scopes.values().filter_map(of).max();
+        self.timeouts.active_s = longest(|known| known.active_s).or(self.timeouts.active_s);
+        self.timeouts.idle_s = longest(|known| known.idle_s).or(self.timeouts.idle_s);
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -98,17 +125,27 @@ impl Sessions {
     /// Replaces a template at once. After a refusal the old one is gone too, as it would misread new data.
     pub(crate) fn define(&mut self, key: Key, id: u16, definition: Definition) -> Result<(), Unusable> {
         let templates = &mut self.sessions.entry(key).or_default().templates;
-        if templates.get(&id).is_some_and(|template| template.definition == definition) {
+        if let Some(template) = templates.get_mut(&id).filter(|template| template.definition == definition) {
+            template.refreshed = self.datagrams;
             return Ok(());
         }
         self.revision += 1;
         templates.remove(&id);
-        if templates.len() >= MAX_TEMPLATES_IN_SESSION {
-            // Exporters that renumber their templates count upwards, so the lowest is the likeliest unused.
-            templates.pop_first();
+        let mut template = Template::try_from(definition)?;
+        template.refreshed = self.datagrams;
+        if templates.len() >= MAX_TEMPLATES_IN_SESSION
+            && let Some((&stalest, _)) = templates.iter().min_by_key(|(_, template)| template.refreshed)
+        {
+            templates.remove(&stalest);
         }
-        templates.insert(id, definition.try_into()?);
+        templates.insert(id, template);
         Ok(())
+    }
+
+    pub(crate) fn forget(&mut self, address: IpAddr) {
+        let before = self.sessions.len();
+        self.sessions.retain(|key, _| key.address != address);
+        self.revision += u64::from(self.sessions.len() < before);
     }
 
     /// Lets `apply` change what a session has announced. It returns whether it did.

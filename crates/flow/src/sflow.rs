@@ -113,18 +113,19 @@ fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), 
         match kind {
             SAMPLED_HEADER => {
                 let (protocol, len, _stripped) = (body.u32()?, body.u32()?, body.u32()?);
-                frame_len = Some(len);
+                // Zero stands for unknown.
+                frame_len = Some(len).filter(|len| *len > 0).or(frame_len);
                 let header = opaque(&mut body)?;
                 match link(protocol).and_then(|link| Packet::parse(link, header)) {
                     Ok(parsed) => {
                         parsed.describe(record);
-                        record.bytes = len.into();
+                        record.bytes = frame_len.map_or(record.bytes, u64::from);
                         return Some(Ok(()));
                     }
                     Err(reason) => packet = packet.or(Err(reason)),
                 }
             }
-            SAMPLED_ETHERNET => frame_len = frame_len.or(body.u32()),
+            SAMPLED_ETHERNET => frame_len = frame_len.or(body.u32().filter(|len| *len > 0)),
             SAMPLED_IPV4 if packet.is_err() => packet = Ok(sampled_ip::<4>(body, record)?),
             SAMPLED_IPV6 if packet.is_err() => packet = Ok(sampled_ip::<16>(body, record)?),
             _ => {}

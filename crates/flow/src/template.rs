@@ -63,6 +63,7 @@ fn v9_scope(scope: u16) -> u16 {
     match scope {
         2 => id::INPUT,
         3 => id::LINE_CARD,
+        4 => id::METERING_PROCESS,
         5 => id::TEMPLATE,
         _ => id::IGNORED,
     }
@@ -92,6 +93,8 @@ enum Piece {
 pub(crate) struct Template {
     pub(crate) definition: Definition,
     pub(crate) layout: Layout,
+    /// How many datagrams had been read when it was last sent.
+    pub(crate) refreshed: u64,
     pieces: Vec<Piece>,
     shortest_record: usize,
     /// The length of the fixed fields.
@@ -136,7 +139,7 @@ impl TryFrom<Definition> for Template {
             Some(_) => Layout::Options(Box::new(OptionsLayout::new(&scopes, &offsets))),
             None => Layout::Flow(Box::new(FlowLayout::new(definition.format, &offsets, section))),
         };
-        Ok(Self { definition, layout, pieces, shortest_record, row_len: offset.into() })
+        Ok(Self { definition, layout, refreshed: 0, pieces, shortest_record, row_len: offset.into() })
     }
 }
 

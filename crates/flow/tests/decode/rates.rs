@@ -134,8 +134,8 @@ fn a_rate_scoped_by_another_domain_is_for_that_domain() {
 }
 
 #[test]
-fn line_cards_that_share_a_domain_give_a_rate_only_while_they_agree() {
-    for (version, line_card) in [(V9, 3), (Ipfix, 141)] {
+fn line_cards_or_caches_that_share_a_domain_give_a_rate_only_while_they_agree() {
+    for (version, line_card) in [(V9, 3), (Ipfix, 141), (V9, 4), (Ipfix, 143)] {
         let mut link = Link::new(version);
         for (card, announced, expected) in [(0, 100, Some(100)), (1, 100, Some(100)), (1, 4000, None)] {
             link.send(&[version.options(number(line_card, 4, card), &[number(34, 4, announced)])]);

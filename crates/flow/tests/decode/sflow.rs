@@ -65,3 +65,11 @@ fn unknown_and_broken_samples_cost_no_other() {
     assert_eq!(packets(&datagram), [1]);
     assert_eq!(skips(&datagram), [(Skip::Malformed, 2), (Skip::NotIp, 1), (Skip::NotAFlowSample, 1)]);
 }
+
+#[test]
+fn a_frame_length_that_is_unknown_is_taken_from_the_ip_header() {
+    let frame = ethernet(&[0x0800], &ipv4(6, 0, &tcp_syn()));
+    let header = tagged(1, &[words(&[1, 0, 4, frame.len() as u32]), frame].concat());
+    let record = decode(&sflow(&[flow_sample([1, 1, 2], &[header])])).unwrap().records[0];
+    assert_eq!(record.bytes, 14 + 100);
+}

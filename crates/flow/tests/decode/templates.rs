@@ -144,6 +144,26 @@ fn templates_are_bounded_in_a_session_and_in_all() {
 }
 
 #[test]
+fn a_template_that_is_kept_fresh_outlasts_any_number_of_abandoned_ones_whatever_its_id() {
+    let mut link = Link::new(Ipfix);
+    for id in 300..900 {
+        if id % 100 == 0 {
+            link.send(&[Ipfix.template(256, &flow(&[]))]);
+        }
+        assert_eq!(link.send(&[Ipfix.template(id, &flow(&[])), data(256, &flow(&[]))]).records.len(), 1);
+    }
+}
+
+#[test]
+fn of_timeouts_in_several_scopes_the_longest_holds_until_its_own_scope_lowers_it() {
+    let mut link = Link::new(Ipfix);
+    for (template, announced, expected) in [(256, 60, 60), (257, 1, 60), (256, 5, 5)] {
+        let datagram = link.send(&[Ipfix.options(number(145, 2, template), &[number(36, 2, announced)])]);
+        assert_eq!(datagram.timeouts.active_s, Some(expected));
+    }
+}
+
+#[test]
 fn a_restored_decoder_has_its_templates_rates_and_timeouts() {
     let mut link = Link::new(Ipfix);
     let learned =
