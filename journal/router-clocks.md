@@ -75,6 +75,17 @@ was considered and not built. Scaling it down would hide a carpet over the addre
 and calling it partial would do so for every honest surge. Nor is there time to wait for options: at four times the
 rate, traffic at 0.8 times a limit crosses it in under 100 ms. Setting the rate by hand before the change is safe.
 
+Nor can much be done once the announcement comes. It says that the change fell after the one before, and no more.
+
+| option, on paper | why not |
+| --- | --- |
+| rescale the windows since then | The moment is unknown, and a router's records are by then merged with all the others'. |
+| mark all those windows `revised` | That says that a late record was counted, and none was. A router that announces a change at once would have minutes of right windows marked. |
+| mark them from where its packets jumped by the ratio of the rates | A flood is such a jump, and is when rates get changed. A sampler with a small share makes none. |
+| hold windows until the next announcement | Windows must settle within 4 s. |
+
+So it is an assumption and not a gap: counts are scaled by what the router has announced. Its health reports the change.
+
 ## A queue that fills is not a step
 
 A run on many machines had six partial windows, one of them 1% above the truth, after its generator fell 344 ms behind.
@@ -319,6 +330,9 @@ Only a wrong clock with a lag under one period is left, and that is a stated ass
 | believe an estimate that agrees with true time | On paper: a clock 300 ms fast, with a lag and a timer on true seconds, agrees with it exactly. |
 | place records in the middle of what is possible | Kept, up to 50 ms. The estimate only ever errs late, and the margin is 50 ms each way, so a lagging router on a 100 ms timer is complete and within it. |
 | partial only if a record lands where it may belong to the window before | Kept. Traffic that keeps clear of the edges is complete on a 250 ms timer. |
+
+Leaving out every record that may belong next door would keep even partial windows under the truth. It would also lose
+15% of a router on a 250 ms timer and 90% of one on a 1 s timer, for good, so they are counted.
 
 The price is that a prompt router whose clock is slow by between 100 ms and its period can be partial for good.
 

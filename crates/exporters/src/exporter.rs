@@ -27,7 +27,7 @@ pub(crate) struct Exporter {
     pub(crate) streams: BTreeMap<StreamId, Stream>,
     pub(crate) counters: ExporterCounters,
     pub(crate) rates: Rates,
-    rate_changes: RateChanges,
+    pub(crate) rate_changes: RateChanges,
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
     pub(crate) held: Held,

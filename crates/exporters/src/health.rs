@@ -52,6 +52,8 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
     };
     health.warnings = warnings(&health, exporter, local);
     health.warnings.extend(exporter.rates.warning(local));
+    let needs_options = router.sampling_rate.is_none() && streams().any(|stream| stream.needs_options);
+    health.warnings.extend(exporter.rate_changes.warning(local).filter(|_| needs_options));
     health
 }
 

@@ -37,6 +37,15 @@ impl RateChanges {
         self.0.is_empty()
     }
 
+    /// Complete windows are final, so this is the only trace of a change that was announced late.
+    pub(crate) fn warning(&self, now: Ms) -> Option<String> {
+        let (RateChange { old, new }, announced) = self.0.back()?;
+        Some(format!(
+            "announced 1 in {new} in place of 1 in {old}, {} s ago: what it sampled so before then is scaled by {old}",
+            (now - announced) / SECOND
+        ))
+    }
+
     /// The lowest rate that a flow may have been sampled at, if `rate` was announced after it began.
     pub(crate) fn lowest(&self, mut rate: NonZeroU32, began: Ms) -> Option<NonZeroU32> {
         let mut lowest = None;

@@ -75,3 +75,23 @@ fn a_rate_in_the_record_or_the_configuration_is_not_put_in_doubt_by_options() {
         assert!(rig.counted.iter().all(|flow| flow.at < CHANGE || flow.rate == 4000));
     }
 }
+
+#[test]
+fn a_router_that_returns_after_an_hour_is_not_scaled_by_the_rate_that_it_had_before() {
+    for (silence, is_remembered) in [(3_500_000, true), (3_700_000, false)] {
+        let mut rig = changed(Format::NetflowV9, [4000, 4000], 0, |_| ());
+        let (before, router) = (rig.counted.len(), rig.router());
+        router.head.options = None;
+        router.forget_cache();
+        rig.now += silence;
+        rig.run_to(CHANGE + silence + 3_000);
+        assert_eq!(rig.counted.len() > before, is_remembered);
+    }
+}
+
+#[test]
+fn health_says_when_an_announced_rate_changed_and_from_what() {
+    let mut rig = changed(Format::Ipfix, [4000, 1000], 5_000, |_| ());
+    let warnings = rig.run_to(CHANGE + 105_100).health().warnings;
+    assert!(warnings[0].starts_with("announced 1 in 1000 in place of 1 in 4000, 100 s ago"), "{warnings:?}");
+}
