@@ -38,7 +38,7 @@ struct Options {
     /// The floodwall binary.
     #[arg(required = true)]
     floodwall: Option<PathBuf>,
-    /// Scenarios by name, or `soak`. The default is every scripted one.
+    /// Scenarios by name. The default is all but `soak`, `ten-minutes` and `long-hold`.
     scenarios: Vec<String>,
     #[arg(long, default_value_t = 1)]
     seed: u64,

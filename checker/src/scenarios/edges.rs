@@ -100,6 +100,11 @@ pub(super) fn nftables(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
+/// Whether a FlowSpec route discards UDP to `target`.
+fn discards((key, paths): &(String, String), target: IpNet) -> bool {
+    key.contains(&format!("destination: {target}")) && key.contains("==udp") && paths.contains("\"rate\":0")
+}
+
 /// A GoBGP daemon on an address of this namespace, with one neighbour.
 struct Speaker {
     process: Child,
@@ -139,14 +144,9 @@ impl Speaker {
         table.as_object().into_iter().flatten().map(|(key, paths)| (key.clone(), paths.to_string())).collect()
     }
 
-    /// Whether it has a FlowSpec route that discards UDP to `target`.
     fn discards(&self, target: IpNet) -> bool {
         let family = if target.addr().is_ipv4() { "ipv4-flowspec" } else { "ipv6-flowspec" };
-        self.routes(family).iter().any(|(key, paths)| {
-            key.contains(&format!("destination: {target}"))
-                && key.contains("==udp")
-                && paths.contains("\"rate\":0")
-        })
+        self.routes(family).iter().any(|route| discards(route, target))
     }
 }
 
@@ -156,6 +156,20 @@ impl Drop for Speaker {
     }
 }
 
+/// Starts a run whose first edge speaks BGP. Returns its daemon and the router too.
+fn start_with_bgp(setting: &Setting, mut plan: Plan) -> Result<(Run, Speaker, Speaker)> {
+    plan.settings.push((
+        "name = \"enforcer-0\"",
+        "name = \"enforcer-0\"\nedge = { kind = 'bgp', api = '127.0.0.1:50051', flowspec = {}, \
+         blackhole = { next_hop_v4 = '192.0.2.1', next_hop_v6 = '100::1' } }",
+    ));
+    ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
+        .into_iter()
+        .try_for_each(ip)?;
+    let (daemon, router) = (Speaker::start(&setting.folder, 1, 2)?, Speaker::start(&setting.folder, 2, 1)?);
+    Ok((Run::start(setting, plan)?, daemon, router))
+}
+
 /// A router gets FlowSpec and blackhole routes, again after GoBGP restarts, and until the edge has counted 60 quiet
 /// seconds.
 pub(super) fn bgp(setting: &Setting) -> Result<Report> {
@@ -163,11 +177,6 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     let targets = ["100.64.0.7", "2001:db9::7", "100.64.2.0/24"].map(net);
     let ([host, six, carpet], willing) = (targets, net("100.64.1.7"));
     let mut plan = Plan::usual(setting.seed, 156.0);
-    plan.settings.push((
-        "name = \"enforcer-0\"",
-        "name = \"enforcer-0\"\nedge = { kind = 'bgp', api = '127.0.0.1:50051', flowspec = {}, \
-         blackhole = { next_hop_v4 = '192.0.2.1', next_hop_v6 = '100::1' } }",
-    ));
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan.customers.add("inside", net("100.64.2.128/28"), None);
@@ -180,11 +189,7 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     }
     let block = plan.flood(carpet, SUBNET_LIMIT * 2.05, 8.0..12.0);
     (block.during.end, block.except) = (COUNTING, vec![net("100.64.2.128/28")]);
-    ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
-        .into_iter()
-        .try_for_each(ip)?;
-    let (daemon, router) = (Speaker::start(&setting.folder, 1, 2)?, Speaker::start(&setting.folder, 2, 1)?);
-    let mut run = Run::start(setting, plan)?;
+    let (mut run, daemon, router) = start_with_bgp(setting, plan)?;
     let has_all = |_: &mut Run| targets.iter().all(|&target| router.discards(target));
     run.at(8.0).expect_within(3.0, "P1: the router has the FlowSpec routes in time", has_all);
     let (blackholes, specs) = (router.routes("ipv4"), router.routes("ipv4-flowspec"));
@@ -220,5 +225,66 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     }
     let left = ["ipv4", "ipv4-flowspec", "ipv6-flowspec"].map(|family| router.routes(family)).concat();
     run.expect(left.is_empty(), "a withdrawn rule leaves the router", format!("{left:?}"));
+    run.finish()
+}
+
+/// With two trusted sources a filter takes three routes. Covers keep twelve floods blocked within a budget of 18.
+pub(super) fn route_budget(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 30.0);
+    plan.settings.push(("budget = 3000", "budget = 18"));
+    plan.settings.push(("trusted = []", "trusted = ['198.18.0.1/32', '198.18.0.9/32']"));
+    let subnet = net("172.16.0.0/24");
+    plan.exempt = Some(subnet);
+    let victims: Vec<IpNet> = (0..12).map(|index| net(&format!("172.16.0.{}", 1 + index * 17))).collect();
+    for (&victim, second) in victims.iter().zip(8..) {
+        plan.traffic(victim, UDP, HOST_LIMIT * 2.05, second.into()..30.0);
+    }
+    let (mut run, _daemon, router) = start_with_bgp(setting, plan)?;
+    for (count, second) in (1..=victims.len()).zip(11..) {
+        let is_blocked = |victim: &IpNet, routes: &[(String, String)]| {
+            let mut covers =
+                std::iter::successors(Some(*victim), IpNet::supernet).take_while(|net| subnet.contains(net));
+            covers.any(|cover| routes.iter().any(|route| discards(route, cover)))
+        };
+        run.at(second.into()).expect_within(
+            0.0,
+            "P1: an edge that is short of routes blocks in time",
+            |_| {
+                let routes = router.routes("ipv4-flowspec");
+                victims[..count].iter().all(|victim| is_blocked(victim, &routes))
+            },
+        );
+    }
+    let routes = router.routes("ipv4-flowspec").len();
+    run.expect(routes <= 18, "an edge has no more routes than the budget", routes);
+    run.finish()
+}
+
+/// After half an hour, an edge that cannot count lifts its filters to look. One flood is over, and the other is not.
+pub(super) fn long_hold(setting: &Setting) -> Result<Report> {
+    const LOOKING: f64 = 12.0 + 1800.0;
+    let mut plan = Plan::usual(setting.seed, LOOKING + 80.0);
+    let [over, hidden] = ["172.16.0.1", "172.16.0.2"].map(net);
+    plan.exempt = Some(net("172.16.0.0/30"));
+    for (target, during) in [(over, 8.0..12.0), (hidden, 8.0..12.0), (hidden, LOOKING + 10.0..LOOKING + 13.0)]
+    {
+        plan.traffic(target, UDP, HOST_LIMIT * 2.05, during);
+    }
+    let (mut run, _daemon, router) = start_with_bgp(setting, plan)?;
+    let id = run.at(20.0).rule("controller-0", hidden)["id"].clone();
+    run.at(LOOKING - 3.0).expect(
+        router.discards(over),
+        "an edge that cannot count keeps its filter for 30 min",
+        over,
+    );
+    let rule = run.at(LOOKING + 9.0).rule("controller-0", hidden);
+    run.expect(rule["lifted"] == true && !router.discards(hidden), "then it lifts the filter", rule);
+    run.at(LOOKING + 10.0)
+        .expect_within(3.0, "P1: a lifted filter is back in time", |_| router.discards(hidden));
+    let rule = run.at(LOOKING + 57.0).rule("controller-0", over);
+    run.expect(rule.is_object(), "P3: a lifted rule stays for 60 quiet seconds", over);
+    let rules = [over, hidden].map(|target| run.at(LOOKING + 75.0).rule("controller-0", target));
+    let holds = rules[0].is_null() && rules[1]["id"] == id && router.discards(hidden);
+    run.expect(holds, "P3: a lifted rule ends only if its flood has", format!("{rules:?}"));
     run.finish()
 }

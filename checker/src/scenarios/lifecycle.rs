@@ -7,7 +7,8 @@ use serde_json::json;
 use crate::check::Report;
 use crate::cluster::{Disk, output};
 use crate::customers::{HOST_LIMIT, net};
-use crate::plan::{PROTOCOLS, Plan, UDP};
+use crate::plan::{PROTOCOLS, Plan, Router, UDP};
+use crate::record::Status;
 use crate::run::{Run, Setting};
 
 /// Rules go on time after a flood, a pulse, traffic under the limit, and floods seen only as the edges' drops.
@@ -207,5 +208,30 @@ pub(super) fn new_limits(setting: &Setting) -> Result<Report> {
     run.expect(reloaded.is_err(), "a bad file is refused", "host_ppps was taken");
     run.cluster.edit_settings("host_ppps = 1", "")?;
     output(&mut run.at(18.0).cluster.command("reload"))?;
+    run.finish()
+}
+
+/// A flood that returns soon after its withdrawal is held twice as long. A router that falls silent for good makes
+/// windows partial for ten minutes.
+pub(super) fn ten_minutes(setting: &Setting) -> Result<Report> {
+    const SILENT: f64 = 240.0;
+    let mut plan = Plan::usual(setting.seed, SILENT + 630.0);
+    let returning = plan.victim();
+    plan.exempt = Some(returning);
+    plan.routers.push(Router { chassis: 8, ..plan.routers[0].clone() });
+    plan.traffic(net("172.16.0.0/24"), UDP, 100.0, 0.0..SILENT).routers = vec![8];
+    for during in [8.0..12.0, 90.0..94.0] {
+        plan.traffic(returning, UDP, HOST_LIMIT * 2.05, during);
+    }
+    let mut run = Run::start(setting, plan)?;
+    for (time, listed) in [(70.0, true), (80.0, false), (212.0, true), (222.0, false)] {
+        let rule = run.at(time).rule("controller-0", returning);
+        run.expect(rule.is_object() == listed, "a flood that returns is held for 120 s", rule);
+    }
+    let awaited = SILENT as i64 + 590..SILENT as i64 + 595;
+    run.at(SILENT + 600.0).expect_windows(awaited, "a silent router is awaited for ten minutes", |body| {
+        body.status == Status::Partial
+    });
+    run.record.disturbed.push(SILENT - 1.0..SILENT + 603.0);
     run.finish()
 }

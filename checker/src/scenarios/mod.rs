@@ -87,6 +87,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("widening", controllers::widening),
     ("new-limits", lifecycle::new_limits),
     ("growth", commands::growth),
+    ("route-budget", edges::route_budget),
     ("policy", lifecycle::policy),
     ("budget", lifecycle::budget),
     ("thousand-floods", detection::thousand_floods),
@@ -107,8 +108,12 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("api", interface::api),
 ];
 
+/// These take many minutes, and run only when named.
+const LONG: [(&str, Scenario); 3] =
+    [("soak", soak::soak), ("ten-minutes", lifecycle::ten_minutes), ("long-hold", edges::long_hold)];
+
 pub(crate) fn find(name: &str) -> Result<Scenario> {
-    let all = || SCRIPTED.iter().copied().chain([("soak", soak::soak as Scenario)]);
+    let all = || SCRIPTED.iter().copied().chain(LONG);
     let names = || all().map(|(name, _)| name).collect::<Vec<_>>().join(", ");
     let found = all().find(|(known, _)| *known == name).map(|(_, scenario)| scenario);
     found.with_context(|| format!("no scenario is called {name}; there are {}", names()))
