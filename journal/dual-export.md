@@ -118,3 +118,26 @@ reason. Folded deltas had been thought safe, as if a folded source could have no
 Keeping those out too would leave every restart with short windows. So a copy now says whose copy of each source may be in
 it, and takes a folded delta only if none of its sources came from another collector. The same seed also had the fault of
 held traffic above, and passes on its own commit with the two fixes.
+
+## A long record inside the guard
+
+Seed 703317 had a block come a whole active timeout late. The counted collector lost power 170 ms before a flood's first
+record, so the guard left that record out. The black-box checker then showed it from outside: of 20 floods that were one
+10 s record each, sent around a collector's death, 12 were never blocked.
+
+| option | why not |
+| --- | --- |
+| Hand over by sequence number or fingerprint | A parcel is a sum, and one always straddles the cut. That shrinks the hole to a tick and does not close it. Not built. |
+| Judge the left-out parcels by themselves | It misses a flood that needs other routers' records to cross. Not built. |
+| The greater copy, slice by slice | Collectors place a short record in different slices, and it is then seen twice. Letting short records take part blocked 0.9 times the limit in a test. |
+| Count the difference too | At a flow's first and last second the copies differ by their clocks, so a count could pass the truth. Not built. |
+| The greater copy, for flows that last a whole second, and for detection only (kept) | A flow of under 2 s may cover no whole second. Its next record is then at most 2 s away. |
+
+A replica keeps the last 2 s of a shared source's parcels. After a handover it takes the counted ones from the left-out
+ones, host by host and second by second, and detection gets what is over. Windows already had a way to hold less than detection
+sees, but it copies the window, and one long record would have copied sixty while a collector was failing. So
+such entries are marked by a bit, and no summary takes them. They go when the window is compacted.
+
+The first collector may only have been cut off. If it then sends the same record, that is left out, and its windows stay partial.
+The property test now makes every tenth record a long flow, and fails if detection sees one twice. It does so without this rule,
+without the subtraction, and if salvage goes ahead where the counted parcels are no longer kept.

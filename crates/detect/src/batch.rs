@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use floodwall_model::{Volume, subnet_key};
-use floodwall_sketch::{Block, MalformedBlock, Tally};
+use floodwall_sketch::{Block, Entry, MalformedBlock, Tally};
 
 use crate::packed::{Origin, Packed};
 
@@ -26,10 +26,19 @@ impl Batch {
     pub(crate) fn decode(&mut self, block: &Block, origin: Origin) -> Result<(), MalformedBlock> {
         self.entries.clear();
         self.large.clear();
-        block.decode(|entry| {
-            let packed = Packed::new(&entry, origin, &mut self.large);
-            self.entries.push(Decoded { packed, subnet: subnet_key(entry.address), address: entry.address });
-        })
+        block.decode(|entry| self.push(&entry, origin))
+    }
+
+    pub(crate) fn fill(&mut self, entries: &[Entry], origin: Origin) {
+        self.entries.clear();
+        self.large.clear();
+        entries.iter().for_each(|entry| self.push(entry, origin));
+    }
+
+    #[inline(always)]
+    fn push(&mut self, entry: &Entry, origin: Origin) {
+        let packed = Packed::new(entry, origin, &mut self.large);
+        self.entries.push(Decoded { packed, subnet: subnet_key(entry.address), address: entry.address });
     }
 
     #[inline]

@@ -62,7 +62,9 @@ pub(crate) fn summarise(
             .unwrap_or_else(|| names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into()));
         let mut cell = Cell::new(customer.clone(), row.prefix, from.target);
         sums.fill(&mut cell, from, allowed);
-        cells.push(cell);
+        if !cell.lines.is_empty() {
+            cells.push(cell);
+        }
     }
     // A spray's floor is spent from the same bound, so only the first compaction folds one.
     let spray = if frozen.is_none() { bound } else { Count::ZERO };
@@ -103,7 +105,7 @@ impl Sums {
 
     /// Gives a cell its lines, unlisting the hosts within `allowed`.
     fn fill(&mut self, cell: &mut Cell, trail: Trail<'_>, allowed: Count) {
-        let entries = trail.gather(&mut self.slots);
+        let entries = trail.gather(&mut self.slots).filter(|entry| entry.origin().is_counted());
         let line = |host| move |kind, tally| Line { host, kind, tally };
         if is_host(cell.subnet) {
             let (_, listed) = &mut self.heavy[0];

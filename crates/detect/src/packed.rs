@@ -8,20 +8,32 @@ use floodwall_sketch::{Entry, Kind, Slices, Tally};
 use foldhash::fast::FixedState;
 
 const LAG_STEP_MS: i64 = 250;
+/// In an origin, above the collector.
+const UNCOUNTED: u32 = 1 << 21;
 
 /// Which collector a block came from, and how long after its window's start its records arrived there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Origin(u32);
 
 impl Origin {
-    /// Collectors from 4,095 up share a number, and lags are capped at 255 s.
+    /// Collectors from 2,047 up share a number, and lags are capped at 255 s.
     pub(crate) fn new(collector: u16, epoch: Epoch, arrived_at: Time) -> Self {
         let lag = arrived_at.ms_since(Time::start_of(epoch)).saturating_add(LAG_STEP_MS - 1) / LAG_STEP_MS;
-        Self(u32::from(collector.min(4095)) << 10 | lag.clamp(0, 1023) as u32)
+        Self(u32::from(collector.min(2047)) << 10 | lag.clamp(0, 1023) as u32)
+    }
+
+    /// The same, for entries that are judged but are in no summary.
+    pub(crate) fn uncounted(self) -> Self {
+        Self(self.0 | UNCOUNTED)
+    }
+
+    #[inline]
+    pub(crate) fn is_counted(self) -> bool {
+        self.0 & UNCOUNTED == 0
     }
 
     pub(crate) fn collector(self) -> u16 {
-        (self.0 >> 10) as u16
+        ((self.0 & !UNCOUNTED) >> 10) as u16
     }
 
     /// Rounded up to a quarter of a second.

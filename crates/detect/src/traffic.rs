@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use floodwall_model::{ClassSet, Count, Crossing, Epoch, Plan, Plans, RowId, Time};
-use floodwall_sketch::{Block, Frozen, MalformedBlock, MalformedSummary, Snapshot, Summary};
+use floodwall_sketch::{Block, Entry, Frozen, MalformedBlock, MalformedSummary, Snapshot, Summary};
 use ipnet::IpNet;
 
 use crate::batch::Batch;
@@ -123,23 +123,34 @@ impl Traffic {
         arrived_at: Time,
     ) -> Result<usize, MalformedBlock> {
         self.batch.decode(block, Origin::new(collector, block.epoch, arrived_at))?;
-        let live = self.windows.get_mut(&block.epoch).and_then(|window| window.live.take());
-        let live = live.unwrap_or_else(|| self.begin(block.epoch));
+        self.add_batch(block.epoch, arrived_at);
         let window = self.windows.entry(block.epoch).or_default();
-        window.live.insert(live).add(&self.batch);
         window.total += block.total;
         window.floor += block.floor;
+        Ok(self.batch.entries.len())
+    }
+
+    /// Adds traffic that is judged like any other until its window is compacted, but is in no total or summary.
+    pub fn add_uncounted(&mut self, epoch: Epoch, entries: &[Entry], collector: u16, arrived_at: Time) {
+        self.batch.fill(entries, Origin::new(collector, epoch, arrived_at).uncounted());
+        self.add_batch(epoch, arrived_at);
+    }
+
+    fn add_batch(&mut self, epoch: Epoch, arrived_at: Time) {
+        let live = self.windows.get_mut(&epoch).and_then(|window| window.live.take());
+        let live = live.unwrap_or_else(|| self.begin(epoch));
+        let window = self.windows.entry(epoch).or_default();
+        window.live.insert(live).add(&self.batch);
         window.newest = window.newest.max(arrived_at);
         window.merged_at = self.now;
         (window.summary, window.handed_out) = (None, false);
-        self.touched.insert(block.epoch);
-        if let Some(next) = block.epoch.checked_add(1)
+        self.touched.insert(epoch);
+        if let Some(next) = epoch.checked_add(1)
             && let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut())
         {
             live.add_earlier(&self.batch);
             self.touched.insert(next);
         }
-        Ok(self.batch.entries.len())
     }
 
     fn begin(&self, epoch: Epoch) -> Box<Live> {

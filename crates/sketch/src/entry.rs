@@ -8,7 +8,7 @@ use floodwall_model::{Class, Count, SLICES};
 use serde::{Deserialize, Serialize};
 
 /// A class of traffic, and whether its source is trusted. Trusted traffic is counted but crosses no limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Kind(u8);
 
 impl Kind {

@@ -7,10 +7,11 @@
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
 //! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
 //! if the preferred copy has not come by then. What falls inside the guard at such a handover is lost, and
-//! its window is marked partial.
+//! its window is marked partial. Detection still gets its long flows (see `salvage`).
 
 mod likeness;
 mod receivers;
+mod salvage;
 #[cfg(test)]
 mod tests;
 
@@ -19,10 +20,12 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::delta::Gap;
+use floodwall_wire::delta::{Gap, Incarnation};
 use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
 
 use self::receivers::{Decision, Receivers, Strays, widen};
+use self::salvage::Salvage;
+pub(crate) use self::salvage::Salvaged;
 use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
@@ -31,6 +34,9 @@ const GUARD_MS: i64 = 200;
 const MEMORY: Duration = Duration::from_secs(360);
 /// Beyond this many waiting parcels, the oldest are left out at once.
 const MAX_WAITING: usize = 65_536;
+
+/// How far each collector has read, and in which of its lives.
+type Progress = BTreeMap<CollectorId, (Incarnation, Time)>;
 
 /// A parcel, and the delta that brought it.
 pub(crate) struct Delivery {
@@ -49,6 +55,8 @@ pub(crate) enum Ruling {
         exporter: IpAddr,
         epoch: Epoch,
     },
+    /// For detection only.
+    Show(Salvaged),
 }
 
 /// Call `handle_*` for what each new delta carries, `handle_time` every few tens of milliseconds, and then
@@ -56,7 +64,8 @@ pub(crate) enum Ruling {
 #[derive(Default)]
 pub(crate) struct Arbiter {
     sources: BTreeMap<Source, Receivers>,
-    read_at: BTreeMap<CollectorId, Time>,
+    salvage: BTreeMap<Source, Salvage>,
+    progress: Progress,
     /// Each collector's newest window, and whether its blocks for that are strays.
     strays: Strays,
     /// The sources of which each collector has sent parcels, by exporter.
@@ -68,8 +77,8 @@ pub(crate) struct Arbiter {
 
 impl Arbiter {
     /// Everything that a collector read up to `read_at` is here. Only then does its silence mean anything.
-    pub(crate) fn handle_progress(&mut self, id: CollectorId, read_at: Time) {
-        self.read_at.insert(id, read_at);
+    pub(crate) fn handle_progress(&mut self, (id, incarnation): StreamId, read_at: Time) {
+        self.progress.insert(id, (incarnation, read_at));
     }
 
     /// Whether a delta's own blocks may count. They are sums, so one source that may have been counted
@@ -82,17 +91,24 @@ impl Arbiter {
         folded: &Folded,
         now: Instant,
     ) -> bool {
-        let clear = !folded.sources.iter().filter_map(|source| self.sources.get(source)).any(|receivers| {
-            receivers.rivals(id).any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
+        let clear = !folded.sources.iter().any(|source| {
+            let mut rivals = self.sources.get(source).into_iter().flat_map(|receivers| receivers.rivals(id));
+            rivals.any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
+                || self.may_have_shown(*source, id, folded.sent)
         });
         for source in &folded.sources {
             let receiver = self.sources.entry(*source).or_default().hear(id, name, now);
             receiver.prints.add_folded(folded.sent);
             if clear {
                 receiver.counted.insert(widen(folded.sent, GUARD_MS / 2));
+                self.salvage.entry(*source).or_default().add_unkept(folded.sent);
             }
         }
         clear
+    }
+
+    fn may_have_shown(&self, source: Source, id: CollectorId, sent: Stretch) -> bool {
+        self.salvage.get(&source).is_some_and(|salvage| salvage.may_have_shown(id, sent))
     }
 
     /// Says whether a collector's blocks for a window are strays. Any other copy is preferred to one of those.
@@ -113,7 +129,7 @@ impl Arbiter {
         if self.waiting.len() > MAX_WAITING
             && let Some((_, oldest)) = self.waiting.pop_front()
         {
-            self.rule(oldest, Decision::Doubtful);
+            self.rule(oldest, Decision::Doubtful, now);
         }
     }
 
@@ -123,24 +139,35 @@ impl Arbiter {
         }
         self.next_review = now + Duration::from_millis(20);
         for receivers in self.sources.values_mut().filter(|receivers| receivers.0.len() > 1) {
-            receivers.compare(&self.read_at, now);
+            receivers.compare(&self.progress, now);
         }
         for (arrived, delivery) in std::mem::take(&mut self.waiting) {
             self.consider(arrived, delivery, now);
         }
-    }
-
-    fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
-        let receivers = &self.sources[&delivery.parcel.source];
-        match receivers.decide(delivery.stream.0, delivery.parcel.sent, now - arrived, &self.strays, now) {
-            Decision::Wait => self.waiting.push_back((arrived, delivery)),
-            decision => self.rule(delivery, decision),
+        for (source, receivers) in self.sources.iter().filter(|(_, receivers)| receivers.0.len() > 1) {
+            let salvage = self.salvage.entry(*source).or_default();
+            for (id, receiver) in &receivers.0 {
+                let took_over = |sent| receiver.has_counted_near(sent, 2 * GUARD_MS);
+                self.rulings.extend(salvage.poll(*id, &self.progress, took_over).map(Ruling::Show));
+            }
         }
     }
 
-    fn rule(&mut self, delivery: Delivery, decision: Decision) {
+    fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
+        let (id, Parcel { source, sent, .. }) = (delivery.stream.0, &delivery.parcel);
+        match self.sources[source].decide(id, *sent, now - arrived, &self.strays, now) {
+            Decision::Count if self.may_have_shown(*source, id, *sent) => {
+                self.rule(delivery, Decision::Doubtful, now);
+            }
+            Decision::Wait => self.waiting.push_back((arrived, delivery)),
+            decision => self.rule(delivery, decision, now),
+        }
+    }
+
+    fn rule(&mut self, delivery: Delivery, decision: Decision, now: Instant) {
         let (stream, Parcel { source, exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
         let (exporter, sent) = (*exporter, *sent);
+        let salvage = self.salvage.entry(*source).or_default();
         let receiver = self.sources.get_mut(source).and_then(|receivers| receivers.0.get_mut(&stream.0));
         let receiver = receiver.expect("a receiver outlives its waiting parcels");
         let doubt = |stream, epoch| Ruling::Doubt { stream, exporter, epoch };
@@ -151,6 +178,7 @@ impl Arbiter {
             let in_guard =
                 receiver.left_out.drain(..).filter(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
             self.rulings.extend(in_guard.map(|(_, stream, epoch)| doubt(stream, epoch)));
+            salvage.add_counted(&delivery, now);
             self.rulings.push_back(Ruling::Count(delivery));
             return;
         }
@@ -161,6 +189,7 @@ impl Arbiter {
             receiver.left_out.retain(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
             receiver.left_out.extend(epochs.map(|epoch| (sent, stream, epoch)));
         }
+        salvage.add_left_out(&delivery, now);
         self.rulings.push_back(Ruling::LeaveOut(delivery));
     }
 
@@ -215,6 +244,10 @@ impl Arbiter {
                 now - receiver.heard_at < MEMORY || waits(*id)
             });
             !receivers.0.is_empty()
+        });
+        self.salvage.retain(|source, salvage| {
+            salvage.tidy(forgotten.clone(), now);
+            self.sources.contains_key(source)
         });
         self.exporters.retain(|(id, _, source)| {
             self.sources.get(source).is_some_and(|receivers| receivers.0.contains_key(id))

@@ -8,12 +8,12 @@ use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::dual::Stretch;
 use rangemap::RangeSet;
 
-use super::GUARD_MS;
 use super::likeness::{Likeness, Prints, Votes};
+use super::{GUARD_MS, Progress};
 use crate::streams::{CollectorId, StreamId};
 
 /// How long a parcel waits for the preferred collector's copy.
-const DEFERENCE: Duration = Duration::from_millis(500);
+pub(super) const DEFERENCE: Duration = Duration::from_millis(500);
 /// A preferred collector is waited for this long after it was last heard.
 const PRESENCE: Duration = Duration::from_secs(10);
 /// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
@@ -102,7 +102,7 @@ impl Receivers {
                 .any(|(_, rival, likeness)| likeness == Likeness::Copies && spans(&rival.counted))
     }
 
-    pub(super) fn compare(&mut self, read_at: &BTreeMap<CollectorId, Time>, now: Instant) {
+    pub(super) fn compare(&mut self, progress: &Progress, now: Instant) {
         let ids: Vec<_> = self.0.keys().copied().collect();
         for (ours, theirs) in ids.iter().flat_map(|ours| ids.iter().map(move |theirs| (ours, theirs))) {
             if ours != theirs {
@@ -110,7 +110,7 @@ impl Receivers {
                 votes.update(
                     &self.0[ours].prints,
                     &self.0[theirs].prints,
-                    read_at.get(theirs).copied().unwrap_or_default(),
+                    progress.get(theirs).map(|(_, read_at)| *read_at).unwrap_or_default(),
                     now,
                 );
                 if let Some(receiver) = self.0.get_mut(ours) {

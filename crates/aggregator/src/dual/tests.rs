@@ -1,14 +1,19 @@
 //! One router sends a record every millisecond, numbered by its time. Collectors pack what reaches them into
-//! parcels, whose one block lists those numbers.
+//! parcels, whose one block lists those numbers. Every tenth record is also a long flow to a host of its own.
 
+use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::sync::Arc;
 
-use floodwall_model::Count;
-use floodwall_sketch::Block;
+use floodwall_model::{Action, Class, Count, Limit, Limits, Plan, Plans, Policy, Row};
+use floodwall_sketch::{Block, Entry, Sample, Sketcher};
 use floodwall_wire::dual::PRINTS;
 use proptest::prelude::*;
 
 use super::*;
+
+/// The second that every long flow covers, with a packet in each millisecond.
+const COVERED: Epoch = -5;
 
 /// What one collector hears, and when a replica hears of it.
 #[derive(Clone, Debug)]
@@ -39,14 +44,31 @@ struct Outcome {
     counted: BTreeMap<i64, (i64, CollectorId)>,
     doubted: BTreeSet<Epoch>,
     refused: usize,
+    /// When detection saw each long flow.
+    detected: BTreeMap<IpAddr, i64>,
 }
 
 impl Outcome {
     fn count(&mut self, blocks: &[Block], from: CollectorId, now: i64) {
-        for number in blocks.iter().flat_map(|block| block.entries.chunks(8)) {
+        for block in blocks.iter().filter(|block| block.epoch == COVERED) {
+            block.decode(|entry| self.detect(entry, now)).unwrap();
+        }
+        for number in blocks.iter().filter(|block| block.epoch >= 0).flat_map(|block| block.entries.chunks(8))
+        {
             let number = i64::from_le_bytes(number.try_into().unwrap());
             assert!(self.counted.insert(number, (now, from)).is_none(), "record {number} counted twice");
         }
+    }
+
+    fn detect(&mut self, Entry { address, tally, .. }: Entry, now: i64) {
+        assert_eq!(tally.count.packets, 1000);
+        assert!(self.detected.insert(address, now).is_none(), "detection saw {address} twice");
+    }
+
+    /// The longest that any of these long flows waited for detection.
+    fn longest_unseen(&self, numbers: Range<i64>) -> i64 {
+        let seen_at = |number| self.detected.get(&host(number)).copied().unwrap_or(i64::MAX);
+        numbers.step_by(10).map(|number| seen_at(number) - number).max().unwrap()
     }
 
     fn missing(&self, numbers: Range<i64>) -> Vec<i64> {
@@ -62,7 +84,36 @@ impl Outcome {
     }
 }
 
-fn parcel(path: &Path, times: &[i64]) -> Parcel {
+fn host(number: i64) -> IpAddr {
+    Ipv4Addr::from_bits(number as u32).into()
+}
+
+fn sketcher() -> Sketcher {
+    let limit = Limit { pps: 1, bps: 1 };
+    let row = Row {
+        customer: "acme".into(),
+        prefix: "0.0.0.0/8".parse().unwrap(),
+        limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+        action: Action::Drop,
+        alert_only: false,
+        blackhole: false,
+    };
+    let (customers, policy) = (vec![row].into(), Policy::default());
+    let plan = Plan { version: 1, from: Epoch::MIN, customers, shards: 1, members: vec![], policy };
+    Sketcher::exact(Plans::new(Arc::new(plan)))
+}
+
+fn long_flows(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Vec<Block> {
+    let start = Time::start_of(COVERED).plus_ms(path.error - 500);
+    for number in times.iter().filter(|time| *time % 10 == 0 && path.others == 0) {
+        let (dst, end) = (host(*number), start.plus_ms(2000));
+        let (class, trusted) = (Class::Udp, false);
+        sketcher.add(&Sample { dst, class, trusted, start, end, packets: 2000, bytes: 200_000, rate: 1 });
+    }
+    sketcher.take(0).into_iter().map(|(_, block)| block).filter(|block| block.epoch == COVERED).collect()
+}
+
+fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
     let hash = |time: &i64| {
         ((time + path.others) as u64)
             .wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -85,18 +136,27 @@ fn parcel(path: &Path, times: &[i64]) -> Parcel {
         since: Time(path.hears.start + path.error),
         sent: Stretch { from: Time(times[0] + path.error), to: Time(times[times.len() - 1] + path.error) },
         prints: prints.into_iter().take(PRINTS).collect(),
-        blocks: times.chunk_by(|a, b| a / 1000 == b / 1000).map(block).collect(),
+        blocks: times
+            .chunk_by(|a, b| a / 1000 == b / 1000)
+            .map(block)
+            .chain(long_flows(sketcher, path, times))
+            .collect(),
     }
 }
 
 fn play(paths: &[Path]) -> Outcome {
     let mut arrivals: BTreeMap<i64, Vec<_>> = BTreeMap::new();
+    let sketcher = &mut sketcher();
     for (id, path) in (0..).zip(paths) {
         let heard: Vec<_> = path.hears.clone().filter(|time| time % path.one_in == 0).collect();
         for times in heard.chunk_by(|a, b| a / path.tick == b / path.tick) {
             let sent = (times[0] / path.tick + 1) * path.tick;
             let at = if path.cut.contains(&sent) { path.cut.end } else { sent } + path.delay;
-            arrivals.entry(at).or_default().push((id, path.folded.contains(&sent), parcel(path, times)));
+            arrivals.entry(at).or_default().push((
+                id,
+                path.folded.contains(&sent),
+                parcel(sketcher, path, times),
+            ));
         }
     }
     let (mut arbiter, mut outcome) = (Arbiter::default(), Outcome::default());
@@ -122,7 +182,7 @@ fn play(paths: &[Path]) -> Outcome {
             }
         }
         for (id, path) in (0..).zip(paths).filter(|(_, path)| !path.cut.contains(&(now - path.delay))) {
-            arbiter.handle_progress(id, Time(now - path.delay - path.tick));
+            arbiter.handle_progress((id, 0), Time(now - path.delay - path.tick));
         }
         arbiter.handle_time(instant);
         if now % 1000 == 0 {
@@ -131,8 +191,11 @@ fn play(paths: &[Path]) -> Outcome {
         while let Some(ruling) = arbiter.poll_ruling() {
             match ruling {
                 Ruling::Count(delivery) => outcome.count(&delivery.parcel.blocks, delivery.stream.0, now),
+                Ruling::Doubt { epoch: COVERED, .. } | Ruling::LeaveOut(_) => {}
                 Ruling::Doubt { epoch, .. } => drop(outcome.doubted.insert(epoch)),
-                Ruling::LeaveOut(_) => {}
+                Ruling::Show(salvaged) => {
+                    salvaged.seconds[&COVERED].iter().for_each(|entry| outcome.detect(*entry, now));
+                }
             }
         }
     }
@@ -158,6 +221,17 @@ fn when_the_preferred_collector_dies_the_other_takes_over_and_only_the_guard_is_
     assert!(missing.len() <= 220 && missing[0] == 4_500, "{missing:?}");
     assert_eq!(outcome.doubted, [4].into());
     assert!(outcome.longest_delay(4_500..9_000, 0) <= 550);
+}
+
+#[test]
+fn detection_sees_every_long_flow_once_through_a_handover_and_back() {
+    for error in [-80, 15, 80] {
+        let spare = Path { error, tick: 23, ..path(100..12_000) };
+        for preferred in [path(0..4_500), Path { cut: 4_500..8_000, ..path(0..12_000) }] {
+            let unseen = play(&[preferred.clone(), spare.clone()]).longest_unseen(2_000..11_000);
+            assert!(unseen <= 1_500, "{unseen} ms beside {preferred:?}, {error} ms off");
+        }
+    }
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Replica {
             self.arbiter.handle_parcel(from, delivery, now.instant);
         }
         if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
-            self.arbiter.handle_progress(collector, delta.read_at);
+            self.arbiter.handle_progress((collector, delta.incarnation), delta.read_at);
         }
         self.apply_rulings(now);
         for close in std::mem::take(&mut delta.closes) {
@@ -120,6 +120,7 @@ impl Replica {
                         }
                     }
                 }
+                Ruling::Show(salvaged) => self.windows.show(&salvaged, now),
                 Ruling::Doubt { stream, exporter, epoch } => {
                     if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
                         contribution.doubted.insert(exporter);

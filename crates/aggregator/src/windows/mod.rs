@@ -19,6 +19,7 @@ use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
 
+use crate::dual::Salvaged;
 use crate::routes::Routes;
 use crate::streams::{CollectorId, StreamId};
 use crate::window::{Counts, Window};
@@ -160,6 +161,15 @@ impl Windows {
         window.detected += block.total;
         count(window, &mut self.apart, origin, block, stray, now.instant);
         Merged::Counted { entries, revises: window.revised && !revised_before }
+    }
+
+    /// Adds to what detection sees, and to no count.
+    pub(crate) fn show(&mut self, salvaged: &Salvaged, now: Now) {
+        for (epoch, entries) in &salvaged.seconds {
+            if self.open(*epoch, now) {
+                self.live.add_uncounted(*epoch, entries, salvaged.collector, salvaged.read_at);
+            }
+        }
     }
 
     /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.

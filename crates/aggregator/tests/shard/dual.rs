@@ -4,7 +4,7 @@ use floodwall_wire::delta::Gap;
 use floodwall_wire::query::Request::Window;
 use floodwall_wire::query::{Part, Status};
 
-use crate::harness::{BACKGROUND, ROUTER, Shard, packets};
+use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets};
 
 /// A window for which one collector reports a gap, while `y` receives these sources of the router.
 async fn window_with_gap(at: usize, reason: &str, sources_at_y: &[u32]) -> Part {
@@ -60,4 +60,63 @@ async fn a_replica_does_not_add_one_collectors_copy_to_a_siblings_window_that_ha
     shard.collectors[0].resend_all();
     shard.run(3.0).await;
     assert_eq!(packets(&shard.part("a", Window(epoch)).await), BACKGROUND / 2);
+}
+
+async fn with_two_copies() -> Shard {
+    let mut shard = Shard::start().await;
+    shard.collectors.iter_mut().for_each(|collector| (collector.sources, collector.wait) = (vec![1], 11));
+    shard.run(15.0).await;
+    shard
+}
+
+/// Gives both collectors a record that has just ended. `y` places it `skew_ms` earlier.
+fn export(shard: &mut Shard, lasting_ms: i64, packets: u64, skew_ms: i64) {
+    let now = shard.clock.now();
+    for (collector, end) in shard.collectors.iter_mut().zip([now, now.plus_ms(-skew_ms)]) {
+        collector.add_flow(end.plus_ms(-lasting_ms), end, packets);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_record_that_comes_just_after_the_counted_collector_dies_is_detected_and_not_counted() {
+    for after in [0.01, 0.05, 0.1] {
+        let mut shard = with_two_copies().await;
+        let epoch = shard.epoch() - 5;
+        // Neither record is a flood by itself.
+        export(&mut shard, 10_000, 7 * HOST_PPS, 0);
+        shard.run(0.1).await;
+        shard.collectors[0].running = false;
+        shard.run(after).await;
+        export(&mut shard, 10_000, 7 * HOST_PPS, 0);
+        shard.run(1.2).await;
+        assert!(!shard.crossings.is_empty(), "{after} s after");
+        shard.run(10.0).await;
+        let part = shard.part("a", Window(epoch)).await;
+        assert_eq!((part.status, packets(&part)), (Status::Partial, BACKGROUND / 2 + 7 * HOST_PPS / 10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_under_the_limit_that_both_collectors_have_at_a_handover_causes_no_crossing() {
+    for (lasting_ms, tenths) in [(0, 9), (900, 9), (1_000, 9), (2_000, 18), (10_000, 90)] {
+        for (skew_ms, phase) in [(0, 0.0), (150, 0.1), (150, 0.5), (40, 0.9), (40, 1.0)] {
+            // `x` is cut off just after it has sent the record, or just before, and then resends everything.
+            for sends_it in [true, false] {
+                let mut shard = with_two_copies().await;
+                shard.run(phase).await;
+                export(&mut shard, lasting_ms, tenths * HOST_PPS / 10, skew_ms);
+                shard.run(if sends_it { 0.1 } else { 0.0 }).await;
+                shard.collectors[0].reaches.clear();
+                shard.run(2.0).await;
+                shard.collectors[0].reaches = REPLICAS.to_vec();
+                shard.collectors[0].resend_all();
+                shard.run(3.0).await;
+                assert_eq!(
+                    shard.crossings,
+                    [],
+                    "{lasting_ms} ms, {skew_ms} ms apart, at {phase}, {sends_it}"
+                );
+            }
+        }
+    }
 }

@@ -115,6 +115,21 @@ impl Collector {
         }
     }
 
+    /// One record of a flow to the victim.
+    pub(crate) fn add_flow(&mut self, start: Time, end: Time, packets: u64) {
+        let (dst, class, trusted) = (victim().addr(), Class::Udp, false);
+        self.sketcher.add(&Sample {
+            dst,
+            class,
+            trusted,
+            start,
+            end,
+            packets,
+            bytes: packets * 100,
+            rate: 1,
+        });
+    }
+
     pub(crate) fn resend_all(&self) {
         self.send_spool(&self.sent);
     }
@@ -193,6 +208,12 @@ pub(crate) struct Shard {
     answer: Option<Reply>,
     steps: tokio::time::Interval,
     incarnations: u64,
+}
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        self.replicas.values().for_each(|(task, _)| task.abort());
+    }
 }
 
 impl Shard {
