@@ -38,6 +38,7 @@ fn main() {
     let beat = Beat {
         caught_up: true,
         complete: Default::default(),
+        seconded: Default::default(),
         silent: Vec::new(),
         windows: vec![(block.epoch, None)],
     };

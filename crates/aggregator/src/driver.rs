@@ -190,6 +190,7 @@ impl Driver {
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
+            Request::Second(epoch) => respond(self.replica.second(epoch, now)),
             Request::Window(epoch) => match self.replica.standing(epoch, now) {
                 Reply::Standing(standing) => {
                     let snapshot = self.replica.snapshot(epoch);

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName};
+use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Standing};
+use rangemap::RangeSet;
 
 use crate::Now;
 use crate::streams::SILENCE;
@@ -36,6 +38,7 @@ struct Sibling {
     caught_up: bool,
     silent: Vec<NodeName>,
     windows: BTreeMap<Epoch, Option<Standing>>,
+    seconded: RangeSet<Epoch>,
 }
 
 pub(crate) struct Siblings {
@@ -102,6 +105,12 @@ impl Siblings {
         self.live(now).any(|(_, sibling)| sibling.windows.contains_key(&epoch))
     }
 
+    /// What the siblings have said of a window that has no ledger here.
+    pub(crate) fn backing(&self, epoch: Epoch) -> Backing {
+        let seconded = self.members.values().flatten().any(|sibling| sibling.seconded.contains(&epoch));
+        if seconded { Backing::Confirmed } else { Backing::Unknown }
+    }
+
     pub(crate) fn handle_beat(&mut self, from: &NodeName, beat: Beat, windows: &mut Windows, now: Now) {
         let held: BTreeMap<_, _> = beat.windows.into_iter().collect();
         if beat.caught_up && matches!(self.progress, Progress::Listening { .. }) {
@@ -110,11 +119,15 @@ impl Siblings {
             }
             self.progress = Progress::Copying(held.keys().copied().collect());
         }
-        for epochs in beat.complete {
-            windows.ledgers.range_mut(epochs).for_each(|(_, window)| window.seconded = true);
+        for (epoch, window) in &mut windows.ledgers {
+            if beat.seconded.contains(epoch) {
+                window.back(Backing::Confirmed);
+            } else if window.status == Status::Complete && beat.complete.contains(epoch) {
+                window.back(Backing::Seconded);
+            }
         }
-        let sibling =
-            Sibling { heard_at: now.instant, caught_up: beat.caught_up, silent: beat.silent, windows: held };
+        let Beat { caught_up, silent, seconded, .. } = beat;
+        let sibling = Sibling { heard_at: now.instant, caught_up, silent, windows: held, seconded };
         self.members.insert(from.clone(), Some(sibling));
     }
 

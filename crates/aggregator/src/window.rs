@@ -11,7 +11,7 @@ use floodwall_model::{Count, Epoch, Instant, Missing, MissingKind, ShardId};
 use floodwall_sketch::Block;
 use floodwall_wire::delta::{Close, Gap, Incarnation};
 use floodwall_wire::dual::Source;
-use floodwall_wire::query::Status;
+use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Contribution, Standing};
 use rangemap::RangeSet;
 
@@ -120,8 +120,7 @@ pub(crate) struct Window {
     pub(crate) detected: Count,
     pub(crate) status: Status,
     pub(crate) revised: bool,
-    /// Another replica has had it complete.
-    pub(crate) seconded: bool,
+    pub(crate) backing: Backing,
     /// Until when it is shown as open, if it is neither partial nor seconded. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
@@ -144,7 +143,7 @@ impl Window {
             detected: Count::ZERO,
             status: Status::Open,
             revised: false,
-            seconded: false,
+            backing: Backing::Unknown,
             open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,
@@ -157,6 +156,10 @@ impl Window {
     pub(crate) fn touch(&mut self, now: Instant) {
         self.changed_at = now;
         self.version += 1;
+    }
+
+    pub(crate) fn back(&mut self, backing: Backing) {
+        self.backing = self.backing.max(backing);
     }
 
     /// A stream's deltas that came with a sibling's counts.
@@ -214,7 +217,7 @@ impl Window {
     /// owed a settled window on time, even by a replica that has yet to find out what it slept through.
     pub(crate) fn shown_status(&self, now: Instant) -> Status {
         match self.status {
-            Status::Complete if self.seconded => Status::Complete,
+            Status::Complete if self.backing >= Backing::Seconded => Status::Complete,
             Status::Open | Status::Complete if self.open_until.is_none_or(|until| now < until) => {
                 Status::Open
             }
@@ -346,7 +349,7 @@ mod tests {
         window.judge(0, &around);
         assert_eq!(window.shown_status(now), Status::Open);
         assert_eq!(window.shown_status(now + SECONDING), Status::Partial);
-        window.seconded = true;
+        window.back(Backing::Seconded);
         assert_eq!(window.shown_status(now), Status::Complete);
     }
 }

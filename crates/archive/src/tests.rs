@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_model::{Count, Epoch, Instant, NodeName, Time, Volume};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::minutes::{Ballot, Exchange, Step};
-use floodwall_wire::query::{Peak, Standing, Status, Subject};
+use floodwall_wire::query::{Backing, Peak, Standing, Status, Subject};
 use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
@@ -22,7 +22,7 @@ fn value(start: Epoch) -> bytes::Bytes {
 
 fn minute(start: Epoch) -> Minute {
     let second = Standing {
-        unseconded: false,
+        backing: Backing::Confirmed,
         status: Status::Complete,
         missing: Vec::new(),
         revised: false,

@@ -22,6 +22,8 @@ pub enum Request {
     Latest,
     /// A window's status and total. It costs a replica nothing, where its summary can cost tens of milliseconds.
     Standing(Epoch),
+    /// The same, after telling the replica that the window is [`Backing::Seconded`].
+    Second(Epoch),
     Window(Epoch),
     Minute(Epoch),
     /// A subject's traffic in each saved minute that starts in `from..to`.
@@ -65,6 +67,10 @@ pub enum Reply {
     Peaks(Vec<Peak>),
     /// It no longer exists, or never did.
     NotFound,
+    /// The window is past its time. Replicas do not forget it at the same moment, so another may still have it.
+    Expired,
+    /// The window exists, and this replica has yet to copy it.
+    Elsewhere(Backing),
     /// This replica cannot answer rightly, and why. Another may.
     Unavailable(String),
 }
@@ -79,12 +85,22 @@ pub enum Status {
     Partial,
 }
 
+/// What a replica knows of the others' copies of a window. It can know this without having all of the window itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Backing {
+    #[default]
+    Unknown,
+    /// Two replicas have had all of it.
+    Seconded,
+    /// And two have known that, so any majority includes one that does.
+    Confirmed,
+}
+
 /// How one shard's part of a window stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub status: Status,
-    /// The replica has all of it, and has yet to hear that another does. That other may be showing it as complete.
-    pub unseconded: bool,
+    pub backing: Backing,
     pub missing: Vec<Missing>,
     pub revised: bool,
     pub shards: ShardId,

@@ -34,6 +34,8 @@ pub struct Beat {
     pub windows: Vec<(Epoch, Option<Standing>)>,
     /// Those that are complete.
     pub complete: RangeSet<Epoch>,
+    /// Those that it knows to have been complete on two replicas.
+    pub seconded: RangeSet<Epoch>,
 }
 
 /// How much of a window a replica has. The greater is the better copy.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
-use floodwall_wire::query::Status;
+use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 
 use super::{Output, Replica};
 use crate::Now;
+use crate::window::Window;
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
@@ -67,16 +68,16 @@ impl Replica {
     }
 
     pub(super) fn fetch(&mut self, now: Now) {
-        if self.is_caught_up() && self.is_behind(now) {
-            return;
-        }
         // Each replica lacks other deltas. A copy of one's partial window would take the place of deltas that this
         // one has acknowledged, and then no resend could complete it.
-        let only_complete = self.backlog.expects_resends(now.instant);
+        let only_complete = self.backlog.expects_resends(now.instant) || self.is_behind(now);
         for (source, epoch) in self.siblings.poll_fetches(&self.windows, only_complete, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
         }
-        if now.instant >= self.next_shares && self.siblings.count_live(now.instant) > 0 {
+        if now.instant >= self.next_shares
+            && !self.is_behind(now)
+            && self.siblings.count_live(now.instant) > 0
+        {
             let targets = self.readings.take_share_requests();
             if !targets.is_empty() {
                 self.next_shares = now.instant + SHARES_INTERVAL;
@@ -111,9 +112,17 @@ impl Replica {
             let steady = now.instant - window.changed_at.max(window.ends_at) >= STEADY;
             (*epoch, steady.then(|| window.standing()))
         });
-        let complete = self.windows.ledgers.iter().filter(|(_, window)| window.status == Status::Complete);
-        let complete = complete.map(|(epoch, _)| *epoch..epoch + 1).collect();
-        let beat = Beat { caught_up: self.is_caught_up(), silent, windows: windows.collect(), complete };
+        let those = |test: fn(&Window) -> bool| {
+            let passing = self.windows.ledgers.iter().filter(|(_, window)| test(window));
+            passing.map(|(epoch, _)| *epoch..epoch + 1).collect()
+        };
+        let beat = Beat {
+            caught_up: self.is_caught_up(),
+            silent,
+            windows: windows.collect(),
+            complete: those(|window| window.status == Status::Complete),
+            seconded: those(|window| window.backing >= Backing::Seconded),
+        };
         self.tell_siblings(&Exchange::Beat(beat));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_model::{Epoch, Missing};
 use floodwall_sketch::Snapshot;
-use floodwall_wire::query::{Reply, Standing, Status};
+use floodwall_wire::query::{Backing, Reply, Standing, Status};
 
 use super::Replica;
 use crate::Now;
@@ -42,12 +42,25 @@ impl Replica {
             return Reply::Standing(self.describe(epoch, window, window.shown_status(now.instant)));
         }
         let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();
-        if self.windows.has_room_for(epoch, now)
-            && (unheard_may_hold || self.siblings.any_holds(epoch, now.instant))
-        {
-            return unavailable("only another replica can have that window");
+        if epoch < self.windows.horizon() {
+            Reply::Expired
+        } else if !self.windows.has_room_for(epoch, now) {
+            Reply::NotFound
+        } else if self.siblings.any_holds(epoch, now.instant) {
+            Reply::Elsewhere(self.siblings.backing(epoch))
+        } else if unheard_may_hold {
+            unavailable("only another replica can have that window")
+        } else {
+            Reply::NotFound
         }
-        Reply::NotFound
+    }
+
+    /// Takes a controller's word that two replicas have had all of a window.
+    pub fn second(&mut self, epoch: Epoch, now: Now) -> Reply {
+        if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
+            window.back(Backing::Seconded);
+        }
+        self.standing(epoch, now)
     }
 
     pub(super) fn describe(&self, epoch: Epoch, window: &Window, status: Status) -> Standing {
@@ -55,7 +68,7 @@ impl Replica {
         let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
         Standing {
             status,
-            unseconded: window.status == Status::Complete && !window.seconded,
+            backing: window.backing,
             missing: missing.into_iter().collect(),
             revised: window.revised,
             shards: self.plans.at(epoch).shards,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Count, Epoch};
 use floodwall_wire::delta::Delta;
-use floodwall_wire::query::Status;
+use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{StreamCopy, WindowCopy};
 
 use super::{Origin, Windows, count, has_strays};
@@ -80,7 +80,8 @@ impl Windows {
         window.total = total;
         window.revised = copy.revised || was_complete;
         if copy.complete {
-            (window.status, window.seconded) = (Status::Complete, true);
+            window.status = Status::Complete;
+            window.back(Backing::Seconded);
         }
         if window.status != Status::Open {
             self.live.settle(epoch);

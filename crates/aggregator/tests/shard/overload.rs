@@ -95,7 +95,13 @@ impl Rig {
     fn beat(&self) -> Beat {
         let standing = replica::Standing { complete: false, accounted: 1, packets: 1000, records: 1000 };
         let windows = self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect();
-        Beat { caught_up: self.ms > 0, silent: Vec::new(), windows, complete: Default::default() }
+        Beat {
+            caught_up: self.ms > 0,
+            silent: Vec::new(),
+            windows,
+            complete: Default::default(),
+            seconded: Default::default(),
+        }
     }
 
     /// A helping of resends in each of these seconds.
@@ -228,7 +234,13 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
     let beat = |caught_up, packets: Option<u64>| {
         let standing = |packets| replica::Standing { complete: false, accounted: 1, packets, records: 1 };
         let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
-        Exchange::Beat(Beat { caught_up, silent: Vec::new(), windows, complete: Default::default() })
+        Exchange::Beat(Beat {
+            caught_up,
+            silent: Vec::new(),
+            windows,
+            complete: Default::default(),
+            seconded: Default::default(),
+        })
     };
     for (name, beat) in [
         ("b", beat(false, None)),

@@ -1,7 +1,7 @@
 use floodwall_model::{Epoch, MissingKind, Time};
 use floodwall_wire::delta::Gap;
-use floodwall_wire::query::Request::{Latest, Standing, Window};
-use floodwall_wire::query::{Part, Reply, Status};
+use floodwall_wire::query::Request::{Latest, Second, Standing, Window};
+use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim};
 
@@ -24,7 +24,7 @@ async fn a_window_is_open_then_complete_then_gone() {
     let epoch = shard.epoch();
     assert_eq!(shard.ask("a", Latest).await, Reply::Latest(epoch - 1));
     assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Open);
-    for never in [epoch + 2, epoch - 30, 0, Epoch::MIN, Epoch::MAX] {
+    for never in [epoch + 2, epoch - 30, Epoch::MAX] {
         assert_eq!(shard.ask("a", Window(never)).await, Reply::NotFound);
     }
     shard.run(3.0).await;
@@ -34,7 +34,30 @@ async fn a_window_is_open_then_complete_then_gone() {
     shard.run(70.0).await;
     shard.collectors[0].resend_all();
     shard.run(1.0).await;
-    assert_eq!(shard.ask("a", Window(epoch)).await, Reply::NotFound);
+    for gone in [epoch, 0, Epoch::MIN] {
+        assert_eq!(shard.ask("a", Window(gone)).await, Reply::Expired);
+    }
+}
+
+async fn backing(shard: &mut Shard, replica: &str, request: Request) -> Backing {
+    match shard.ask(replica, request).await {
+        Reply::Standing(standing) => standing.backing,
+        other => panic!("{replica} answered {other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_lacks_deltas_learns_that_a_window_is_seconded_from_a_sibling_or_a_controller() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch() + 1;
+    shard.collectors[0].reaches = vec!["a", "b"];
+    shard.run(1.0).await;
+    while backing(&mut shard, "c", Standing(epoch)).await != Backing::Confirmed {
+        shard.run(0.05).await;
+    }
+    assert_ne!(shard.part("c", Window(epoch)).await.status, Status::Complete);
+    assert_eq!(backing(&mut shard, "c", Standing(epoch + 1)).await, Backing::Unknown);
+    assert_eq!(backing(&mut shard, "c", Second(epoch + 1)).await, Backing::Seconded);
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,7 +87,7 @@ async fn a_window_that_only_one_replica_has_whole_is_not_called_complete() {
     shard.run(3.5).await;
     assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Shard, "0")]);
     assert!(
-        matches!(shard.ask("a", Standing(epoch)).await, Reply::Standing(standing) if standing.unseconded)
+        matches!(shard.ask("a", Standing(epoch)).await, Reply::Standing(standing) if standing.backing == Backing::Unknown)
     );
     shard.world.heal();
     shard.run(3.0).await;

@@ -13,6 +13,7 @@ mod latest;
 mod parts;
 mod replicas;
 mod series;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod view;

@@ -1,6 +1,6 @@
 //! One shard's part of a window or a minute.
 //!
-//! A window takes two steps. All replicas say how it stands, which is cheap. Then its summary comes from the
+//! A window takes two steps. All replicas say how it [stands](super::standing), which is cheap. Then its summary comes from the
 //! best of them, unless the one already held has the same total and so holds the same records.
 
 use std::time::Duration;
@@ -49,18 +49,7 @@ impl<A: Aggregators> Traffic<A> {
         epoch: Epoch,
         held: Option<&View>,
     ) -> Result<Option<Part>, Error> {
-        let is_young = Period::Window(epoch).is_too_young_to_be_final(self.now());
-        let lesser = lesser_merit(is_young);
-        let judge = |reply| match reply {
-            Reply::Standing(standing) if standing.unseconded && !is_young => {
-                Some((Merit::Unseconded, standing))
-            }
-            Reply::Standing(standing) => Some((merit(standing.status, &standing.missing, lesser), standing)),
-            _ => None,
-        };
-        let standing =
-            self.replicas.ask(shard, &Request::Standing(epoch), Approach::AllAtOnce, judge).await?;
-        let Some((standing, replica)) = standing else { return Ok(None) };
+        let Some((standing, replica)) = self.standing(shard, epoch).await? else { return Ok(None) };
         if let Some((view, part)) = held.and_then(|view| Some((view, view.part(shard)?))) {
             if view.total_of(shard) == Some(standing.total) {
                 return Ok(Some(standing.into_part(part.summary.clone())));
@@ -73,8 +62,13 @@ impl<A: Aggregators> Traffic<A> {
         }
         let judge = |reply| match reply {
             Reply::Part(part) if part.status == standing.status => Some((Merit::Enough, part)),
+            // It has become complete meanwhile, but only a standing can show that this is final.
+            Reply::Part(part) if part.status == Status::Complete => Some((
+                Merit::Enough,
+                Part { status: standing.status, missing: standing.missing.clone(), ..part },
+            )),
             Reply::Part(part) if standing.status != Status::Complete => {
-                Some((merit(part.status, &part.missing, Merit::Fair), part))
+                Some((Merit::Fair(rank(part.status, &part.missing)), part))
             }
             _ => None,
         };
@@ -117,15 +111,11 @@ impl<A: Aggregators> Traffic<A> {
 }
 
 /// What an answer that is not final is worth, for a period that is too young to be final or is not.
-fn lesser_merit(is_young: bool) -> fn(i64) -> Merit {
+pub(super) fn lesser_merit(is_young: bool) -> fn(i64) -> Merit {
     if is_young { Merit::Fair } else { Merit::Unconfirmed }
 }
 
 /// Open beats partial: a replica that calls a window partial while another still waits has lost something.
-fn merit(status: Status, missing: &[Missing], lesser: fn(i64) -> Merit) -> Merit {
-    match status {
-        Status::Complete => Merit::Enough,
-        Status::Open => lesser(1),
-        Status::Partial => lesser(-(missing.len() as i64)),
-    }
+pub(super) fn rank(status: Status, missing: &[Missing]) -> i64 {
+    if status == Status::Open { 1 } else { -(missing.len() as i64) }
 }

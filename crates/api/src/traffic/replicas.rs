@@ -16,15 +16,12 @@ use floodwall_model::{NodeName, Plans, ShardId, Time};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
 
 /// Enough for a round trip between sites.
 const GRACE: Duration = Duration::from_millis(200);
-/// A replica that lags copies a window once that has been steady for a second.
-const SECONDED_WITHIN: Duration = Duration::from_millis(1800);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const SLOW_FOR: Duration = Duration::from_secs(3);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 const GIVE_UP_ON_MINUTES_AFTER: Duration = Duration::from_secs(6);
@@ -43,12 +40,8 @@ pub trait Aggregators: Send + Sync + 'static {
 /// How good an answer is. The better of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Merit {
-    /// Less than final. The other two replicas may have given a client the final answer already, so this stands
-    /// only if a majority can do no better.
+    /// The other two replicas may know better, so this stands only once a majority has answered.
     Unconfirmed(i64),
-    /// Final as soon as a second replica agrees, and the one that is not heard may have. This stands only if all
-    /// have answered. Otherwise the question is put again, since the third will soon have caught up.
-    Unseconded,
     /// Another replica may do better.
     Fair(i64),
     /// There is no need to hear another.
@@ -78,7 +71,8 @@ impl<A: Aggregators> Replicas<A> {
 
     /// The best answer of a shard's replicas, and whose it is. `judge` picks the answer out of a reply.
     ///
-    /// `None` means that a majority has no such thing: a lone replica may lack what the other two hold.
+    /// `None` means that a majority has no such thing: a lone replica may lack what the other two hold. An
+    /// expired window is gone on the word of one of a majority, unless it can still be answered rightly.
     pub(super) async fn ask<T>(
         &self,
         shard: ShardId,
@@ -86,16 +80,10 @@ impl<A: Aggregators> Replicas<A> {
         approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
     ) -> Result<Option<(T, NodeName)>, Error> {
-        let give_up_at = Instant::now() + SECONDED_WITHIN;
-        let mut heard = self.hear(shard, request, approach.clone(), &judge).await?;
-        while heard.awaits_seconding() && Instant::now() < give_up_at {
-            sleep(ASK_AGAIN_AFTER).await;
-            heard = self.hear(shard, request, approach.clone(), &judge).await?;
-        }
+        let heard = self.hear(shard, request, approach, judge).await?;
         heard.conclude().map_err(|why| Error::Unavailable(format!("shard {shard} cannot answer ({why})")))
     }
 
-    /// Puts a question once.
     async fn hear<T>(
         &self,
         shard: ShardId,
@@ -105,8 +93,14 @@ impl<A: Aggregators> Replicas<A> {
     ) -> Result<Heard<T>, Error> {
         let mut silent: Vec<_> =
             self.plans()?.newest().replicas(shard).map(|member| member.name.clone()).collect();
-        let mut heard =
-            Heard { best: None, answers: 0, lacking: 0, replicas: silent.len(), excuses: Vec::new() };
+        let mut heard = Heard {
+            best: None,
+            answers: 0,
+            lacking: 0,
+            expired: false,
+            replicas: silent.len(),
+            excuses: Vec::new(),
+        };
         let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
         let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
         let ask = |name: NodeName| async {
@@ -169,6 +163,7 @@ struct Heard<T> {
     best: Option<(Merit, Reverse<NodeName>, T)>,
     answers: usize,
     lacking: usize,
+    expired: bool,
     replicas: usize,
     excuses: Vec<String>,
 }
@@ -176,7 +171,8 @@ struct Heard<T> {
 impl<T> Heard<T> {
     fn handle(&mut self, from: NodeName, reply: Reply, judge: impl Fn(Reply) -> Option<(Merit, T)>) {
         match reply {
-            Reply::NotFound => {
+            Reply::NotFound | Reply::Expired => {
+                self.expired |= reply == Reply::Expired;
                 self.lacking += 1;
                 self.excuses.push(format!("{from}: does not have it"));
             }
@@ -199,25 +195,23 @@ impl<T> Heard<T> {
     }
 
     fn has_backed_answer(&self) -> bool {
-        self.best.as_ref().is_some_and(|(merit, ..)| *merit > Merit::Unseconded || self.is_most(self.answers))
+        self.best
+            .as_ref()
+            .is_some_and(|(merit, ..)| !matches!(merit, Merit::Unconfirmed(_)) || self.is_most(self.answers))
+    }
+
+    fn is_gone(&self) -> bool {
+        self.is_most(self.lacking + if self.expired { self.answers } else { 0 })
     }
 
     fn is_answered(&self) -> bool {
-        self.has_backed_answer() || self.is_most(self.lacking)
-    }
-
-    fn awaits_seconding(&self) -> bool {
-        matches!(self.best, Some((Merit::Unseconded, ..)))
-            && self.has_backed_answer()
-            && self.answers < self.replicas
+        self.has_backed_answer() || self.is_gone()
     }
 
     fn conclude(self) -> Result<Option<(T, NodeName)>, String> {
-        if self.awaits_seconding() {
-            Err("a replica that does not answer may have called it complete".to_owned())
-        } else if self.has_backed_answer() {
+        if self.has_backed_answer() {
             Ok(self.best.map(|(_, Reverse(name), answer)| (answer, name)))
-        } else if self.is_most(self.lacking) {
+        } else if self.is_gone() {
             Ok(None)
         } else {
             Err(self.excuses.join("; "))

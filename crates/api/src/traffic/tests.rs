@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_config::{LimitTable, Source, parse_customers};
 use floodwall_model::{Class, Count, Member, Missing, MissingKind, Plan, Plans, Policy, Role};
 use floodwall_sketch::{By, Cell, Kind, Line, Scope, Summary, Tally};
-use floodwall_wire::query::{self, Part, Reply, Request, Standing, Status, Subject};
+use floodwall_wire::query::{self, Backing, Part, Reply, Request, Standing, Status, Subject};
 use floodwall_wire::routing::{Routing, Versions};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,8 @@ struct Script {
     summarised: Arc<Mutex<Vec<String>>>,
     /// These say at once how a window stands, and take a second to summarise it.
     busy: &'static [&'static str],
+    /// These have all of the window, and show that once it is seconded: when they are told, or asked for its counts.
+    whole: &'static [&'static str],
     just_started: bool,
 }
 
@@ -69,6 +71,14 @@ impl Aggregators for Script {
     async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
         let is_costly = matches!(request, Request::Window(_) | Request::Minute(_));
         self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
+        if let (Request::Second(_), Some(Reply::Standing(standing))) =
+            (&request, self.replies.lock().unwrap().get_mut(replica))
+        {
+            standing.backing = standing.backing.max(Backing::Seconded);
+            if self.whole.contains(&replica) {
+                (standing.status, standing.missing) = (Status::Complete, Vec::new());
+            }
+        }
         let reply = self.replies.lock().unwrap().get(replica).cloned();
         let summary_ms = if self.busy.contains(&replica) { 1000 } else { SUMMARY_MS };
         let work = Duration::from_millis(if is_costly { summary_ms } else { 1 });
@@ -79,19 +89,12 @@ impl Aggregators for Script {
                 Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
             }
             (
-                Request::Standing(_),
+                Request::Standing(_) | Request::Second(_),
                 Some(Reply::Part(Part { status, missing, revised, shards, routing, summary, .. })),
             ) => {
                 let total = Summary::decode(&summary).unwrap().total();
-                Reply::Standing(Standing {
-                    status,
-                    unseconded: false,
-                    missing,
-                    revised,
-                    shards,
-                    routing,
-                    total,
-                })
+                let backing = if status == Status::Complete { Backing::Confirmed } else { Backing::Unknown };
+                Reply::Standing(Standing { status, backing, missing, revised, shards, routing, total })
             }
             (
                 Request::Series { from: epoch, .. },
@@ -101,7 +104,8 @@ impl Aggregators for Script {
                 Reply::Series(saved.then_some(point).into_iter().collect())
             }
             (Request::Window(_), Some(Reply::Standing(standing))) => {
-                Reply::Part(standing.into_part(part(0, Status::Open, 10).summary))
+                let status = if self.whole.contains(&replica) { Status::Complete } else { standing.status };
+                Reply::Part(Part { status, ..standing.into_part(part(0, Status::Open, 10).summary) })
             }
             (_, Some(reply)) => reply,
         }
@@ -476,33 +480,80 @@ async fn a_lagging_replica_does_not_stand_in_for_busy_ones_that_have_the_window_
     assert_eq!(report(&Traffic::new(script), WINDOW).await.unwrap()["status"], "complete");
 }
 
-/// `0b` has the whole window and has not heard that another has, while `0c` lags.
-fn unseconded() -> (Script, Arc<Traffic<Script>>) {
-    let (script, traffic) = healthy();
-    let Part { status, missing, revised, shards, routing, .. } = part(0, Status::Open, 10);
-    let standing =
-        Standing { status, unseconded: true, missing, revised, shards, routing, total: Count::ZERO };
-    script.set("0b", Reply::Standing(standing));
-    script.set("0a 0c", Reply::Part(part(0, Status::Partial, 3)));
-    (script, traffic)
+fn standing(status: Status, backing: Backing) -> Reply {
+    let Part { missing, revised, shards, routing, .. } = part(0, status, 10);
+    Reply::Standing(Standing { status, backing, missing, revised, shards, routing, total: Count::ZERO })
+}
+
+/// What a controller that has not been asked before says while one of shard 0's replicas is paused.
+async fn status_without(script: &Script, paused: &str) -> Result<Status, Error> {
+    let reply = script.replies.lock().unwrap().remove(paused).unwrap();
+    let (traffic, asked) = (Traffic::new(script.clone()), Instant::now());
+    let view = traffic.view(WINDOW).await;
+    assert!(asked.elapsed() < Duration::from_millis(500), "it took {:?}", asked.elapsed());
+    script.set(paused, reply);
+    Ok(view?.status(traffic.now()))
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_window_that_one_replica_has_whole_is_not_called_less_while_another_is_out_of_reach() {
-    let (script, traffic) = unseconded();
-    assert_eq!(report(&traffic, WINDOW).await.unwrap()["status"], "open");
+async fn any_two_replicas_answer_at_once_and_never_take_complete_back() {
+    use Backing::{Confirmed, Seconded, Unknown};
+    // `0a` and `0b` have all of it, and `0c` lags or has yet to copy it. A confirmed one has a sibling that knows.
+    let backings = [Unknown, Seconded, Confirmed];
+    let states = backings.into_iter().flat_map(|a| backings.map(|b| backings.map(|c| [a, b, c]))).flatten();
+    let knowing = |state: &[Backing; 3]| state.iter().filter(|backing| **backing >= Seconded).count();
+    let names = ["0a", "0b", "0c"];
+    for state in states.filter(|state| !state.contains(&Confirmed) || knowing(state) >= 2) {
+        for (first, second, uncopied) in (0..18).map(|n| (names[n % 3], names[n / 3 % 3], n >= 9)) {
+            let script = Script { whole: &["0a", "0b"], ..healthy().0 };
+            for (name, backing) in names.into_iter().zip(state) {
+                let is_shown = name != "0c" && backing >= Seconded;
+                script
+                    .set(name, standing(if is_shown { Status::Complete } else { Status::Partial }, backing));
+            }
+            if uncopied && state[2] == Confirmed {
+                script.set("0c", Reply::Elsewhere(Confirmed));
+            }
+            let said = [status_without(&script, first).await, status_without(&script, second).await];
+            let said = said.map(|status| status.unwrap() == Status::Complete);
+            assert_ne!(said, [true, false], "{state:?} without {first}, then without {second}");
+            assert!(said[0] || knowing(&state) < 2, "{state:?} without {first}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seconded_window_is_not_called_partial_by_replicas_that_lack_it() {
+    let (script, traffic) = healthy();
     script.set("0a", down());
+    script.set("0b", standing(Status::Partial, Backing::Unknown));
+    script.set("0c", standing(Status::Partial, Backing::Confirmed));
     assert!(matches!(report(&traffic, WINDOW).await, Err(Error::Unavailable(_))));
 }
 
 #[tokio::test(start_paused = true)]
-async fn such_a_window_is_served_once_the_lagging_replica_has_copied_it() {
-    let (script, traffic) = unseconded();
-    script.replies.lock().unwrap().remove("0a");
-    let copy = async {
-        sleep(Duration::from_millis(1200)).await;
-        script.set("0b 0c", Reply::Part(part(0, Status::Complete, 10)));
-    };
-    let (view, ()) = tokio::join!(traffic.view(WINDOW), copy);
-    assert_eq!(view.unwrap().status(traffic.now()), Status::Complete);
+async fn a_replica_that_has_yet_to_copy_a_partial_window_helps_the_other_to_answer() {
+    let (script, traffic) = healthy();
+    script.set("0a", down());
+    script.set("0b", Reply::Elsewhere(Backing::Unknown));
+    script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
+    assert_eq!(report(&traffic, WINDOW).await.unwrap()["total"]["packets"], 23);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_one_replica_has_expired_is_gone_unless_another_has_it_complete() {
+    let (script, traffic) = healthy();
+    script.set("0a", down());
+    script.set("0b", Reply::Expired);
+    script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
+    assert!(matches!(report(&traffic, WINDOW).await, Err(Error::NotFound(_))));
+    script.set("0c", Reply::Part(part(0, Status::Complete, 10)));
+    assert_eq!(report(&traffic, WINDOW).await.unwrap()["status"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_becomes_complete_while_it_is_fetched_waits_for_its_next_standing() {
+    let script = Script { whole: &["0a"], ..healthy().0 };
+    script.set("0a 0b 0c", standing(Status::Open, Backing::Unknown));
+    assert_eq!(report(&Traffic::new(script), WINDOW).await.unwrap()["status"], "open");
 }
