@@ -47,11 +47,10 @@ fn main() {
         revised: false,
         streams: Vec::new(),
         sources: Default::default(),
-        summary,
     };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
-        Message::Replica(Exchange::Window(block.epoch, Some(copy))),
+        Message::Replica(Exchange::Window(block.epoch, Some((copy, summary)))),
         Message::Delta(delta(block.clone())),
         Message::Delta(delta(block)),
     ];

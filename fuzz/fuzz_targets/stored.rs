@@ -7,7 +7,7 @@ use floodwall_detect::Traffic;
 use floodwall_flow::{Datagram, Decoder};
 use floodwall_fuzz::{START, plans, prefixes, question, steps};
 use floodwall_model::Plan;
-use floodwall_sketch::Summary;
+use floodwall_sketch::{Frozen, Summary};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut steps = steps(input);
@@ -24,7 +24,7 @@ fn summary(stored: &[u8]) {
     let Ok(summary) = Summary::decode(stored) else { return };
     question(&summary);
     let mut traffic = Traffic::new(plans());
-    traffic.restore(START.epoch(), stored.to_vec().into()).unwrap();
+    traffic.restore(START.epoch(), Frozen::new(&summary));
     for target in prefixes() {
         traffic.reading(target, START.epoch());
     }

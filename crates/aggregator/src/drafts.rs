@@ -33,7 +33,14 @@ impl Drafts {
         self.waiting = std::mem::take(&mut self.waiting)
             .into_iter()
             .filter_map(|(start, respond)| {
-                Some((start, archive.minute(start, replica.holds_minute(start, now), respond)?))
+                let has_copied = replica.has_copied(start);
+                let respond =
+                    archive.minute(start, !has_copied || replica.holds_minute(start, now), respond)?;
+                if !has_copied {
+                    respond(Reply::Unavailable("the replica has yet to copy that minute".to_owned()));
+                    return None;
+                }
+                Some((start, respond))
             })
             .collect();
         if !archive.is_rendering()

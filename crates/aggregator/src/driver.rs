@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwall_archive::{Archive, Surroundings};
-use floodwall_model::{NodeName, Role};
+use floodwall_model::{Instant, NodeName, Role};
 use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
+use floodwall_sketch::Snapshot;
 use floodwall_wire::Message;
 use floodwall_wire::query::{Answer, Query, Reply, Request};
 use floodwall_wire::replica::Exchange;
@@ -12,6 +14,7 @@ use rand::Rng;
 use serde::Serialize;
 
 use crate::drafts::Drafts;
+use crate::unpacker::Unpacker;
 use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
@@ -20,11 +23,15 @@ const DETECT: Duration = Duration::from_millis(30);
 const TICK: Duration = Duration::from_millis(100);
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
 const DRAIN: Duration = Duration::from_millis(5);
+/// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
+/// is quick, ready then means that it has everything.
+const COPY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The aggregator's part of its health report.
 #[derive(Serialize)]
 struct Health {
     caught_up: bool,
+    uncopied_windows: usize,
     behind: bool,
     siblings: i64,
     silent_collectors: i64,
@@ -36,6 +43,8 @@ struct Driver {
     replica: Replica,
     archive: Archive,
     drafts: Drafts,
+    unpacker: Unpacker,
+    started: Instant,
     metrics: Metrics,
 }
 
@@ -44,6 +53,7 @@ struct Driver {
 /// # Panics
 /// If the node has no shard, which the configuration does not allow.
 pub async fn run(env: Env) {
+    let started = env.clock.instant();
     let mut uplink = Uplink::start(env).await;
     let plans = uplink.plans().clone();
     let env = &mut uplink.env;
@@ -63,7 +73,8 @@ pub async fn run(env: Env) {
         let env = &uplink.env;
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
-        let mut driver = Driver { uplink, replica, archive, drafts: Drafts::default(), metrics };
+        let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
+        let mut driver = Driver { uplink, replica, archive, drafts, unpacker, started, metrics };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -113,6 +124,11 @@ impl Driver {
             // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
             let spare = tokio::select! {
                 biased;
+                copies = self.unpacker.next() => {
+                    let now = self.now();
+                    copies.into_iter().for_each(|copy| self.replica.handle_copy(copy, now));
+                    false
+                }
                 input = self.uplink.next() => {
                     self.handle(input);
                     false
@@ -150,12 +166,15 @@ impl Driver {
         self.archive.set_unsettled(self.replica.unsettled_minutes());
         let health = Health {
             caught_up: self.replica.is_caught_up(),
+            uncopied_windows: self.replica.uncopied_windows(),
             behind: self.replica.is_behind(self.now()),
             siblings: self.metrics.siblings.get(),
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
         };
-        self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up);
+        let has_all = health.uncopied_windows == 0 && health.archive.unfetched_minutes == 0;
+        let has_waited = has_all || self.now().instant - self.started >= COPY_PATIENCE;
+        self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up && has_waited);
         self.uplink.env.monitor.set_detail(&health);
     }
 
@@ -193,10 +212,10 @@ impl Driver {
             Request::Second(epoch) => respond(self.replica.second(epoch, now)),
             Request::Window(epoch) => match self.replica.standing(epoch, now) {
                 Reply::Standing(standing) => {
-                    let snapshot = self.replica.snapshot(epoch);
-                    let ready = snapshot.is_ready();
-                    let answer = move || respond(Reply::Part(standing.into_part(snapshot.summary())));
-                    if ready { answer() } else { drop(self.uplink.env.disk.offload(answer)) }
+                    let counts = self.replica.snapshot(epoch);
+                    self.with_summary(counts, move |summary| {
+                        respond(Reply::Part(standing.into_part(summary)))
+                    });
                 }
                 excuse => respond(excuse),
             },
@@ -204,6 +223,13 @@ impl Driver {
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
             Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
         }
+    }
+
+    /// Has the summary made on another thread, unless it has been made already.
+    fn with_summary(&self, counts: Snapshot, then: impl FnOnce(Bytes) + Send + 'static) {
+        let is_ready = counts.is_ready();
+        let work = move || then(counts.summary());
+        if is_ready { work() } else { drop(self.uplink.env.disk.offload(work)) }
     }
 
     fn flush(&mut self) {
@@ -216,7 +242,15 @@ impl Driver {
                 Output::Ack(to, ack) => {
                     net.send(&to, &Message::Ack(ack));
                 }
-                Output::Sibling(to, exchange @ (Exchange::Window(..) | Exchange::Shares(_))) => {
+                Output::Donate { to, epoch, copy, counts } => {
+                    let net = net.clone();
+                    self.with_summary(counts, move |summary| {
+                        let window = Exchange::Window(epoch, Some((copy, summary)));
+                        net.send_bulk(&to, &Frame::new(&Message::Replica(window)));
+                    });
+                }
+                Output::Unpack(received) => self.unpacker.push(received),
+                Output::Sibling(to, exchange @ Exchange::Shares(_)) => {
                     net.send_bulk(&to, &Frame::new(&Message::Replica(exchange)));
                 }
                 Output::Sibling(to, exchange) => {

@@ -1,9 +1,15 @@
 //! What the other replicas of the shard hold, and which of their windows to copy.
 //!
-//! Catching up and repair are one mechanism. Each replica lists its windows five times a second. A replica
-//! that has just started copies every window on the first list that a caught-up sibling sends. From then on
-//! it copies a window only if a sibling's has stopped changing and is still the better one.
+//! Catching up and repair are one mechanism. Each replica lists its windows five times a second. A replica that has
+//! just started copies every window on the first list of each caught-up sibling. Beyond that it copies a window only
+//! if a sibling's has stopped changing and is still the better one.
+//!
+//! Those first lists are minutes of windows, and the link may be slow. So a replica has caught up as soon as no window
+//! rests on one replica alone: each that it still lacks is at rest, and alike, on both siblings. Losing any one replica
+//! then loses nothing, and restarting them in turn is safe. It copies the rest meanwhile, and until then sends whoever
+//! asks for one to its siblings.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,20 +24,10 @@ use crate::windows::Windows;
 
 /// How long a starting replica that hears one sibling waits for the other, which may hold its windows.
 const START_WAIT: Duration = Duration::from_secs(2);
-/// How long a copy may take before it is asked for again.
+/// How long a sibling may send no copy before those that it owes are asked for again.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most copies on their way at once.
-const MAX_FETCHES: usize = 4;
-
-enum Progress {
-    /// No caught-up sibling has been heard yet.
-    Listening {
-        since: Instant,
-    },
-    /// The windows still to be copied.
-    Copying(BTreeSet<Epoch>),
-    CaughtUp,
-}
+/// The most copies on their way from one sibling: enough to keep a link between sites busy.
+const MAX_FETCHES: usize = 8;
 
 struct Sibling {
     heard_at: Instant,
@@ -44,7 +40,11 @@ struct Sibling {
 pub(crate) struct Siblings {
     /// `None` for a sibling that has not been heard since this replica started.
     members: BTreeMap<NodeName, Option<Sibling>>,
-    progress: Progress,
+    started: Instant,
+    caught_up: bool,
+    /// The windows of the siblings' first lists that are still to be copied.
+    uncopied: BTreeSet<Epoch>,
+    /// Whom each copy is awaited from, and since when.
     fetching: BTreeMap<Epoch, (NodeName, Instant)>,
     /// The standings that have been copied, so that a copy which did not help is not fetched for ever.
     tried: BTreeMap<Epoch, Standing>,
@@ -54,7 +54,9 @@ impl Siblings {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             members: BTreeMap::new(),
-            progress: Progress::Listening { since: now },
+            started: now,
+            caught_up: false,
+            uncopied: BTreeSet::new(),
             fetching: BTreeMap::new(),
             tried: BTreeMap::new(),
         }
@@ -73,7 +75,16 @@ impl Siblings {
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {
-        matches!(self.progress, Progress::CaughtUp)
+        self.caught_up
+    }
+
+    pub(crate) fn uncopied(&self) -> &BTreeSet<Epoch> {
+        &self.uncopied
+    }
+
+    /// Whether copies may still come that take the place of whatever is here.
+    pub(crate) fn is_copying(&self) -> bool {
+        !self.caught_up || !self.uncopied.is_empty()
     }
 
     /// When any sibling was last heard.
@@ -113,11 +124,12 @@ impl Siblings {
 
     pub(crate) fn handle_beat(&mut self, from: &NodeName, beat: Beat, windows: &mut Windows, now: Now) {
         let held: BTreeMap<_, _> = beat.windows.into_iter().collect();
-        if beat.caught_up && matches!(self.progress, Progress::Listening { .. }) {
+        let has_listed = matches!(self.members.get(from), Some(Some(sibling)) if sibling.caught_up);
+        if beat.caught_up && !has_listed && !self.caught_up {
             if let Some(oldest) = held.keys().next() {
                 windows.reach_back_to(*oldest);
             }
-            self.progress = Progress::Copying(held.keys().copied().collect());
+            self.uncopied.extend(held.keys().filter(|epoch| !self.tried.contains_key(epoch)));
         }
         for (epoch, window) in &mut windows.ledgers {
             if beat.seconded.contains(epoch) {
@@ -135,25 +147,33 @@ impl Siblings {
         self.fetching.retain(|_, (source, _)| source != name);
     }
 
-    /// Notes the answer to a fetch. Returns false if it was not asked for.
-    pub(crate) fn handle_copy(&mut self, from: &NodeName, epoch: Epoch) -> bool {
-        if self.fetching.get(&epoch).is_none_or(|(source, _)| source != from) {
-            return false;
-        }
+    pub(crate) fn was_asked(&self, from: &NodeName, epoch: Epoch) -> bool {
+        self.fetching.get(&epoch).is_some_and(|(source, _)| source == from)
+    }
+
+    /// A sibling does not have a window that it had listed.
+    pub(crate) fn handle_refusal(&mut self, from: &NodeName, epoch: Epoch) {
         self.fetching.remove(&epoch);
-        if let Progress::Copying(wanted) = &mut self.progress {
-            wanted.remove(&epoch);
+        if let Some(Some(sibling)) = self.members.get_mut(from) {
+            sibling.windows.remove(&epoch);
+        }
+    }
+
+    pub(crate) fn handle_copy(&mut self, from: &NodeName, epoch: Epoch, now: Instant) {
+        self.fetching.remove(&epoch);
+        self.uncopied.remove(&epoch);
+        for (_, since) in self.fetching.values_mut().filter(|(source, _)| source == from) {
+            *since = now;
         }
         if let Some(Some(sibling)) = self.members.get(from)
             && let Some(Some(standing)) = sibling.windows.get(&epoch)
         {
             self.tried.insert(epoch, *standing);
         }
-        true
     }
 
-    /// The windows to ask for now, and whom to ask. A replica that is catching up wants them all, and one that has
-    /// caught up wants the better ones, or with `only_complete` those of them that are complete.
+    /// The windows to ask for now, and whom to ask. Besides the uncopied ones, a replica that has caught up wants the
+    /// better ones, or with `only_complete` those of them that are complete.
     pub(crate) fn poll_fetches(
         &mut self,
         windows: &Windows,
@@ -161,48 +181,51 @@ impl Siblings {
         now: Now,
     ) -> Vec<(NodeName, Epoch)> {
         self.advance(now.instant);
-        self.fetching.retain(|_, (_, asked_at)| now.instant - *asked_at < FETCH_TIMEOUT);
+        self.fetching.retain(|_, (_, since)| now.instant - *since < FETCH_TIMEOUT);
         self.tried = self.tried.split_off(&windows.horizon());
-        let wanted: BTreeSet<Epoch> = match &self.progress {
-            Progress::Listening { .. } => return Vec::new(),
-            Progress::Copying(wanted) => wanted.clone(),
-            Progress::CaughtUp => self.better_elsewhere(windows, only_complete, now).collect(),
-        };
-        // Newest first: those are the ones that deltas are still arriving for.
-        let fetches: Vec<_> = wanted
-            .into_iter()
-            .rev()
-            .filter(|epoch| !self.fetching.contains_key(epoch))
-            .filter_map(|epoch| Some((self.best_source(epoch, now.instant)?.clone(), epoch)))
-            .take(MAX_FETCHES.saturating_sub(self.fetching.len()))
-            .collect();
-        self.fetching.extend(fetches.iter().map(|(source, epoch)| (*epoch, (source.clone(), now.instant))));
+        let better = self.better_elsewhere(windows, only_complete, now).filter(|_| self.caught_up);
+        // First those that catching up waits for. Then the newest, which are the ones that clients ask about.
+        let turn = |epoch| (self.caught_up || self.is_on_both(epoch, now.instant), Reverse(epoch));
+        let wanted: BTreeSet<_> = self.uncopied.iter().copied().chain(better).map(turn).collect();
+        let mut fetches = Vec::new();
+        for (_, Reverse(epoch)) in wanted {
+            if !self.fetching.contains_key(&epoch)
+                && let Some(source) = self.free_source(epoch, now.instant)
+            {
+                self.fetching.insert(epoch, (source.clone(), now.instant));
+                fetches.push((source, epoch));
+            }
+        }
         fetches
     }
 
     fn advance(&mut self, now: Instant) {
         let live = self.count_live(now);
-        let done = match &self.progress {
-            // Those that are heard have all just started too, so there is nothing to copy.
-            Progress::Listening { since } => {
-                live == self.members.len() || (live > 0 && now - *since >= START_WAIT)
-            }
-            Progress::Copying(wanted) => {
-                live > 0 && wanted.iter().all(|epoch| self.best_source(*epoch, now).is_none())
-            }
-            Progress::CaughtUp => false,
-        };
-        if done {
-            self.progress = Progress::CaughtUp;
+        if live > 0 {
+            let uncopied = std::mem::take(&mut self.uncopied).into_iter();
+            self.uncopied = uncopied.filter(|epoch| self.sources(*epoch, now).next().is_some()).collect();
         }
+        let heard_enough = live == self.members.len() || (live > 0 && now - self.started >= START_WAIT);
+        self.caught_up |= heard_enough && self.uncopied.iter().all(|epoch| self.is_on_both(*epoch, now));
     }
 
-    fn best_source(&self, epoch: Epoch, now: Instant) -> Option<&NodeName> {
+    /// The siblings from which a window can be copied, with how much of it each has.
+    fn sources(&self, epoch: Epoch, now: Instant) -> impl Iterator<Item = (Option<Standing>, &NodeName)> {
         self.live(now)
             .filter(|(_, sibling)| sibling.caught_up)
-            .filter_map(|(name, sibling)| Some((sibling.windows.get(&epoch)?, name)))
-            .max()
-            .map(|(_, name)| name)
+            .filter_map(move |(name, sibling)| Some((*sibling.windows.get(&epoch)?, name)))
+    }
+
+    fn is_on_both(&self, epoch: Epoch, now: Instant) -> bool {
+        let mut standings = self.sources(epoch, now).map(|(standing, _)| standing);
+        standings.next().is_some_and(|first| first.is_some() && standings.next() == Some(first))
+    }
+
+    /// Of the siblings with the best copy, the one that owes the fewest, unless that is too many.
+    fn free_source(&self, epoch: Epoch, now: Instant) -> Option<NodeName> {
+        let owed = |name| self.fetching.values().filter(|(source, _)| source == name).count();
+        let sources = self.sources(epoch, now).map(|(standing, name)| (standing, Reverse(owed(name)), name));
+        sources.max().filter(|(_, Reverse(owed), _)| *owed < MAX_FETCHES).map(|(.., name)| name.clone())
     }
 
     fn better_elsewhere(
@@ -211,7 +234,7 @@ impl Siblings {
         only_complete: bool,
         now: Now,
     ) -> impl Iterator<Item = Epoch> {
-        // Only those that `best_source` may choose: a copy from any other would never be good enough.
+        // Only those that `free_source` may choose: a copy from any other would never be good enough.
         let sources = self.live(now.instant).filter(|(_, sibling)| sibling.caught_up);
         let standings = sources.flat_map(|(_, sibling)| &sibling.windows);
         standings.filter_map(move |(epoch, theirs)| {

@@ -12,6 +12,7 @@ use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
 use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
 use prometheus_client::metrics::gauge::Gauge;
+use rangemap::RangeSet;
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -31,10 +32,12 @@ const QUERIES: usize = 16;
 /// The archive's part of a health report.
 #[derive(Clone, Debug, Serialize)]
 pub struct Health {
-    /// It has fetched the minutes that its siblings had saved when it started.
+    /// Since it started, it has fetched the minutes that only one sibling has.
     pub caught_up: bool,
     pub saved_minutes: i64,
     pub unsaved_minutes: i64,
+    /// Those that are being fetched from a sibling, or are next.
+    pub unfetched_minutes: i64,
     /// Why the last write failed, until a minute is saved again.
     pub failure: Option<String>,
 }
@@ -222,9 +225,11 @@ impl Archive {
 }
 
 fn health(view: &View) -> Health {
+    let count = |minutes: &RangeSet<Epoch>| minutes.iter().map(|range| (range.end - range.start) / 60).sum();
     Health {
         caught_up: view.caught_up,
-        saved_minutes: view.inventory.saved.iter().map(|range| (range.end - range.start) / 60).sum(),
+        saved_minutes: count(&view.inventory.saved),
+        unfetched_minutes: if view.fetching { count(&view.saved_elsewhere) } else { 0 },
         unsaved_minutes: view.unsaved.len() as i64,
         failure: view.failure.clone(),
     }

@@ -57,6 +57,7 @@ pub(crate) struct View {
     /// Before this, a sibling that has not been heard may hold minutes of which this replica knows nothing.
     pub(crate) unknown_before: Option<Epoch>,
     pub(crate) caught_up: bool,
+    pub(crate) fetching: bool,
     pub(crate) failure: Option<String>,
     pub(crate) damaged: u64,
 }
@@ -330,8 +331,12 @@ impl Keeper {
         let heard = self.repair.inventories().count();
         let heard_enough =
             heard + 1 >= self.replicas.len() || (heard > 0 && now - self.started >= START_WAIT);
-        self.caught_up |=
-            heard_enough && (self.failure.is_some() || (self.store.is_some() && self.repair.is_idle()));
+        if heard_enough && !self.caught_up {
+            let floor = expiry(&self.inventory.saved, self.retention_days, time);
+            let is_safe =
+                self.repair.is_idle() || self.repair.both_have_the_rest(&self.inventory.saved, floor, now);
+            self.caught_up = self.failure.is_some() || (self.store.is_some() && is_safe);
+        }
     }
 
     fn maintain(&mut self, now: Instant, time: Time) {
@@ -391,6 +396,7 @@ impl Keeper {
             unsaved_elsewhere: union(|theirs| &theirs.unsaved),
             unknown_before: (!all_heard).then(|| self.started_at.map_or(Epoch::MAX, Time::epoch)),
             caught_up: self.caught_up,
+            fetching: !self.repair.is_idle(),
             failure: self.failure.clone(),
             damaged: self.damaged,
         }

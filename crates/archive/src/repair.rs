@@ -1,6 +1,6 @@
 //! Which saved minutes to fetch from the siblings, and which to delete for their age.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -70,6 +70,17 @@ impl Repair {
         self.fetching.is_empty()
     }
 
+    fn live(&self, now: Instant) -> impl Iterator<Item = (&NodeName, &Inventory)> {
+        let live = self.inventories.iter().filter(move |(_, (_, heard_at))| now - *heard_at < SILENCE);
+        live.map(|(name, (inventory, _))| (name, inventory))
+    }
+
+    /// Whether each minute that is still to be fetched is on two replicas meanwhile.
+    pub(crate) fn both_have_the_rest(&self, saved: &RangeSet<Epoch>, floor: Epoch, now: Instant) -> bool {
+        let mut lacks = self.live(now).map(|(_, theirs)| lacking(saved, &theirs.saved, floor));
+        lacks.next().zip(lacks.next()).is_some_and(|(first, second)| first.eq(second))
+    }
+
     /// The minutes to ask for now, and whom to ask.
     pub(crate) fn poll_fetches(
         &mut self,
@@ -79,19 +90,13 @@ impl Repair {
     ) -> Vec<(NodeName, Epoch)> {
         self.fetching.retain(|start, asked_at| !saved.contains(start) && now - *asked_at < FETCH_TIMEOUT);
         let mut fetches = Vec::new();
-        for (name, (inventory, _)) in
-            self.inventories.iter().filter(|(_, (_, heard_at))| now - *heard_at < SILENCE)
-        {
-            for start in lacking(saved, &inventory.saved, floor) {
-                if self.fetching.len() >= MAX_FETCHES {
-                    break;
-                }
-                self.fetching.entry(start).or_insert_with(|| {
-                    fetches.push((name.clone(), start));
-                    now
-                });
-            }
+        let mut asked: BTreeSet<_> = self.fetching.keys().copied().collect();
+        for (name, theirs) in self.live(now) {
+            let wanted = lacking(saved, &theirs.saved, floor).filter(|start| asked.insert(*start));
+            let room = MAX_FETCHES - self.fetching.len() - fetches.len();
+            fetches.extend(wanted.take(room).map(|start| (name.clone(), start)));
         }
+        self.fetching.extend(fetches.iter().map(|(_, start)| (*start, now)));
         fetches
     }
 }

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use floodwall_model::{ClassSet, Count, Crossing, Epoch, Plan, Plans, RowId, Time};
-use floodwall_sketch::{Block, Entry, Frozen, MalformedBlock, MalformedSummary, Snapshot, Summary};
+use floodwall_sketch::{Block, Entry, Frozen, MalformedBlock, Snapshot};
 use ipnet::IpNet;
 
 use crate::batch::Batch;
@@ -301,15 +300,13 @@ impl Traffic {
     }
 
     /// Replaces a window with a summary from elsewhere.
-    pub fn restore(&mut self, epoch: Epoch, summary: Bytes) -> Result<(), MalformedSummary> {
-        let frozen = Frozen::new(&Summary::decode(&summary)?);
+    pub fn restore(&mut self, epoch: Epoch, frozen: Frozen) {
         let (total, floor) = (frozen.total(), frozen.floor());
         self.windows.insert(
             epoch,
             Window { frozen: Some(Snapshot::ready(frozen)), total, floor, ..Window::default() },
         );
         self.agenda.retain(|(other, _), _| *other != epoch);
-        Ok(())
     }
 
     /// Compacts the windows that are due. Call it every 100 ms or so.

@@ -62,8 +62,8 @@ fn window(rng: &mut StdRng, limit: u64, records: usize, truth: &mut Truth) -> Su
             traffic.settle(START.epoch());
             tidy(traffic, START.plus_ms(60_000));
         } else if rng.random_ratio(1, 200) {
-            let copy = traffic.snapshot(START.epoch()).summary();
-            traffic.restore(START.epoch(), copy).unwrap();
+            let copy = traffic.snapshot(START.epoch()).frozen().clone();
+            traffic.restore(START.epoch(), copy);
         }
     }
     Summary::sum(

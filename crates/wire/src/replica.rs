@@ -17,8 +17,8 @@ use crate::dual::Source;
 pub enum Exchange {
     Beat(Beat),
     FetchWindow(Epoch),
-    /// `None` if the sender no longer has the window.
-    Window(Epoch, Option<WindowCopy>),
+    /// With its counts as an encoded `floodwall_sketch::Summary`. `None` if the sender does not have the window.
+    Window(Epoch, Option<(WindowCopy, Bytes)>),
     FetchShares(Vec<IpNet>),
     /// One of the answers to `FetchShares`.
     Shares(Vec<FloodShares>),
@@ -48,7 +48,7 @@ pub struct Standing {
     pub records: u64,
 }
 
-/// A window's counts, together with the deltas that are in them.
+/// Which deltas are in a window's counts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WindowCopy {
     pub complete: bool,
@@ -56,8 +56,6 @@ pub struct WindowCopy {
     pub streams: Vec<StreamCopy>,
     /// Each source that may be in it, with the collector whose copy that is.
     pub sources: Vec<(Source, NodeName)>,
-    /// An encoded `floodwall_sketch::Summary`.
-    pub summary: Bytes,
 }
 
 /// One stream's part in a copied window.

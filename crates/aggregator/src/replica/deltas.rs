@@ -76,7 +76,7 @@ impl Replica {
             let is_copy = |exporter| self.arbiter.leaves_out(collector, exporter);
             self.readings.handle_sighting(collector, sighting, is_copy);
         }
-        if !self.is_caught_up() {
+        if self.siblings.is_copying() {
             self.replay.push_back((now.instant, collector, delta));
         }
     }

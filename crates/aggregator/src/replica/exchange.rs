@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
+use floodwall_sketch::Frozen;
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 
 use super::{Output, Replica};
-use crate::Now;
 use crate::window::Window;
+use crate::{Now, Received, Unpacked};
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
@@ -28,15 +29,18 @@ impl Replica {
         match exchange {
             Exchange::Beat(beat) => self.siblings.handle_beat(from, beat, &mut self.windows, now),
             Exchange::FetchWindow(epoch) => {
-                let copy = self.windows.export(epoch, &self.streams, &self.arbiter);
-                self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Window(epoch, copy)));
+                let to = from.clone();
+                self.outputs.push_back(match self.windows.export(epoch, &self.streams, &self.arbiter) {
+                    Some((copy, counts)) if !self.siblings.uncopied().contains(&epoch) => {
+                        Output::Donate { to, epoch, copy, counts }
+                    }
+                    _ => Output::Sibling(to, Exchange::Window(epoch, None)),
+                });
             }
-            Exchange::Window(epoch, copy) => {
-                if self.siblings.handle_copy(from, epoch)
-                    && let Some(copy) = copy
-                {
-                    self.adopt(epoch, copy, now);
-                }
+            Exchange::Window(epoch, _) if !self.siblings.was_asked(from, epoch) => {}
+            Exchange::Window(epoch, None) => self.siblings.handle_refusal(from, epoch),
+            Exchange::Window(epoch, Some((copy, counts))) => {
+                self.outputs.push_back(Output::Unpack(Received { from: from.clone(), epoch, copy, counts }));
             }
             Exchange::FetchShares(targets) => {
                 for shares in self.readings.export_shares(&targets, &self.streams).chunks(SHARES_PER_MESSAGE)
@@ -53,14 +57,24 @@ impl Replica {
         self.siblings.handle_down(peer);
     }
 
-    fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, now: Now) {
+    pub fn handle_copy(&mut self, Received { from, epoch, copy, counts }: Unpacked, now: Now) {
+        if self.siblings.was_asked(&from, epoch) {
+            self.siblings.handle_copy(&from, epoch, now.instant);
+            if let Some(counts) = counts {
+                self.adopt(epoch, copy, counts, now);
+            }
+            self.fetch(now);
+        }
+    }
+
+    fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, counts: Frozen, now: Now) {
         // Under a plan that this replica lacks, the window may be one shard's part of more than it knows of.
         let mut closes = copy.streams.iter().filter_map(|stream| stream.contribution.close.as_ref());
         if closes.any(|(_, close)| close.plan > self.plans.newest().version) {
             return;
         }
         let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
-        if self.windows.adopt(epoch, copy, recent, &mut self.streams, now) {
+        if self.windows.adopt(epoch, (copy, counts), recent, &mut self.streams, now) {
             self.metrics.windows_copied.inc();
             // A replica that missed deltas may have missed a flood's peak with them.
             self.readings.doubt_shares();
@@ -108,7 +122,8 @@ impl Replica {
         self.metrics.silent_collectors.set(silent.len() as i64);
         self.metrics.siblings.set(self.siblings.count_live(now.instant) as i64);
         self.metrics.windows_held.set(self.windows.ledgers.len() as i64);
-        let windows = self.windows.ledgers.iter().map(|(epoch, window)| {
+        let held = self.windows.ledgers.iter().filter(|(epoch, _)| !self.siblings.uncopied().contains(epoch));
+        let windows = held.map(|(epoch, window)| {
             let steady = now.instant - window.changed_at.max(window.ends_at) >= STEADY;
             (*epoch, steady.then(|| window.standing()))
         });

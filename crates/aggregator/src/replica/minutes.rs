@@ -16,8 +16,14 @@ impl Replica {
     /// Whether this replica can answer for a minute from its windows.
     pub(crate) fn holds_minute(&self, start: Epoch, now: Now) -> bool {
         start <= now.time.epoch()
-            && self.is_caught_up()
+            && self.has_copied(start)
             && self.windows.ledgers.range(start..start + 60).next().is_some()
+    }
+
+    /// Whether none of a minute's windows is still to be copied after the start.
+    pub(crate) fn has_copied(&self, start: Epoch) -> bool {
+        self.is_caught_up()
+            && self.siblings.uncopied().range(start..start.saturating_add(60)).next().is_none()
     }
 
     pub(crate) fn draft(&mut self, start: Epoch, now: Now) -> Draft {
@@ -45,7 +51,7 @@ impl Replica {
     /// The minutes of which this replica holds windows, and which it has not yet handed to the archive.
     pub fn unsettled_minutes(&self) -> BTreeSet<Epoch> {
         let minutes = self.minutes_held();
-        minutes.filter(|start| self.is_caught_up() && !self.drafted.contains_key(start)).collect()
+        minutes.filter(|start| self.has_copied(*start) && !self.drafted.contains_key(start)).collect()
     }
 
     fn minutes_held(&self) -> impl Iterator<Item = Epoch> {
@@ -69,7 +75,7 @@ impl Replica {
                 .drafted
                 .get(&start)
                 .is_none_or(|(was, at)| *was != version && now.instant - *at >= REDRAFT);
-            if !due || !self.is_caught_up() || !self.has_settled(start, now) {
+            if !due || !self.has_copied(start) || !self.has_settled(start, now) {
                 continue;
             }
             if self.drafted.contains_key(&start) && self.is_being_mended(start, now) {

@@ -9,12 +9,13 @@ mod tick;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use floodwall_archive::Draft;
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::delta::{Ack, Delta};
 use floodwall_wire::evidence::Evidence;
-use floodwall_wire::replica::Exchange;
+use floodwall_wire::replica::{Exchange, WindowCopy};
 use ipnet::IpNet;
 
 use crate::backlog::Backlog;
@@ -24,7 +25,7 @@ use crate::readings::Readings;
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, SILENCE, Streams};
 use crate::windows::Windows;
-use crate::{Metrics, Now};
+use crate::{Metrics, Now, Received};
 
 /// What a replica wants done.
 #[derive(Debug)]
@@ -33,6 +34,15 @@ pub enum Output {
     Evidence(Evidence),
     Ack(NodeName, Ack),
     Sibling(NodeName, Exchange),
+    /// For another thread: a sibling has asked for this window, whose summary may have yet to be made.
+    Donate {
+        to: NodeName,
+        epoch: Epoch,
+        copy: WindowCopy,
+        counts: Snapshot,
+    },
+    /// For another thread, and then [`Replica::handle_copy`].
+    Unpack(Received<Bytes>),
     /// For another thread: a window cannot be compacted until this summary has been made.
     Summarise(Snapshot),
     /// For the archive: a minute whose windows have settled, or have changed since.
@@ -116,9 +126,15 @@ impl Replica {
         replica
     }
 
-    /// Whether it holds what its siblings held when it started. It detects before that, but answers nothing.
+    /// Whether it holds every window that would otherwise be on one replica only. It detects before that, but
+    /// answers nothing.
     pub fn is_caught_up(&self) -> bool {
         self.siblings.is_caught_up()
+    }
+
+    /// How many of the windows that its siblings held when it started it has yet to copy.
+    pub fn uncopied_windows(&self) -> usize {
+        self.siblings.uncopied().len()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

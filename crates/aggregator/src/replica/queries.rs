@@ -36,6 +36,9 @@ impl Replica {
         if epoch > now.time.epoch() || self.shard >= self.plans.at(epoch).shards {
             return Reply::NotFound;
         }
+        if self.siblings.uncopied().contains(&epoch) {
+            return Reply::Elsewhere(self.siblings.backing(epoch));
+        }
         self.open_windows(now);
         self.judge(epoch..=epoch, now);
         if let Some(window) = self.windows.ledgers.get(&epoch) {

@@ -34,8 +34,8 @@ impl Replica {
             self.beat(now);
         }
         self.fetch(now);
-        let caught_up = self.is_caught_up();
-        self.replay.retain(|(at, ..)| !caught_up && now.instant - *at < REPLAY);
+        let copying = self.siblings.is_copying();
+        self.replay.retain(|(at, ..)| copying && now.instant - *at < REPLAY);
         if now.instant >= self.attentive_from {
             let sources = Sources {
                 shard: self.shard,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Count, Epoch};
+use floodwall_sketch::{Frozen, Snapshot};
 use floodwall_wire::delta::Delta;
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{StreamCopy, WindowCopy};
@@ -20,7 +21,7 @@ impl Windows {
         epoch: Epoch,
         streams: &Streams,
         arbiter: &Arbiter,
-    ) -> Option<WindowCopy> {
+    ) -> Option<(WindowCopy, Snapshot)> {
         let window = self.ledgers.get(&epoch)?;
         let sources: BTreeSet<_> = arbiter.counted_in(epoch).chain(window.copied_sources.clone()).collect();
         let copy_stream = |(&stream, contribution): (&StreamId, &_)| {
@@ -36,13 +37,13 @@ impl Windows {
                 contribution: Clone::clone(contribution),
             }
         };
-        Some(WindowCopy {
+        let copy = WindowCopy {
             complete: window.status == Status::Complete,
             revised: window.revised,
             streams: window.contributions.iter().map(copy_stream).collect(),
             sources: sources.into_iter().map(|(source, id)| (source, streams.name(id).clone())).collect(),
-            summary: self.snapshot(epoch).summary(),
-        })
+        };
+        Some((copy, self.snapshot(epoch)))
     }
 
     /// Replaces a window with a sibling's, then adds those of the `recent` deltas that the sibling lacked.
@@ -50,7 +51,7 @@ impl Windows {
     pub(crate) fn adopt<'a>(
         &mut self,
         epoch: Epoch,
-        copy: WindowCopy,
+        (copy, counts): (WindowCopy, Frozen),
         recent: impl Iterator<Item = (CollectorId, &'a Delta)>,
         streams: &mut Streams,
         now: Now,
@@ -63,10 +64,10 @@ impl Windows {
         let window = self.ledgers.get_mut(&epoch).expect("opened above");
         let was_complete = window.status == Status::Complete;
         let has_more = total != window.total && window.total.within(total);
-        if (was_complete && !(copy.complete && has_more)) || self.apart.restore(epoch, copy.summary).is_err()
-        {
+        if was_complete && !(copy.complete && has_more) {
             return false;
         }
+        self.apart.restore(epoch, counts);
         let own = std::mem::take(&mut window.contributions);
         let mut copied = BTreeMap::new();
         for stream in copy.streams {

@@ -9,10 +9,9 @@ mod copies;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwall_detect::Traffic;
 use floodwall_model::{Count, Epoch, Instant, Plans, Time};
-use floodwall_sketch::{Block, Snapshot, Summary};
+use floodwall_sketch::{Block, Frozen, Snapshot, Summary};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::dual::Folded;
 use floodwall_wire::query::Status;
@@ -103,7 +102,7 @@ impl Windows {
                 held.strayed |= has_strays(&self.routes, *epoch, held);
                 (held.merged, held.plans) = (Count::ZERO, None);
             }
-            replace(&mut self.apart, *epoch, window, Summary::default().encode());
+            replace(&mut self.apart, *epoch, window, Frozen::new(&Summary::default()));
             (window.counts, window.total) = (Counts::Apart, Count::ZERO);
             window.touch(now);
         }
@@ -217,7 +216,7 @@ impl Windows {
         for (epoch, window) in &mut self.ledgers {
             if window.detected != Count::ZERO && (*epoch >= time.epoch() - 2 || window.is_pending()) {
                 set_apart(&mut self.live, &mut self.apart, *epoch, window);
-                replace(&mut self.live, *epoch, window, Summary::default().encode());
+                replace(&mut self.live, *epoch, window, Frozen::new(&Summary::default()));
                 window.detected = Count::ZERO;
             }
         }
@@ -255,8 +254,8 @@ fn has_strays(routes: &Routes, epoch: Epoch, contribution: &Contribution) -> boo
 }
 
 /// Puts a summary that this replica has made in a window's place.
-fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Bytes) {
-    traffic.restore(epoch, summary).expect("its own summary is sound");
+fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Frozen) {
+    traffic.restore(epoch, summary);
     if window.status != Status::Open {
         traffic.settle(epoch);
     }
@@ -265,7 +264,7 @@ fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Bytes)
 /// Lets a window's counts differ from what detection sees from now on.
 fn set_apart(live: &mut Traffic, apart: &mut Traffic, epoch: Epoch, window: &mut Window) {
     if matches!(window.counts, Counts::Live) {
-        replace(apart, epoch, window, live.snapshot(epoch).summary());
+        replace(apart, epoch, window, live.snapshot(epoch).frozen().clone());
         window.counts = Counts::Apart;
     }
 }

@@ -34,6 +34,7 @@ struct Rig {
     crossed_at: Option<i64>,
     /// A window of which the sibling has more.
     better_elsewhere: Option<Epoch>,
+    complete_elsewhere: bool,
     fetched_at: Option<i64>,
     drafts: u32,
 }
@@ -61,6 +62,7 @@ impl Rig {
             acknowledged: RangeSet::new(),
             crossed_at: None,
             better_elsewhere: None,
+            complete_elsewhere: false,
             fetched_at: None,
             drafts: 0,
         }
@@ -93,7 +95,8 @@ impl Rig {
     }
 
     fn beat(&self) -> Beat {
-        let standing = replica::Standing { complete: false, accounted: 1, packets: 1000, records: 1000 };
+        let complete = self.complete_elsewhere;
+        let standing = replica::Standing { complete, accounted: 1, packets: 1000, records: 1000 };
         let windows = self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect();
         Beat {
             caught_up: self.ms > 0,
@@ -214,6 +217,23 @@ fn a_siblings_partial_window_is_not_copied_until_the_dropped_deltas_have_been_re
     rig.better_elsewhere = Some(START - 1);
     rig.run_to(50_100);
     assert!(rig.fetched_at.is_some());
+}
+
+#[test]
+fn a_replica_that_is_behind_still_copies_a_complete_window() {
+    let mut rig = Rig::new(2 * PERIOD_MS, 0);
+    rig.run_to(25_000);
+    (rig.better_elsewhere, rig.complete_elsewhere) = (Some(START + 20), true);
+    rig.run_to(25_500);
+    assert!(rig.replica.is_behind(at(rig.ms)) && rig.fetched_at.is_some());
+}
+
+#[test]
+fn a_window_is_donated_without_being_summarised_on_the_thread_that_detects() {
+    let mut rig = Rig::new(1, 0);
+    rig.run_to(2_500);
+    rig.replica.handle_sibling(&"b".into(), Exchange::FetchWindow(START + 2), at(rig.ms));
+    assert!(matches!(rig.replica.poll_output(), Some(Output::Donate { counts, .. }) if !counts.is_ready()));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim};
 
-async fn assert_complete(shard: &mut Shard, replica: &str, epochs: std::ops::Range<Epoch>) {
+pub(crate) async fn assert_complete(shard: &mut Shard, replica: &str, epochs: std::ops::Range<Epoch>) {
     for epoch in epochs {
         let part = shard.part(replica, Window(epoch)).await;
         let found = (part.status, packets(&part), part.revised);

@@ -1,0 +1,83 @@
+//! Restarts when copying is slow.
+
+use std::time::Duration;
+
+use floodwall_model::Epoch;
+use floodwall_node::memory::{Conditions, DiskImage};
+use floodwall_wire::query::Request::{Minute, Window};
+use floodwall_wire::query::{Backing, Reply};
+
+use crate::harness::{BACKGROUND, REPLICAS, Shard, packets};
+use crate::windows::assert_complete;
+
+/// Runs for some minutes, and then makes each batch of copies take most of a second.
+async fn slow_shard(minutes: u32) -> Shard {
+    let mut shard = Shard::start().await;
+    shard.run_into_next_minute(Epoch::from(minutes) * 60).await;
+    shard.world.set_conditions(Conditions { delay: Duration::from_millis(250), ..Conditions::default() });
+    REPLICAS.into_iter().for_each(|name| shard.world.set_disk_latency(name, Duration::from_millis(200)));
+    shard
+}
+
+/// Returns how many seconds it took.
+async fn restart_until_ready(shard: &mut Shard, replica: &'static str) -> f64 {
+    let began = tokio::time::Instant::now();
+    shard.restart(replica);
+    while !shard.monitor(replica).is_ready() {
+        shard.run(0.05).await;
+    }
+    began.elapsed().as_secs_f64()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_is_ready_before_it_has_the_old_windows_and_never_answers_from_what_it_lacks() {
+    let mut shard = slow_shard(3).await;
+    let old = shard.epoch() - 170;
+    assert!(restart_until_ready(&mut shard, "a").await < 6.0);
+    // These open old windows on the replica, with one collector's records only.
+    shard.collectors[0].resend_all();
+    assert_eq!(shard.ask("a", Window(old + 55)).await, Reply::Elsewhere(Backing::Confirmed));
+    shard.run(20.0).await;
+    let now = shard.epoch();
+    assert_complete(&mut shard, "a", now - 60..now - 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarting_each_replica_as_soon_as_the_last_is_ready_loses_no_window() {
+    let mut shard = slow_shard(2).await;
+    let first = shard.epoch() - 120;
+    for replica in REPLICAS {
+        restart_until_ready(&mut shard, replica).await;
+    }
+    shard.world.set_conditions(Conditions::default());
+    REPLICAS.into_iter().for_each(|name| shard.world.set_disk_latency(name, Duration::ZERO));
+    shard.run(3.0).await;
+    assert_complete(&mut shard, "c", first..first + 120).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_a_dead_sibling_a_replica_is_ready_only_with_every_window() {
+    let mut shard = slow_shard(2).await;
+    let first = shard.epoch() - 120;
+    shard.kill("c");
+    restart_until_ready(&mut shard, "a").await;
+    shard.kill("b");
+    assert_complete(&mut shard, "a", first..first + 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_replica_is_ready_before_it_has_every_minute_and_wiping_each_in_turn_loses_none() {
+    let mut shard = slow_shard(50).await;
+    let start = shard.epoch() / 60 * 60 - 49 * 60;
+    for replica in REPLICAS {
+        shard.world.restore_disk(replica, DiskImage::default());
+        let took = restart_until_ready(&mut shard, replica).await;
+        if replica == "a" {
+            assert!(took < 6.0, "{took}");
+            assert!(matches!(shard.ask("a", Minute(start)).await, Reply::Unavailable(_)));
+        }
+    }
+    shard.run(30.0).await;
+    let part = shard.part("c", Minute(start)).await;
+    assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
+}
