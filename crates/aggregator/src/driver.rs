@@ -257,6 +257,7 @@ impl Driver {
                     net.send(&to, &Message::Replica(exchange));
                 }
                 Output::Summarise(snapshot) => drop(self.uplink.env.disk.offload(move || snapshot.summary())),
+                Output::Rested(minutes) => self.archive.handle_rested(minutes),
                 Output::Minute(draft) => self.archive.handle_draft(draft),
                 Output::Late { minute, collector, resent } => {
                     self.archive.handle_late(minute, collector, resent)

@@ -20,6 +20,7 @@ use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
 use crate::store::{self, Store};
+use crate::sums::{Second, Sums};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The least time between two attempts to open the database.
@@ -55,6 +56,9 @@ pub struct Archive {
     queries: Arc<Semaphore>,
     /// Has another holder while a draft is being added up.
     rendering: Arc<()>,
+    /// The same, while windows are being added ahead.
+    working_ahead: Arc<()>,
+    sums: Sums,
 }
 
 /// The parts of a node that the archive works with.
@@ -84,6 +88,8 @@ impl Archive {
             disk: around.disk.clone(),
             queries: Arc::new(Semaphore::new(QUERIES)),
             rendering: Arc::default(),
+            working_ahead: Arc::default(),
+            sums: keeper.sums.clone(),
         };
         archive.set_plan(plan);
         (archive, keep(keeper, around, inbox, publish))
@@ -111,6 +117,17 @@ impl Archive {
         let minute = draft.start;
         if !self.tell(Input::Draft(draft)) {
             tracing::error!(minute, "the disk is too far behind to take a minute");
+        }
+    }
+
+    /// Offers, by minute, the windows at rest of those that have yet to settle. Call it every second or so.
+    pub fn handle_rested(&self, minutes: Vec<(Epoch, Vec<Second>)>) {
+        if Arc::strong_count(&self.working_ahead) == 1 {
+            let (working_ahead, sums) = (self.working_ahead.clone(), self.sums.clone());
+            drop(self.disk.offload(move || {
+                minutes.iter().for_each(|(start, seconds)| sums.work_ahead(*start, seconds));
+                drop(working_ahead);
+            }));
         }
     }
 
@@ -165,9 +182,9 @@ impl Archive {
 
     /// Adds up a draft once, and gives all the `askers` that answer. It takes no other query's place.
     pub fn render(&self, draft: Draft, askers: Vec<Respond>) {
-        let rendering = self.rendering.clone();
+        let (rendering, sums) = (self.rendering.clone(), self.sums.clone());
         drop(self.disk.offload(move || {
-            let part = Minute::render(&draft).into_part(false, false);
+            let part = Minute::render(&draft, &sums).into_part(false, false);
             let reply = part.map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Part);
             askers.into_iter().for_each(|respond| respond(reply.clone()));
             drop(rendering);

@@ -15,6 +15,7 @@ use crate::agreement::{Action, Agreement, Voter};
 use crate::minute::{Draft, Minute, span};
 use crate::repair::{Repair, expiry, lacking};
 use crate::store::{Contents, Store};
+use crate::sums::Sums;
 
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// One saved minute is read back and checked this often: a month of them in five days.
@@ -83,6 +84,7 @@ pub(crate) struct Keeper {
     inventory: Inventory,
     agreements: BTreeMap<Epoch, Agreement>,
     unsettled: BTreeSet<Epoch>,
+    pub(crate) sums: Sums,
     /// Minutes of which it has lost a record while it ran.
     forgotten: RangeSet<Epoch>,
     repair: Repair,
@@ -107,6 +109,7 @@ impl Keeper {
             inventory: Inventory::default(),
             agreements: BTreeMap::new(),
             unsettled: BTreeSet::new(),
+            sums: Sums::default(),
             forgotten: RangeSet::new(),
             repair: Repair::default(),
             next_inventory: now,
@@ -180,10 +183,10 @@ impl Keeper {
     }
 
     fn handle_draft(&mut self, draft: &Draft) {
-        let candidate = Minute::render(draft).into_candidate();
         if !self.inventory.saved.contains(&draft.start) {
+            let candidate = Minute::render(draft, &self.sums).into_candidate();
             self.agreements.entry(draft.start).or_default().offer(candidate);
-        } else if self.read(draft.start, Store::merit).is_some_and(|saved| saved < candidate.merit) {
+        } else if self.read(draft.start, Store::merit).is_some_and(|saved| saved < draft.merit()) {
             self.supersede(vec![draft.start]);
         }
     }
@@ -262,6 +265,7 @@ impl Keeper {
             return;
         }
         self.inventory.saved.insert(span(start));
+        self.sums.forget(start);
         tracing::debug!(minute = start, bytes = value.len(), "saved a minute");
         if self.failure.take().is_some() {
             tracing::info!("saving minutes again");

@@ -10,11 +10,13 @@ mod minute;
 mod repair;
 mod sealed;
 mod store;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 pub use handle::{Archive, Health, Respond, Surroundings};
 pub use minute::Draft;
+pub use sums::Second;
 
 /// Why the archive cannot do something.
 #[derive(Debug, thiserror::Error)]

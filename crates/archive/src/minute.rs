@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use floodwall_model::{Epoch, Missing, ShardId};
-use floodwall_sketch::{Snapshot, Summary};
+use floodwall_model::{Count, Epoch, Missing, ShardId};
+use floodwall_sketch::Summary;
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::sealed::{seal_extended, unseal_extended};
+use crate::sums::{Second, Sum, Sums};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
@@ -24,7 +25,7 @@ pub struct Draft {
     pub start: Epoch,
     /// Some of its windows are open, or still to come.
     pub open: bool,
-    pub seconds: Vec<(Standing, Snapshot)>,
+    pub seconds: Vec<(Standing, Second)>,
     /// Set if a window that should be among `seconds` is not.
     pub absent: Option<Missing>,
 }
@@ -63,31 +64,31 @@ pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, peak: Peak) {
     }
 }
 
-fn peaks_of(second: &Summary) -> impl Iterator<Item = Peak> {
-    second.peaks().map(|(customer, row, peak)| Peak {
-        customer: customer.to_owned(),
-        row,
-        host: peak.host.volume(),
-        subnet: peak.subnet.volume(),
-        prefix: peak.prefix.volume(),
-    })
+impl Draft {
+    /// What its minute would be worth, without the work of adding it up.
+    pub(crate) fn merit(&self) -> Merit {
+        let total: Count = self.seconds.iter().map(|(standing, _)| standing.total).sum();
+        let complete =
+            self.seconds.iter().filter(|(standing, _)| standing.status == Status::Complete).count();
+        Merit {
+            complete: !self.open && complete == self.seconds.len() && self.absent.is_none(),
+            packets: total.packets,
+            records: total.records,
+            complete_seconds: complete as u8,
+        }
+    }
 }
 
 impl Minute {
-    pub(crate) fn render(draft: &Draft) -> Self {
-        let (mut sum, mut peaks, mut routing) = (Summary::default(), BTreeMap::new(), Routing::default());
-        for (standing, snapshot) in &draft.seconds {
-            let second = snapshot.frozen().thaw();
-            peaks_of(&second).for_each(|peak| raise_peak(&mut peaks, peak));
-            sum.add(&second);
-            routing.extend(&standing.routing);
-        }
+    pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
+        let Sum { summary, peaks, .. } = sums.of(draft.start, draft.seconds.iter().map(|(_, second)| second));
         let seconds = || draft.seconds.iter().map(|(standing, _)| standing);
         let mut missing: Vec<_> = seconds().flat_map(|part| &part.missing).chain(&draft.absent).collect();
         missing.sort_by_key(|missing| (missing.kind, &missing.name));
         missing.dedup_by_key(|missing| (missing.kind, &missing.name));
-        let complete_seconds = seconds().filter(|part| part.status == Status::Complete).count();
-        let status = match (draft.open, complete_seconds == draft.seconds.len() && draft.absent.is_none()) {
+        let (merit, mut routing) = (draft.merit(), Routing::default());
+        seconds().for_each(|standing| routing.extend(&standing.routing));
+        let status = match (draft.open, merit.complete) {
             (true, _) => Status::Open,
             (false, true) => Status::Complete,
             (false, false) => Status::Partial,
@@ -98,14 +99,9 @@ impl Minute {
             missing: missing.into_iter().cloned().collect(),
             revised: seconds().any(|part| part.revised),
             shards: seconds().map(|part| part.shards).max().unwrap_or_default(),
-            merit: Merit {
-                complete: status == Status::Complete,
-                packets: sum.total().packets,
-                records: sum.total().records,
-                complete_seconds: complete_seconds as u8,
-            },
+            merit,
             peaks: peaks.into_values().collect(),
-            summary: zstd::encode_all(&*sum.for_archive().encode(), COMPRESSION)
+            summary: zstd::encode_all(&*summary.for_archive().encode(), COMPRESSION)
                 .expect("writing to memory cannot fail")
                 .into(),
             routing,

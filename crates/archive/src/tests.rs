@@ -13,6 +13,7 @@ use floodwall_wire::routing::{Routing, Versions};
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
 use crate::store::Store;
+use crate::sums::{Second, Sums};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -30,7 +31,12 @@ fn minute(start: Epoch) -> Minute {
         routing: Routing::of_window(start, Versions { oldest: 1, newest: 2 }),
         total: Count::ZERO,
     };
-    Minute::render(&Draft { start, open: false, seconds: vec![(second, Snapshot::default())], absent: None })
+    let counts =
+        Second { epoch: start, version: 0, total: Count::ZERO, at_rest: true, counts: Snapshot::default() };
+    Minute::render(
+        &Draft { start, open: false, seconds: vec![(second, counts)], absent: None },
+        &Sums::default(),
+    )
 }
 
 fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {

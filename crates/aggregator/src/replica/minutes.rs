@@ -3,14 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use floodwall_archive::Draft;
+use floodwall_archive::{Draft, Second};
 use floodwall_model::{Epoch, Missing, MissingKind, Time};
+use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
+use crate::window::Window;
 use crate::{Now, minute_of};
 
 /// The least time between two drafts of one minute.
 const REDRAFT: Duration = Duration::from_secs(2);
+/// A partial window is mended within seconds, or most likely never.
+const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
+
+fn is_at_rest(window: &Window, now: Now) -> bool {
+    window.status == Status::Complete
+        || (!window.is_pending() && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
+}
 
 impl Replica {
     /// Whether this replica can answer for a minute from its windows.
@@ -31,7 +40,7 @@ impl Replica {
             Draft { start, open: !self.has_settled(start, now), seconds: Vec::new(), absent: None };
         for epoch in start..start + 60 {
             match self.windows.ledgers.get(&epoch).map(|window| self.describe(epoch, window, window.status)) {
-                Some(standing) => draft.seconds.push((standing, self.windows.snapshot(epoch))),
+                Some(standing) => draft.seconds.push((standing, self.second_of(epoch, now))),
                 None if epoch >= now.time.epoch() || self.shard >= self.plans.at(epoch).shards => {}
                 None => {
                     let reason = "no replica holds some of its seconds".to_owned();
@@ -41,6 +50,30 @@ impl Replica {
             }
         }
         draft
+    }
+
+    fn second_of(&mut self, epoch: Epoch, now: Now) -> Second {
+        let window = &self.windows.ledgers[&epoch];
+        let (version, at_rest) = (window.version, is_at_rest(window, now));
+        Second {
+            epoch,
+            version,
+            total: self.windows.total(epoch),
+            at_rest,
+            counts: self.windows.snapshot(epoch),
+        }
+    }
+
+    /// Lets the archive add up, ahead of time, the two minutes that will settle next.
+    pub(super) fn offer_rested(&mut self, now: Now) {
+        let mut minutes = Vec::new();
+        for start in self.unsettled_minutes().into_iter().take(2) {
+            let windows = self.windows.ledgers.range(start..start + 60);
+            let rested: Vec<_> =
+                windows.filter(|(_, window)| is_at_rest(window, now)).map(|(epoch, _)| *epoch).collect();
+            minutes.push((start, rested.into_iter().map(|epoch| self.second_of(epoch, now)).collect()));
+        }
+        self.outputs.push_back(Output::Rested(minutes));
     }
 
     fn has_settled(&self, start: Epoch, now: Now) -> bool {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_archive::Draft;
+use floodwall_archive::{Draft, Second};
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::delta::{Ack, Delta};
@@ -45,6 +45,8 @@ pub enum Output {
     Unpack(Received<Bytes>),
     /// For another thread: a window cannot be compacted until this summary has been made.
     Summarise(Snapshot),
+    /// For the archive: by minute, windows that are not expected to change again.
+    Rested(Vec<(Epoch, Vec<Second>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.
     Minute(Draft),
     /// For the archive: records came for a minute whose windows are gone. `resent` if they are not new, so

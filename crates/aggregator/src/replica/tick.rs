@@ -119,6 +119,7 @@ impl Replica {
             self.readings.set_targets(mine, |_| false);
         }
         self.windows.forget_old(now);
+        self.offer_rested(now);
         self.arbiter.tidy(now.time, now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);
         self.readings.forget_gone(&self.windows);

@@ -37,6 +37,8 @@ struct Rig {
     complete_elsewhere: bool,
     fetched_at: Option<i64>,
     drafts: u32,
+    /// The most windows of a minute that were offered to be added ahead.
+    rested: usize,
 }
 
 fn at(ms: i64) -> Now {
@@ -65,6 +67,7 @@ impl Rig {
             complete_elsewhere: false,
             fetched_at: None,
             drafts: 0,
+            rested: 0,
         }
     }
 
@@ -138,6 +141,10 @@ impl Rig {
                     Output::Evidence(Evidence::Crossings(_)) => _ = self.crossed_at.get_or_insert(self.ms),
                     Output::Sibling(_, Exchange::FetchWindow(_)) => {
                         _ = self.fetched_at.get_or_insert(self.ms)
+                    }
+                    Output::Rested(minutes) => {
+                        self.rested =
+                            minutes.iter().map(|(_, seconds)| seconds.len()).fold(self.rested, usize::max);
                     }
                     Output::Minute(_) => self.drafts += 1,
                     _ => {}
@@ -234,6 +241,13 @@ fn a_window_is_donated_without_being_summarised_on_the_thread_that_detects() {
     rig.run_to(2_500);
     rig.replica.handle_sibling(&"b".into(), Exchange::FetchWindow(START + 2), at(rig.ms));
     assert!(matches!(rig.replica.poll_output(), Some(Output::Donate { counts, .. }) if !counts.is_ready()));
+}
+
+#[test]
+fn nearly_all_of_a_minute_is_offered_to_be_added_up_before_it_ends() {
+    let mut rig = Rig::new(1, 0);
+    rig.run_to(60_100);
+    assert!(rig.rested >= 57 && rig.drafts == 0, "{} windows", rig.rested);
 }
 
 #[test]
