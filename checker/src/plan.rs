@@ -189,6 +189,8 @@ pub(crate) struct Plan {
     pub small_disks: Vec<&'static str>,
     /// How far from a boundary, in ticks, a record may land next door.
     pub margin: i64,
+    /// The first window for which every router's clock must be measured: usually that after its first five seconds.
+    pub warm: i64,
     /// Whether some exporter is over a second late, which lets windows stay open or be revised.
     pub slow_exporters: bool,
     victims: usize,
@@ -229,6 +231,7 @@ impl Plan {
             skews: Vec::new(),
             small_disks: Vec::new(),
             margin: 5,
+            warm: 6,
             slow_exporters: false,
             victims: 0,
         }

@@ -14,8 +14,6 @@ use crate::truth::{Bounds, Key, Truth, total, truth};
 use crate::watch::SUMMARY;
 
 const THREADS: usize = 8;
-/// The first window that lies wholly after the routers' first five seconds.
-const WARM: i64 = 6;
 
 type Finding = (&'static str, String);
 
@@ -39,7 +37,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         let mut found = Vec::new();
         for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
-            let warming = is_warming(*start..*end)
+            let warming = is_warming(plan, *start..*end)
                 .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
             // A revised window was low until its last record came, and a superseded minute stays so.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
@@ -85,7 +83,7 @@ impl<'a> Auditor<'a> {
         let body = answer.body.as_ref().ok()?;
         let (start, whole) = (body.epoch - self.origin, body.status == Status::Complete);
         let mut seconds = start..start + length(answer.period);
-        if !whole && is_warming(seconds.clone()) {
+        if !whole && is_warming(self.plan, seconds.clone()) {
             seconds = seconds.start - 1..seconds.end + 1;
         }
         let finding = numbers(&self.truth(seconds, answer.query), body, answer.query, whole)
@@ -115,9 +113,9 @@ fn length(period: Period) -> i64 {
     if matches!(period, Period::Minute(_)) { 60 } else { 1 }
 }
 
-/// In a router's first five seconds its records may land next door, in windows that are not complete.
-fn is_warming(seconds: Range<i64>) -> bool {
-    seconds.start < WARM && seconds.end - seconds.start == 1
+/// Until a router's clock is measured its records may land next door, in windows that are not complete.
+fn is_warming(plan: &Plan, seconds: Range<i64>) -> bool {
+    seconds.start < plan.warm && seconds.end - seconds.start == 1
 }
 
 fn placed(answer: &Answer, body: &Breakdown, (promise, text): Finding) -> Finding {
@@ -211,15 +209,15 @@ fn once_while_warming(plan: &Plan, record: &Record, report: &mut Report) {
     for answer in &record.answers {
         let (Period::Window(_) | Period::Latest, Ok(body)) = (answer.period, &answer.body) else { continue };
         let (second, total) = (body.epoch - record.origin, body.total.units());
-        if second <= WARM && !times_are_wrong(plan, second..second + 1) {
+        if second <= plan.warm && !times_are_wrong(plan, second..second + 1) {
             let most = most.entry(second).or_default();
             *most = std::array::from_fn(|unit| most[unit].max(total[unit]));
         }
     }
     let sum = std::array::from_fn(|unit| most.values().map(|total| total[unit]).sum());
-    let bounds = total(plan, -1..WARM + 1);
+    let bounds = total(plan, -1..plan.warm + 1);
     if within(sum, &bounds, [0; 3], false).is_err() {
-        let evidence = format!("the windows through {WARM} add up to {sum:?}, truth {bounds:?}");
+        let evidence = format!("the windows through {} add up to {sum:?}, truth {bounds:?}", plan.warm);
         report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
     }
 }

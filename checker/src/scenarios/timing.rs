@@ -92,14 +92,20 @@ pub(super) fn bursty_steps(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. No window is complete and wrong.
+/// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. No window is complete and wrong,
+/// and all are complete once sends on both sides of a tick have pinned each clock.
+///
+/// Those that lag by less than a period have the right time. With any other they can send a prompt router's very bytes.
 pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
-    let mut plan = with_innocents(setting.seed, 40.0, &[Format::Ipfix; 8], 20_000.0);
+    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 8], 20_000.0);
     for (index, router) in plan.routers.iter_mut().enumerate() {
-        (router.every, router.lag) = ([10, 17, 25, 34][index / 2], [0.1, 0.4][index % 2]);
-        router.clock_error_ms = plan.random.random_range(-2000..2000);
+        (router.every, router.lag) = ([10, 17, 23, 34][index / 2], [0.1, 0.4][index % 2]);
+        router.clock_error_ms = plan.random.random_range(-2000..2000) * (index % 2) as i64;
     }
-    Run::start(setting, plan)?.finish()
+    plan.warm = 24;
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(0.0..23.5);
+    run.finish()
 }
 
 /// Floods come as single records of 10 s, just as the collector whose copy was counted dies.
@@ -130,15 +136,19 @@ pub(super) fn dual_long_flows(setting: &Setting) -> Result<Report> {
 /// Collectors restart again and again under routers whose clocks are up to 2 s wrong. While they measure those, no
 /// window is above the truth.
 pub(super) fn warming_collectors(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::silent(setting.seed, 70.0, 16, 4);
-    plan.background(100_000.0, 200);
+    let mut plan = Plan::silent(setting.seed, 70.0, 16, 2);
+    // Over 200,000 records a second at each collector wait for the tick of a whole-second clock.
+    for (_, router) in plan.routers.iter_mut().enumerate().filter(|(index, _)| index % 8 > 3) {
+        router.format = Format::Ipfix;
+    }
+    plan.background(700_000.0, 200);
     for router in &mut plan.routers {
         (router.clock_error_ms, router.duplicate) = (plan.random.random_range(-2000..2000), 0.01);
     }
     let times: Vec<f64> = (0..10).map(|round| plan.phase(12.0 + 5.0 * f64::from(round))).collect();
     let mut run = Run::start(setting, plan)?;
     for (round, time) in times.into_iter().enumerate() {
-        let name = format!("collector-{}", round % 4);
+        let name = format!("collector-{}", round % 2);
         run.at(time).kill(&name)?;
         run.at(time + 0.3 * (round % 3) as f64).restart(&name, [Disk::Own, Disk::Empty][round / 4 % 2])?;
     }
