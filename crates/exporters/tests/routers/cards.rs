@@ -41,10 +41,8 @@ fn a_silent_card_is_awaited_until_it_returns_or_ten_minutes_pass() {
     rig.assert_undisturbed(612..636);
 
     let mut rig = one_card_lost(Format::NetflowV5);
-    let router = rig.run_to(40_000).router();
-    router.forget_cache();
-    (router.sampling, router.sending) = (true, true);
-    rig.run_to(50_000).assert_complete(5..46);
+    rig.run_to(40_000).resume_afresh().run_to(50_000).assert_complete(5..46);
+    rig.assert_never_silently_wrong(50);
 }
 
 #[test]
@@ -101,7 +99,6 @@ fn export_that_moves_to_a_standby_and_back_awaits_only_the_active_stream() {
     stop(rig.run_to(10_500).router());
     rig.routers.push(card(Format::NetflowV5, 2, 4001, 1));
     stop(&mut rig.run_to(30_000).routers[1]);
-    rig.router().forget_cache();
-    (rig.router().sampling, rig.router().sending) = (true, true);
-    rig.run_to(50_000).assert_undisturbed(33..46);
+    rig.resume_afresh().run_to(50_000).assert_undisturbed(33..46);
+    rig.assert_sound();
 }

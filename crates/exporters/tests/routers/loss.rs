@@ -95,10 +95,8 @@ fn silence_makes_windows_partial_in_time_and_a_return_without_loss_completes_the
         rig.run_to(30_000).assert_partial(10..26, "silent");
         assert!((10..26).all(|window| rig.verdicts[&window][0].0 - (window + 1) * 1000 < 3_800));
         assert_eq!(rig.health().state, ExporterState::Silent);
-        rig.router().forget_cache();
-        let router = rig.router();
-        (router.sampling, router.sending) = (true, true);
-        rig.run_to(40_000).assert_complete(5..36);
+        rig.resume_afresh().run_to(40_000).assert_complete(5..36);
+        rig.assert_sound();
     }
 }
 

@@ -213,6 +213,15 @@ impl Rig {
         self
     }
 
+    /// Makes it as if the first router had never sampled what it has yet to send, and starts it again.
+    pub(crate) fn resume_afresh(&mut self) -> &mut Self {
+        for (_, item) in self.routers[0].cache.drain(..) {
+            self.truth[item.number as usize] = i64::MIN;
+        }
+        (self.routers[0].sampling, self.routers[0].sending) = (true, true);
+        self
+    }
+
     fn send(&mut self) {
         let now = self.now;
         for router in &mut self.routers {
