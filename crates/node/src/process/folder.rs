@@ -14,6 +14,9 @@ use crate::disk::{Job, Storage};
 /// A process that has just been killed holds its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LOCK_RETRY: Duration = Duration::from_millis(20);
+/// redb verifies no checksum in a file that was closed cleanly, so one flipped bit could move a rule to another
+/// address. Only an archive is too large to be read whole at each start.
+const ALWAYS_CHECKED_BYTES: u64 = 64 << 20;
 
 /// A data folder that this process has to itself.
 pub(super) struct Folder {
@@ -73,8 +76,11 @@ impl Storage for Folder {
         let path = self.path.join(format!("{name}.redb"));
         if path.try_exists()? {
             let (mut database, suspect) = (builder.create(&path)?, path.with_extension("suspect"));
-            if suspect.try_exists()? {
+            let is_suspect = suspect.try_exists()?;
+            if is_suspect || path.metadata()?.len() <= ALWAYS_CHECKED_BYTES {
                 database.check_integrity()?;
+            }
+            if is_suspect {
                 std::fs::remove_file(suspect)?;
             }
             return Ok(database);
@@ -101,25 +107,33 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn after_a_panic_a_database_is_checked_whole_as_it_is_opened() {
+    async fn a_small_database_is_checked_whole_as_it_is_opened_and_a_large_one_after_a_panic() {
         const TABLE: redb::TableDefinition<u8, &str> = redb::TableDefinition::new("table");
         let place = tempfile::tempdir().unwrap();
         let folder = Folder::lock(place.path().into()).await.unwrap();
-        for name in ["sound", "rotten"] {
+        for (name, padding) in [("sound", 0), ("small", 0), ("large", ALWAYS_CHECKED_BYTES)] {
             let database = folder.create(name, &Builder::new()).unwrap();
             let transaction = database.begin_write().unwrap();
-            transaction.open_table(TABLE).unwrap().insert(0, "intact").unwrap();
+            let text = "intact".to_owned() + &" ".repeat(padding as usize);
+            transaction.open_table(TABLE).unwrap().insert(0, &*text).unwrap();
             transaction.commit().unwrap();
         }
-        let rotten = place.path().join("rotten.redb");
-        let mut file = std::fs::read(&rotten).unwrap();
-        let at = file.windows(6).position(|bytes| bytes == b"intact").unwrap();
-        file[at] ^= 1;
-        std::fs::write(rotten, file).unwrap();
+        for rotten in ["small.redb", "large.redb"].map(|name| place.path().join(name)) {
+            let mut file = std::fs::read(&rotten).unwrap();
+            let at = file.windows(6).position(|bytes| bytes == b"intact").unwrap();
+            file[at] ^= 1;
+            std::fs::write(rotten, file).unwrap();
+        }
+        let is_refused = |name| {
+            matches!(
+                folder.create(name, &Builder::new()).map_err(redb::Error::from),
+                Err(redb::Error::Corrupted(_))
+            )
+        };
+        assert!(is_refused("small"));
 
         std::panic::catch_unwind(|| panic!("as redb may")).unwrap_err();
         assert!(folder.create("sound", &Builder::new()).is_ok());
-        let error = redb::Error::from(folder.create("rotten", &Builder::new()).unwrap_err());
-        assert!(matches!(error, redb::Error::Corrupted(_)));
+        assert!(is_refused("large"));
     }
 }
