@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use floodwall_model::Role;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
+use crate::replace::{PUBLIC, replace_file};
 use crate::secrets::Secrets;
 use crate::{
     CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Placement, Source, THIS_HOST, parse_customers,
@@ -34,7 +35,7 @@ impl Config {
             value(Array::from_iter(layout.exporters.iter().map(ToString::to_string)));
         let config = Self::parse(Source { path, text: document.to_string() })?;
         fs::create_dir_all(dir).map_err(|error| Error::in_file(dir, error))?;
-        replace_file(&dir.join(CUSTOMERS_FILE), &customers.text)?;
+        replace_file(&dir.join(CUSTOMERS_FILE), &customers.text, PUBLIC)?;
         config.secrets().generate()?;
         config.secrets().issue(config.nodes())?;
         config.save()
@@ -102,14 +103,14 @@ impl Config {
             for node in self.nodes().filter(|node| node.host == *host) {
                 self.secrets().share(node, &Secrets::of(&bundle))?;
                 if node.role == Role::Controller {
-                    replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text)?;
+                    replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text, PUBLIC)?;
                     document["customers"] = value(CUSTOMERS_FILE);
                     let files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
                     self.secrets().copy(files, &Secrets::of(&bundle))?;
                 }
             }
-            replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"))?;
-            replace_file(&bundle.join(CONFIG_FILE), &document.to_string())?;
+            replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"), PUBLIC)?;
+            replace_file(&bundle.join(CONFIG_FILE), &document.to_string(), PUBLIC)?;
         }
         Ok(Some(bundles))
     }
@@ -136,7 +137,7 @@ impl Config {
     }
 
     fn save(self) -> Result<Self, Error> {
-        replace_file(&self.source.path, &self.source.text).map(|()| self)
+        replace_file(&self.source.path, &self.source.text, PUBLIC).map(|()| self)
     }
 }
 
@@ -187,11 +188,4 @@ fn set_machine(table: &mut Table, machine: &Machine) {
 
 fn has(table: &Table, key: &str, text: &str) -> bool {
     table.get(key).and_then(Item::as_str) == Some(text)
-}
-
-fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
-    let draft = path.with_added_extension("new");
-    fs::write(&draft, text)
-        .and_then(|()| fs::rename(&draft, path))
-        .map_err(|error| Error::in_file(path, error))
 }

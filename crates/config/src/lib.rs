@@ -18,6 +18,7 @@ mod limits;
 mod network;
 mod node;
 pub mod rate;
+mod replace;
 mod secrets;
 mod source;
 #[cfg(test)]

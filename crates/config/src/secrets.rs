@@ -1,14 +1,14 @@
 //! The `secrets` folder: the certificate authority, each node's key, and the API tokens.
 
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use floodwall_model::Role;
 use floodwall_node::certs::{self, Authority, Credentials};
 use floodwall_node::http::Tokens;
 
+use crate::replace::{PRIVATE, replace_file};
 use crate::{Error, Node};
 
 const AUTHORITY_CERT: &str = "authority.crt";
@@ -35,6 +35,11 @@ impl Secrets {
     /// The token that may only look.
     pub fn read_only_token(&self) -> Result<String, Error> {
         self.token(READ_ONLY_TOKEN)
+    }
+
+    /// A token that only one enforcer takes. It follows from that node's key, so its own host can tell it.
+    pub fn edge_token(&self, enforcer: &Node) -> Result<String, Error> {
+        Ok(certs::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
     }
 
     /// What an HTTP server checks tokens against.
@@ -133,11 +138,9 @@ impl Secrets {
     }
 
     fn write(&self, name: &str, text: &str) -> Result<(), Error> {
-        let path = self.0.join(name);
-        (DirBuilder::new().recursive(true).mode(0o700).create(&self.0))
-            .and_then(|()| OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path))
-            .and_then(|mut file| file.write_all(text.as_bytes()))
-            .map_err(|error| Error::in_file(&path, error))
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        made.map_err(|error| Error::in_file(&self.0, error))?;
+        replace_file(&self.0.join(name), text, PRIVATE)
     }
 }
 

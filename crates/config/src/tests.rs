@@ -99,3 +99,17 @@ fn a_bundle_holds_only_its_own_hosts_secrets_and_follows_a_replacement() {
     assert_eq!(bundle.node("collector-0").unwrap().member().http, "https://[2001:db8::9]:7000");
     assert_eq!(bundle.site_risks(), [""; 0]);
 }
+
+#[test]
+fn a_renewed_token_is_private_whatever_the_old_file_was_and_a_failed_write_keeps_the_old_one() {
+    let (folder, config) = create(&SIZES.on_loopback());
+    let path = folder.path().join("secrets/operator.token");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    config.secrets().renew_tokens().unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+
+    let token = config.secrets().operator_token().unwrap();
+    fs::create_dir(path.with_added_extension("new")).unwrap();
+    config.secrets().renew_tokens().unwrap_err();
+    assert_eq!(config.secrets().operator_token().unwrap(), token);
+}

@@ -72,7 +72,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
-            serve_http(config.secrets().tokens()?.protect(edge.routes())).await?;
+            let tokens = config.secrets().tokens()?.with_own(&config.secrets().edge_token(node)?);
+            serve_http(tokens.protect(edge.routes())).await?;
             match run.await {}
         }
     }

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use floodwall_config::Config;
+use floodwall_model::Role;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -12,6 +13,9 @@ pub(crate) struct Args {
     /// Print the token that can look but change nothing
     #[arg(long)]
     read_only: bool,
+    /// Print the token with which to post drops to this enforcer. No other node takes it
+    #[arg(long, value_name = "ENFORCER", conflicts_with_all = ["read_only", "renew"])]
+    edge: Option<String>,
     /// Replace both tokens first. Controllers and enforcers take them when they restart
     #[arg(long)]
     renew: bool,
@@ -27,6 +31,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         eprintln!("Restart the controllers and enforcers in turn. Until then each goes by the old tokens.");
     }
-    println!("{}", if args.read_only { secrets.read_only_token()? } else { secrets.operator_token()? });
+    let token = match args.edge {
+        Some(name) => {
+            let node = config.node(&name)?;
+            ensure!(node.role == Role::Enforcer, "{name} is not an enforcer");
+            secrets.edge_token(node)?
+        }
+        None if args.read_only => secrets.read_only_token()?,
+        None => secrets.operator_token()?,
+    };
+    println!("{token}");
     Ok(())
 }

@@ -72,3 +72,14 @@ fn a_renewed_token_replaces_the_old_one_at_each_node_that_restarts() {
     cluster.token = renewed;
     assert_eq!(asked.map(|(name, path)| cluster.get(name, path).0), [200; 2]);
 }
+
+#[test]
+fn an_edges_token_posts_drops_to_that_edge_and_is_good_for_nothing_else() {
+    let mut cluster = Cluster::start(BINARY, Spec { enforcers: 2, ..Spec::default() });
+    cluster.token = cluster.succeed(&["token", "--edge", "enforcer-0"]).trim().to_owned();
+    let post = |name| cluster.request("POST", name, "/api/v1/drops", &serde_json::json!({"drops": []})).0;
+    assert_eq!(
+        [post("enforcer-0"), post("enforcer-1"), cluster.get("controller-0", "/api/v1/rules").0],
+        [200, 401, 401]
+    );
+}

@@ -124,6 +124,11 @@ impl Tokens {
         Self(read_only.chain([(operator, Access::Operator)]).collect())
     }
 
+    /// Adds a token that may do everything on this server.
+    pub fn with_own(&self, token: &str) -> Self {
+        Self(self.0.iter().cloned().chain([(token_digest(token), Access::Operator)]).collect())
+    }
+
     /// Makes every route of `routes` need a token, and those that change something need the operator's.
     pub fn protect<S: Clone + Send + Sync + 'static>(&self, routes: Router<S>) -> Router<S> {
         routes.route_layer(middleware::from_fn_with_state(self.clone(), authorize))

@@ -9,6 +9,7 @@ use std::collections::HashMap;
 
 use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
+use ipnet::IpNet;
 
 use self::header::{Column, Header};
 pub use self::write::{as_text_cell, write_customers};
@@ -54,6 +55,25 @@ pub fn ignored_columns(source: &Source) -> Result<Vec<String>, Error> {
         .map(|(_, heading)| heading.trim().to_owned())
         .filter(|heading| !heading.starts_with('#'))
         .collect())
+}
+
+/// The columns that are not read.
+#[derive(Default)]
+struct Remarks {
+    headings: Vec<String>,
+    by_prefix: HashMap<IpNet, Vec<String>>,
+}
+
+fn remarks(source: &Source) -> Result<Remarks, Error> {
+    let (header, records) = Header::find(source)?;
+    let under = |record: &StringRecord, wanted: Column| -> Vec<String> {
+        let places = header.columns.iter().enumerate().filter(|(_, column)| **column == wanted);
+        places.map(|(place, _)| record.get(place).unwrap_or_default().trim().to_owned()).collect()
+    };
+    let cells = records.filter_map(|(_, record)| {
+        Some((parse_network(under(&record, Column::Prefix).first()?).ok()?, under(&record, Column::Remark)))
+    });
+    Ok(Remarks { headings: under(&header.headings, Column::Remark), by_prefix: cells.collect() })
 }
 
 /// A blank row, a comment, or the header again. A row that names a prefix is never a comment, because a

@@ -86,7 +86,19 @@ fn a_written_file_reads_back_the_same_and_holds_no_formula() {
     let text =
         "customer,prefix,syn_pps,action,blackhole\n\"=SUM(1,2)\",10.0.0.0/8,,rate-limit 1M,y\n'q',::1,1500\n";
     let customers = read(text).unwrap();
-    let written = write_customers(customers.rows());
+    let written = write_customers(customers.rows(), None).unwrap();
     assert!(written.contains("\n\"'=SUM(1,2)\","), "{written}");
     assert_eq!(read(written), Ok(customers));
+}
+
+#[test]
+fn a_written_file_keeps_the_old_ones_notes_however_often_it_is_written() {
+    let mut text =
+        "Notes;customer;prefix;# phone\ncall first;b;10.1.0.0/16;+1 555\n;a;10.0.0.0/16\n".to_owned();
+    for _ in 0..2 {
+        let old = Source { path: "old.csv".into(), text };
+        text = write_customers(read(&old.text).unwrap().rows(), Some(&old)).unwrap();
+        let row = text.lines().find(|line| line.starts_with("b,")).unwrap();
+        assert!(text.contains(",Notes,# phone\n") && row.ends_with(",call first,'+1 555"), "{text}");
+    }
 }

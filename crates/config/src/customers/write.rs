@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use floodwall_model::{Action, Row};
 
-use crate::{named_limits, rate};
+use crate::{Error, Source, named_limits, rate};
 
 /// What a spreadsheet takes as the start of a formula.
 const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
@@ -23,8 +23,11 @@ fn looks_like_formula(text: &str) -> bool {
     text.trim_start_matches('\'').starts_with(FORMULA_STARTS)
 }
 
-/// The rows as CSV, with every limit that any of them has spelled out.
-pub fn write_customers(rows: &[Row]) -> String {
+/// The rows as CSV, with every limit that any of them has spelled out, and their notes from the `old` file.
+pub fn write_customers(rows: &[Row], old: Option<&Source>) -> Result<String, Error> {
+    let remarks = old.map(super::remarks).transpose()?.unwrap_or_default();
+    let remark =
+        |cell: Option<&String>| as_text_cell(from_text_cell(cell.map_or("", String::as_str))).into_owned();
     let mut subjects = Vec::new();
     for (subject, _) in rows.iter().flat_map(|row| named_limits(&row.limits)) {
         if !subjects.contains(&subject) {
@@ -34,12 +37,18 @@ pub fn write_customers(rows: &[Row]) -> String {
     let mut headings = vec!["customer".into(), "prefix".into()];
     headings.extend(subjects.iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")]));
     headings.extend(["action", "alert_only", "blackhole"].map(String::from));
+    headings.extend(remarks.headings.iter().map(Some).map(remark));
+    let records = rows.iter().map(|row| {
+        let notes = (0..remarks.headings.len())
+            .map(|place| remark(remarks.by_prefix.get(&row.prefix).map(|cells| &cells[place])));
+        cells(row, &subjects).into_iter().chain(notes).collect()
+    });
 
     let mut csv = csv::Writer::from_writer(Vec::new());
-    for record in [headings].into_iter().chain(rows.iter().map(|row| cells(row, &subjects))) {
+    for record in [headings].into_iter().chain(records) {
         csv.write_record(record).expect("every record has a cell for each heading");
     }
-    String::from_utf8(csv.into_inner().expect("a vector has room")).expect("the cells are text")
+    Ok(String::from_utf8(csv.into_inner().expect("a vector has room")).expect("the cells are text"))
 }
 
 fn cells(row: &Row, subjects: &[&str]) -> Vec<String> {
