@@ -37,7 +37,8 @@ impl Script {
     /// A FastNetMon script usually blackholes what it is given. It must not hear of floods that are to be
     /// left alone, nor of a whole prefix unless its operator has asked for that.
     pub(crate) fn wants(&self, event: &Event) -> bool {
-        let is_ban = event.kind != EventKind::Change && !event.rule.is_alert();
+        let was_banned = event.kind != EventKind::Start && !event.rule.was_lifted();
+        let is_ban = is_banned(event) != was_banned && !event.rule.is_alert();
         match self.settings.format {
             ScriptFormat::Json => true,
             ScriptFormat::Fastnetmon => is_ban && is_host(event),
@@ -87,6 +88,11 @@ impl Script {
     }
 }
 
+/// A script's block would hide a flood as well as any edge's, so it is lifted with the rule's filter.
+fn is_banned(event: &Event) -> bool {
+    event.kind != EventKind::End && !event.rule.is_lifted()
+}
+
 fn is_host(event: &Event) -> bool {
     let target = event.rule.target();
     target.prefix_len() == target.max_prefix_len()
@@ -98,7 +104,7 @@ fn fastnetmon(event: &Event, Notice { rule, .. }: &Notice) -> (Vec<String>, Stri
     let Volume { packets, bytes } = event.rule.measured();
     let arguments =
         |action: &str| vec![target.clone(), "incoming".into(), packets.to_string(), action.into()];
-    if event.kind == EventKind::End {
+    if !is_banned(event) {
         return (arguments("unban"), String::new());
     }
     let protocols: Vec<_> = rule.protocols.iter().map(ToString::to_string).collect();
@@ -113,4 +119,56 @@ fn fastnetmon(event: &Event, Notice { rule, .. }: &Notice) -> (Vec<String>, Stri
         format!("Rule: {}", rule.id),
     ];
     (arguments("ban"), details.join("\n") + "\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Action, ClassSet, Filter, Time};
+    use floodwall_rules::{Change, EndedBy, Origin, Rule, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_fastnetmon_script_unbans_while_a_filter_is_lifted_and_never_twice() {
+        let (program, format) = ("notify".into(), ScriptFormat::Fastnetmon);
+        let settings = floodwall_config::Script { program, arguments: Vec::new(), format };
+        let script = Script::new(settings, Path::new("."), Duration::ZERO);
+        let (at, target) = (Time(0), "198.18.0.7/32".parse().unwrap());
+        let mut rule = Rule {
+            filter: Filter {
+                rule_id: "r1".into(),
+                target,
+                classes: ClassSet::ALL,
+                except: Vec::new(),
+                action: Action::Drop,
+                blackhole: false,
+            },
+            customer: String::new(),
+            origin: Origin::Automatic,
+            evidence: None,
+            crossed: Vec::new(),
+            detail: Default::default(),
+            detected_at: at,
+            acknowledged_at: at,
+            installed_at: None,
+            hold_seconds: None,
+            first_version: 0,
+            version: 0,
+            timeline: Vec::new(),
+            ending: None,
+        };
+        for (kind, change, expected) in [
+            (EventKind::Start, Change::Acknowledged, Some("ban")),
+            (EventKind::Change, Change::Lifted, Some("unban")),
+            (EventKind::Change, Change::Restored, Some("ban")),
+            (EventKind::Change, Change::Replanned, None),
+            (EventKind::Change, Change::Lifted, Some("unban")),
+            (EventKind::End, Change::Ended(EndedBy::Quiet), None),
+        ] {
+            rule.timeline.push(Step { at, change });
+            let event = Event { sequence: 0, kind, at, rule: rule.clone().into() };
+            let call = script.wants(&event).then(|| fastnetmon(&event, &Notice::of(&event)).0.remove(3));
+            assert_eq!(call.as_deref(), expected, "{:?}", rule.timeline);
+        }
+    }
 }

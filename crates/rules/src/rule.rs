@@ -54,8 +54,16 @@ impl Rule {
 
     /// Whether its filter is off the edges, to see if the flood goes on. Any change puts it back.
     pub fn is_lifted(&self) -> bool {
-        let last = self.timeline.iter().rfind(|step| step.change != Change::Installed);
-        last.is_some_and(|step| step.change == Change::Lifted)
+        self.changes().next_back() == Some(&Change::Lifted)
+    }
+
+    /// Whether it was lifted until its latest change.
+    pub fn was_lifted(&self) -> bool {
+        self.changes().nth_back(1) == Some(&Change::Lifted)
+    }
+
+    fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.timeline.iter().map(|step| &step.change).filter(|change| **change != Change::Installed)
     }
 
     /// What the edges drop for it now.
