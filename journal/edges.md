@@ -82,3 +82,35 @@ A flood that switched vector while the leader was paused was covered after 1.38 
 their commit. Widenings now do too: 0.59 s, against 0.57 s with no fault.
 
 One malloc arena cut a controller from 179 to 132 MiB at 1.5 M records a second, for 12% more CPU. It was not kept.
+
+## Read again, with a cluster running
+
+| read | found |
+| --- | --- |
+| RFC 8955's working draft, on capabilities; GoBGP's `server.go` and `table_manager.go` | A session carries only the families that both ends offer. With a neighbour that had `ipv4-unicast` alone, rules were "installed at every edge" in 9 ms and BIRD had none. The edge now compares both ends' capabilities. |
+| the same | A GoBGP whose global `afi-safis` left out one family refused to list it, and the whole edge failed. |
+| RFC 7999, whole | The community's value and `no-export` are right. Origin validation must let blackholes in, which the docs now say. |
+| RFC 8956 | Still not at hand. BIRD's parsing remains the only check. |
+| openraft 0.10.2: `RaftLogStorage`, and when it purges | Writes are serial and a purge waits for its snapshot. We do not save the commit index, so a restarted state can be old; the contract then asks that reads wait, and they do. |
+| redb 5.0.1: `Builder::create`, the commit | It verifies no checksum in a file that was closed cleanly, as SIGTERM leaves it: a flipped bit was read as data. Files of up to 64 MiB are now checked at each start. It does not sync a new file's folder; we already did. |
+| our own writes outside redb | `floodwall.toml` was renamed into place unsynced, and secrets were truncated in place and kept a looser old mode. |
+| our `recvmmsg`, its control messages and `SO_MEMINFO` | Nothing. The kernel's source was not opened for this, nor for nftables, which was tried with real packets. |
+
+Rereading the docs' caveats found four defaults that were wrong. Each had a sentence where it needed a fix:
+
+- A retired enforcer kept its filters, with nobody left to end them.
+- Posting counters took the operator's token, once a second, on the least trusted machines.
+- A FastNetMon script's blackhole hid the flood from a rule that was lifted to look.
+- The documented use of `suggest --csv` threw away the customer file's other columns.
+
+A Linux router with pmacct's sFlow probe behind its filters, at a limit of 1,000 packets a second, on a busy machine:
+
+| sent, a second | arrived |
+| --- | --- |
+| 3,000 NTP replies; beside them 300 TCP, 100 DNS, and 300 NTP to a neighbour | 0; 298, 99 and 298 |
+| then 3,000 SYNs, covered after 0.45 s; the same TCP and DNS | 0; 300 and 100 |
+| 3,000 of 428 bytes, under a rate limit of 1 Mbit/s | 293 |
+| 3,000 from a trusted source, to a never-block address, to an alert-only row, or during a pause | all |
+
+One limit remains. Covers are made of rules that are next to each other by address, so a rule in a nested row can stand between
+two that could have shared one. With a budget of four, that left a flood with only an alert.

@@ -70,9 +70,19 @@ The edge needs no controller to keep its routers safe. The count that it sends i
 too many, so that a stale or repeated report makes no further cover. A cover that spares more ranges than its pair is
 passed over: otherwise one row with many customers inside it could turn every rule into a cover and still not fit.
 
+The first count was the rules less those that were waiting. On a running cluster with a budget of 300 and two trusted
+sources, 250 floods came to 100 rules as they should. Then every flood added a second vector, so every rule was waiting
+for one more route, the edge said that it had room for almost none, and a single /19 replaced them. The count now goes by
+the mean number of routes to a rule.
+
 ## Narrowing
 
 "Block first, refine later" assumes that the first block is a blanket. Here the proof already has the traffic by class,
 so the first filter is the refined one, and there is nothing to narrow. What stays matched is a vector that has stopped.
 Edges count a filter as a whole and may not export what they drop, so only lifting that vector could show that it has, and a
 flood that alternates would get through at every turn. It stays.
+
+The same run then gave 75 rules, but BIRD held 410 routes for a moment, since all were announced before any was withdrawn.
+They now change one nest of targets at a time, those that free room first. With BIRD set to drop the session past 310, three
+runs kept it. All 250 floods were blocked within 0.6 to 1.0 s and their second vectors within 0.8 to 0.9 s, and polling BIRD
+never found one unblocked again, not even as the leader and the enforcer were killed.

@@ -63,7 +63,7 @@ async fn run(
     let (done, news) = watch::channel(());
     let driver = Driver {
         saved_version: saved.as_ref().map(|saved| saved.version),
-        wanted: Wanted::new(uplink.plans().newest().clone(), saved),
+        wanted: Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest().clone(), saved),
         uplink,
         handle: handle.clone(),
         orders,
@@ -175,15 +175,15 @@ impl Driver {
         let (env, metrics, refused) = (&self.uplink.env, &self.handle.metrics, self.wanted.refused());
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
-        let shortage = installed.shortage.as_ref().map(|shortage| shortage.trouble.clone());
-        let trouble = installed.failure.clone().or(refusal).or(shortage);
+        let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
+        let trouble = installed.failure.clone().or(refusal).or(shortfall);
 
         metrics.filters.set(installed.entries.len() as i64);
         metrics.provisional.set(self.wanted.provisional_count() as i64);
         metrics.refused.set(refused.len() as i64);
         metrics.failing.set(installed.failure.is_some().into());
         let has_caught_up = self.wanted.authority() > Authority::Saved
-            && (installed.version().is_some() || installed.shortage.is_some());
+            && (installed.version().is_some() || installed.shortfall.is_some());
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());
         env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);

@@ -20,7 +20,7 @@ use tokio::sync::{mpsc, watch};
 
 use self::room::Fitted;
 use crate::Handle;
-use crate::installed::Shortage;
+use crate::installed::Shortfall;
 use crate::wanted::{Authority, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
@@ -32,7 +32,11 @@ const PATIENCE: Duration = Duration::from_secs(8);
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Settings {
     /// Holds filters in memory, and is told its drops over HTTP.
-    Simulated {},
+    Simulated {
+        /// A hook does the blocking, and the routers do not export what it blocks.
+        #[serde(default)]
+        hides_drops: bool,
+    },
     /// This machine's packet filter.
     Nftables {},
     /// FlowSpec and blackhole routes, announced through GoBGP.
@@ -41,7 +45,7 @@ pub enum Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self::Simulated {}
+        Self::Simulated { hides_drops: false }
     }
 }
 
@@ -71,7 +75,14 @@ trait Edge {
     fn is_empty(&self) -> bool;
 
     /// How much of the budget a filter takes here.
-    fn routes(&self, filter: &Filter, trusted: &[IpNet]) -> usize;
+    fn routes(&self, _filter: &Filter, _trusted: &[IpNet]) -> usize {
+        0
+    }
+
+    /// Why a filter has no effect, although it is applied.
+    fn obstacle(&self, _filter: &Filter) -> Option<String> {
+        None
+    }
 
     /// Installs what is lacking or different. Removes what else is ours only if `prune` is set.
     async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError>;
@@ -100,7 +111,11 @@ impl Settings {
 
     /// Whether what it drops shows nowhere, unless its counters are posted.
     pub(crate) fn hides_drops(&self) -> bool {
-        matches!(self, Self::Bgp(bgp) if !bgp.exports_discarded())
+        match self {
+            Self::Simulated { hides_drops } => *hides_drops,
+            Self::Nftables {} => false,
+            Self::Bgp(bgp) => !bgp.exports_discarded(),
+        }
     }
 
     /// What this kind of edge really does for a filter, if anything.
@@ -108,7 +123,7 @@ impl Settings {
         match self {
             _ if filter.classes.is_empty() => None,
             Self::Bgp(bgp) => bgp.as_held(filter),
-            Self::Simulated {} | Self::Nftables {} => Some(filter.clone()),
+            Self::Simulated { .. } | Self::Nftables {} => Some(filter.clone()),
         }
     }
 }
@@ -126,7 +141,7 @@ impl Keeper {
 
     pub(crate) async fn run(self) -> Infallible {
         match self.settings.clone() {
-            Settings::Simulated {} => self.simulate().await,
+            Settings::Simulated { .. } => self.simulate().await,
             Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
             Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
         }
@@ -179,26 +194,25 @@ impl Keeper {
         };
         let routes = |filter: &Filter| edge.routes(filter, &order.trusted);
         let held = self.handle.installed().filters();
-        let Fitted { filters, waiting } = room::fit(&self.filters, &held, order.budget, routes);
-        // No cover can make room for a filter that takes more than the whole budget.
-        let crowded_out =
-            waiting.iter().filter(|target| routes(&self.filters[target]) <= order.budget).count();
-        let shortage = waiting.first().map(|first| Shortage {
-            trouble: format!(
-                "no room in the budget of {} FlowSpec routes for {first}, or for {} other filters",
-                order.budget,
-                waiting.len() - 1
-            ),
-            room_for: (crowded_out > 0).then_some((order.rules - crowded_out) as u32),
-        });
+        let Fitted { mut filters, mut waiting } = room::fit(&self.filters, &held, order.budget, routes);
+        let room_for = room::room_for(order.rules, self.filters.values().map(|it| routes(it)), order.budget);
         edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
 
+        waiting.extend(
+            filters.extract_if(.., |_, filter| edge.obstacle(filter).is_some()).map(|(target, _)| target),
+        );
+        let shortfall = waiting.first().map(|first| {
+            let why = edge.obstacle(&self.filters[first]);
+            let why =
+                why.unwrap_or_else(|| format!("the budget of {} FlowSpec routes is spent", order.budget));
+            Shortfall { trouble: format!("lacks {first} (1 of {}): {why}", waiting.len()), room_for }
+        });
         let version = order.version.filter(|_| waiting.is_empty());
         let mut changed = std::mem::replace(&mut self.changed, waiting);
         changed.extend(&self.changed);
         let mut installed = self.handle.installed();
         installed.handle_installed(&filters, changed, version, self.handle.clock.now());
-        installed.handle_shortage(shortage);
+        installed.handle_shortfall(shortfall);
         Ok(())
     }
 

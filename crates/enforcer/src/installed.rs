@@ -21,11 +21,11 @@ pub(crate) struct Entry {
     pub(crate) meter: Meter,
 }
 
-/// Some filters do not fit the edge.
+/// The edge works, but lacks some filters.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Shortage {
+pub(crate) struct Shortfall {
     pub(crate) trouble: String,
-    /// How many rules do, if fewer would help.
+    /// How many rules it has room for, if fewer would help.
     pub(crate) room_for: Option<u32>,
 }
 
@@ -41,8 +41,8 @@ pub(crate) struct Installed {
     pub(crate) posted_at: Option<Instant>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
-    pub(crate) shortage: Option<Shortage>,
-    is_shortage_new: bool,
+    pub(crate) shortfall: Option<Shortfall>,
+    is_shortfall_new: bool,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
 }
@@ -87,9 +87,9 @@ impl Installed {
         self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
     }
 
-    pub(crate) fn handle_shortage(&mut self, shortage: Option<Shortage>) {
-        self.is_shortage_new |= shortage != self.shortage;
-        self.shortage = shortage;
+    pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
+        self.is_shortfall_new |= shortfall != self.shortfall;
+        self.shortfall = shortfall;
     }
 
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
@@ -102,7 +102,7 @@ impl Installed {
     }
 
     pub(crate) fn has_news(&self) -> bool {
-        self.unreported > 0 || self.is_shortage_new
+        self.unreported > 0 || self.is_shortfall_new
     }
 
     /// Has the next report list every installation that is remembered, for a controller that missed some.
@@ -124,8 +124,8 @@ impl Installed {
             });
             Drops { epoch, filters: filters.collect(), uncounted }
         });
-        self.is_shortage_new = false;
-        let room_for = self.shortage.as_ref().and_then(|shortage| shortage.room_for);
+        self.is_shortfall_new = false;
+        let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         EdgeReport { installed, drops, room_for, ..EdgeReport::default() }
     }
 }

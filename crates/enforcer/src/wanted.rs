@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Filter, Instant, Plan, Time};
+use floodwall_model::{Filter, Instant, NodeName, Plan, Time};
 use floodwall_node::RuleSet;
 use floodwall_rules::policy::{self, Forbidden};
 use floodwall_rules::{is_fresh, version};
@@ -66,7 +66,10 @@ struct Awaiting {
 
 #[derive(Debug)]
 pub(crate) struct Wanted {
+    me: NodeName,
     plan: Arc<Plan>,
+    /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
+    is_retired: bool,
     committed: Option<Arc<RuleSet>>,
     authority: Authority,
     provisional: ByTarget<Awaiting>,
@@ -81,9 +84,11 @@ pub(crate) struct Wanted {
 }
 
 impl Wanted {
-    pub(crate) fn new(plan: Arc<Plan>, saved: Option<Arc<RuleSet>>) -> Self {
+    pub(crate) fn new(me: NodeName, plan: Arc<Plan>, saved: Option<Arc<RuleSet>>) -> Self {
         let mut wanted = Self {
+            me,
             plan: plan.clone(),
+            is_retired: false,
             committed: saved,
             authority: Authority::Saved,
             provisional: ByTarget::default(),
@@ -99,6 +104,7 @@ impl Wanted {
     }
 
     pub(crate) fn handle_plan(&mut self, plan: Arc<Plan>) {
+        self.is_retired = plan.members.iter().all(|member| member.name != self.me);
         self.plan = plan;
         let provisional: Vec<_> = self.provisional.values().map(|awaiting| awaiting.filter.clone()).collect();
         let committed = self.committed.clone();
@@ -232,6 +238,7 @@ impl Wanted {
     /// Whatever a controller says, a filter spares all that this node's plan spares.
     fn admit(&mut self, filter: &Filter) {
         match policy::permit(&self.plan, filter.target) {
+            _ if self.is_retired => self.set(filter.target, None),
             Ok(permit) => {
                 let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
                 let blackhole = filter.blackhole && permit.row.blackhole;

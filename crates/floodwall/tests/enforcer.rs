@@ -53,3 +53,14 @@ fn an_enforcer_sets_damaged_databases_aside_and_gets_its_filters_back() {
         assert!(std::fs::read(folder.join(format!("{name}.damaged"))).unwrap() == junk, "{name}");
     }
 }
+
+#[test]
+fn a_retired_enforcer_leaves_no_filter_behind() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec { enforcers: 2, ..Spec::default() });
+    let filters = |name| cluster.get(name, "/api/v1/filters").1["filters"].as_array().unwrap().len();
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    eventually("the filters", || (["enforcer-0", "enforcer-1"].map(filters) == [1, 1]).then_some(()));
+    cluster.succeed(&["retire", "enforcer-1"]);
+    cluster.succeed(&["reload"]);
+    eventually("one to go", || (["enforcer-0", "enforcer-1"].map(filters) == [1, 0]).then_some(()));
+}

@@ -4,11 +4,12 @@
 //! identifier of their own, so a listing tells which are ours without any memory, and a foreign route for
 //! the same traffic is neither replaced nor withdrawn.
 
+mod changes;
 mod gobgp;
 mod routes;
 mod settings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Filter, Volume};
 use ipnet::IpNet;
@@ -26,7 +27,8 @@ pub(super) struct Speaker {
     held: BTreeMap<Key, Option<Route>>,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
-    has_session: bool,
+    /// The AFIs and SAFIs that some router takes. GoBGP keeps routes of other kinds to itself.
+    negotiated: BTreeSet<(u8, u8)>,
 }
 
 impl Speaker {
@@ -36,7 +38,7 @@ impl Speaker {
             settings,
             held: BTreeMap::new(),
             has_unicast: true,
-            has_session: false,
+            negotiated: BTreeSet::new(),
         }
     }
 }
@@ -49,7 +51,7 @@ impl Edge for Speaker {
             self.held.insert(key.clone(), known.remove(&key).flatten());
         }
         self.has_unicast = self.settings.has_blackhole() || self.held.keys().any(|key| key.safi == UNICAST);
-        self.has_session = self.gobgp.has_session().await?;
+        self.negotiated = self.gobgp.negotiated().await?;
         Ok(Vec::new())
     }
 
@@ -62,24 +64,24 @@ impl Edge for Speaker {
         self.settings.flowspec().map_or(0, |_| routes::flowspec_count(filter, trusted))
     }
 
+    fn obstacle(&self, filter: &Filter) -> Option<String> {
+        // A blackhole stands for more than FlowSpec alone would drop, so it is the one that has to arrive.
+        let (safi, kind) =
+            self.settings.blackhole(filter).map_or((FLOWSPEC, "flowspec"), |_| (UNICAST, "unicast"));
+        let version = if filter.target.addr().is_ipv4() { 4 } else { 6 };
+        (!self.negotiated.contains(&(routes::afi(filter.target), safi)))
+            .then(|| format!("no BGP session with a router has ipv{version}-{kind}"))
+    }
+
     async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {
         let wanted = routes::routes(filters, trusted, &self.settings);
-        let (mut announce, mut withdraw) = (Vec::new(), Vec::new());
-        for (key, route) in &wanted {
-            if self.held.get(key).and_then(Option::as_ref) != Some(route) {
-                announce.push((key.clone(), route.clone()));
-            }
+        let withdraw = self.held.extract_if(.., |key, _| prune && !wanted.contains_key(key)).collect();
+        let is_new = |(key, route): &(Key, Route)| self.held.get(key).and_then(Option::as_ref) != Some(route);
+        let changes = changes::in_order(wanted.into_iter().filter(is_new).collect(), withdraw);
+        if !changes.is_empty() {
+            self.gobgp.update(&changes).await?;
+            self.held.extend(changes.into_iter().filter(|(_, route)| route.is_some()));
         }
-        withdraw.extend(self.held.extract_if(.., |key, _| prune && !wanted.contains_key(key)));
-        let is_passed_on = if self.has_session { Ok(()) } else { Err(EdgeError::NoSession) };
-        if announce.is_empty() && withdraw.is_empty() {
-            return is_passed_on;
-        }
-        // A block must never stand without the routes that spare part of it.
-        announce.sort_by_key(|(_, route)| !route.spares);
-        withdraw.sort_by_key(|(_, route)| route.as_ref().is_some_and(|route| route.spares));
-        self.gobgp.update(&announce, withdraw.into_iter().map(|(key, _)| key)).await?;
-        self.held.extend(announce.into_iter().map(|(key, route)| (key, Some(route))));
-        is_passed_on
+        if self.negotiated.is_empty() { Err(EdgeError::NoSession) } else { Ok(()) }
     }
 }

@@ -52,10 +52,6 @@ impl Edge for Nftables {
         self.chains.keys().all(|name| target_of(name).is_none())
     }
 
-    fn routes(&self, _: &Filter, _: &[IpNet]) -> usize {
-        0
-    }
-
     async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {
         let script = self.script(filters, trusted, prune);
         if !script.is_empty() {

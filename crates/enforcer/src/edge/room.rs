@@ -48,6 +48,13 @@ pub(super) fn fit(
     Fitted { waiting: waiting.map(|(target, _)| *target).collect(), filters }
 }
 
+/// How many of so many `rules` there is room for at their mean size, unless it is all. `routes` has each filter's.
+pub(super) fn room_for(rules: usize, routes: impl Iterator<Item = usize>, budget: usize) -> Option<u32> {
+    // No cover can make room for a filter that takes more than the whole budget.
+    let needed: usize = routes.filter(|routes| *routes <= budget).sum();
+    (needed > budget).then(|| (rules * budget / needed) as u32)
+}
+
 #[cfg(test)]
 mod tests {
     use floodwall_model::{Action, Class};
@@ -80,6 +87,13 @@ mod tests {
         let wanted = filters(&[("10.0.0.0/24", ONE), ("10.0.0.5/32", TWO), ("10.0.0.9/32", ONE)]);
         assert_eq!(fit_in(2, &wanted, &held), (held.clone(), 2));
         assert_eq!(fit_in(4, &wanted, &held), (wanted, 0));
+    }
+
+    #[test]
+    fn rules_that_all_gain_a_route_ask_for_only_as_many_covers_as_that_takes() {
+        assert_eq!(room_for(100, [3; 100].into_iter(), 300), None);
+        assert_eq!(room_for(100, [4; 100].into_iter(), 300), Some(75));
+        assert_eq!(room_for(2, [3, 301].into_iter(), 300), None);
     }
 
     #[test]

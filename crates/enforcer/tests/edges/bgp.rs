@@ -44,9 +44,13 @@ struct Speakers {
 
 impl Speakers {
     fn start() -> Self {
+        Self::with(GOBGP)
+    }
+
+    fn with(gobgp: &str) -> Self {
         Network::enter();
         let (router, folder) = (Network::behind("router"), tempfile::tempdir().unwrap());
-        std::fs::write(folder.path().join("gobgp.toml"), GOBGP).unwrap();
+        std::fs::write(folder.path().join("gobgp.toml"), gobgp).unwrap();
         std::fs::write(folder.path().join("bird.conf"), BIRD).unwrap();
         shell("ip address add 192.0.2.1/30 dev router");
         let bird = router.run(|| {
@@ -238,6 +242,22 @@ async fn routers_get_no_more_routes_than_the_budget_and_the_controllers_hear_how
             ("flow4 { dst 10.0.0.9/32; src 192.0.2.0/24; }", ""),
         ])
         .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_family_that_gobgp_or_its_sessions_lack_keeps_only_its_own_rules_from_being_installed() {
+    let session = GOBGP.replace(" { config.afi-safi-name = 'ipv6-flowspec' },", "");
+    let speakers =
+        Speakers::with(&format!("{session}\n[[global.afi-safis]]\nconfig.afi-safi-name = 'ipv4-flowspec'"));
+    let rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}").await;
+    let filters = ["10.0.0.7/32", "2001:db8::7/128"].map(|target| filter(target, &[]));
+    rig.install(1, &filters[..1]).await;
+    rig.commit(2, &filters);
+    let trouble = "lacks 2001:db8::7/128 (1 of 1): no BGP session with a router has ipv6-flowspec";
+    until((Some(1), Some(trouble.into())), || rig.reported()).await;
+    assert_eq!(rig.targets(), ["10.0.0.7/32"]);
+    speakers.expect(&[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
 }
 
 #[test]

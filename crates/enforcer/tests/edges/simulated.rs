@@ -241,3 +241,11 @@ async fn a_lifted_filter_leaves_the_edge_and_comes_back_ahead_of_its_commit() {
     wait_ms(10).await;
     assert_eq!(*rig.handle.filters()[0].filter, whole);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_stands_for_a_script_does_not_claim_to_have_dropped_nothing() {
+    let rig = Rig::start("kind = 'simulated'\nhides_drops = true").await;
+    rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
+    let uncounted = || Some(rig.reports.lock().unwrap().last()?.drops.clone()?.uncounted);
+    until(Some(vec![net("10.0.0.7/32")]), uncounted).await;
+}

@@ -3,8 +3,10 @@
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
 //! here by their numbers in `gobgp.proto`.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use prost::Message;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::codegen::tokio_stream;
@@ -12,7 +14,8 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::routes::{self, Key, Route};
+use super::changes::Change;
+use super::routes::{self, Key};
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
@@ -31,54 +34,58 @@ impl Gobgp {
         Self(Grpc::new(endpoint.connect_lazy()))
     }
 
-    /// Whether a BGP session with any router is established.
-    pub(super) async fn has_session(&mut self) -> Result<bool, Status> {
+    /// The kinds of route, as AFI and SAFI, that both ends of some established session have agreed to exchange.
+    pub(super) async fn negotiated(&mut self) -> Result<BTreeSet<(u8, u8)>, Status> {
         let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPeer");
         let codec = ProstCodec::<_, ListPeerResponse>::default();
         let mut stream =
             self.ready().await?.server_streaming(Request::new(()), method, codec).await?.into_inner();
-        let mut has_session = false;
+        let mut negotiated = BTreeSet::new();
         while let Some(response) = stream.message().await? {
-            has_session |=
-                response.peer.and_then(|peer| peer.state).is_some_and(|it| it.session_state == ESTABLISHED);
+            let state = response.peer.and_then(|peer| peer.state);
+            if let Some(state) = state.filter(|state| state.session_state == ESTABLISHED) {
+                negotiated.extend(families(&state.local_cap).intersection(&families(&state.remote_cap)));
+            }
         }
-        Ok(has_session)
+        Ok(negotiated)
     }
 
     /// Our routes of these kinds in the global table.
     pub(super) async fn list(&mut self, safis: &[u8]) -> Result<Vec<Key>, Status> {
         let mut keys = Vec::new();
         for (afi, safi) in safis.iter().flat_map(|safi| [(1, *safi), (2, *safi)]) {
-            let request = ListPathRequest { family: Family::new(afi, safi), enable_only_binary: true };
-            let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPath");
-            let codec = ProstCodec::<_, ListPathResponse>::default();
-            let mut stream = self
-                .ready()
-                .await?
-                .server_streaming(Request::new(request), method, codec)
-                .await?
-                .into_inner();
-            while let Some(response) = stream.message().await? {
-                let paths = response.destination.into_iter().flat_map(|destination| destination.paths);
-                let ours = paths
-                    .filter(|path| path.identifier == PATH_IDENTIFIER && path.neighbor_ip == NO_NEIGHBOUR);
-                keys.extend(ours.map(|path| Key { afi, safi, nlri: path.nlri_binary }));
+            match self.list_family(afi, safi).await {
+                // GoBGP has no table for a family that its global `afi-safis` leave out, and no code for that.
+                Err(status) if status.message().starts_with("address family") => {}
+                listed => keys.extend(listed?),
             }
         }
         Ok(keys)
     }
 
-    /// Announces and then withdraws, each in the order given.
-    pub(super) async fn update(
-        &mut self,
-        announce: &[(Key, Route)],
-        withdraw: impl Iterator<Item = Key>,
-    ) -> Result<(), Status> {
-        let announced =
-            announce.iter().map(|(key, route)| Path::new(key.clone(), route.attributes.clone(), false));
-        let withdrawn =
-            withdraw.map(|key| Path::new(key, routes::attributes(Ipv4Addr::UNSPECIFIED.into(), &[]), true));
-        let paths: Vec<_> = announced.chain(withdrawn).collect();
+    async fn list_family(&mut self, afi: u8, safi: u8) -> Result<Vec<Key>, Status> {
+        let request = ListPathRequest { family: Family::new(afi, safi), enable_only_binary: true };
+        let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPath");
+        let codec = ProstCodec::<_, ListPathResponse>::default();
+        let mut stream =
+            self.ready().await?.server_streaming(Request::new(request), method, codec).await?.into_inner();
+        let mut keys = Vec::new();
+        while let Some(response) = stream.message().await? {
+            let paths = response.destination.into_iter().flat_map(|destination| destination.paths);
+            let ours =
+                paths.filter(|path| path.identifier == PATH_IDENTIFIER && path.neighbor_ip == NO_NEIGHBOUR);
+            keys.extend(ours.map(|path| Key { afi, safi, nlri: path.nlri_binary }));
+        }
+        Ok(keys)
+    }
+
+    /// Makes the changes in the order given.
+    pub(super) async fn update(&mut self, changes: &[Change]) -> Result<(), Status> {
+        let paths = changes.iter().cloned().map(|(key, route)| match route {
+            Some(route) => Path::new(key, route.attributes, false),
+            None => Path::new(key, routes::attributes(Ipv4Addr::UNSPECIFIED.into(), &[]), true),
+        });
+        let paths: Vec<_> = paths.collect();
         let requests: Vec<_> = paths
             .chunks(PATHS_A_REQUEST)
             .map(|paths| AddPathStreamRequest { paths: paths.to_vec() })
@@ -98,7 +105,15 @@ impl Gobgp {
     }
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+fn families(capabilities: &[Any]) -> BTreeSet<(u8, u8)> {
+    let multiprotocol = capabilities.iter().filter(|any| any.type_url.ends_with(".MultiProtocolCapability"));
+    multiprotocol
+        .filter_map(|any| MultiProtocolCapability::decode(&*any.value).ok()?.family)
+        .filter_map(|family| family.afi.try_into().ok().zip(family.safi.try_into().ok()))
+        .collect()
+}
+
+#[derive(Clone, PartialEq, Message)]
 struct Family {
     #[prost(int32, tag = "1")]
     afi: i32,
@@ -112,7 +127,7 @@ impl Family {
     }
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct Path {
     #[prost(bool, tag = "5")]
     is_withdraw: bool,
@@ -141,13 +156,13 @@ impl Path {
     }
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct AddPathStreamRequest {
     #[prost(message, repeated, tag = "3")]
     paths: Vec<Path>,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct ListPathRequest {
     #[prost(message, optional, tag = "3")]
     family: Option<Family>,
@@ -155,32 +170,50 @@ struct ListPathRequest {
     enable_only_binary: bool,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct ListPathResponse {
     #[prost(message, optional, tag = "1")]
     destination: Option<Destination>,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct Destination {
     #[prost(message, repeated, tag = "2")]
     paths: Vec<Path>,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct ListPeerResponse {
     #[prost(message, optional, tag = "1")]
     peer: Option<Peer>,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct Peer {
     #[prost(message, optional, tag = "5")]
     state: Option<PeerState>,
 }
 
-#[derive(Clone, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, Message)]
 struct PeerState {
     #[prost(int32, tag = "13")]
     session_state: i32,
+    #[prost(message, repeated, tag = "18")]
+    remote_cap: Vec<Any>,
+    #[prost(message, repeated, tag = "19")]
+    local_cap: Vec<Any>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Any {
+    #[prost(string, tag = "1")]
+    type_url: String,
+    #[prost(bytes = "vec", tag = "2")]
+    value: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct MultiProtocolCapability {
+    #[prost(message, optional, tag = "1")]
+    family: Option<Family>,
 }

@@ -33,6 +33,8 @@ pub(super) struct Route {
     pub(super) attributes: Vec<Vec<u8>>,
     /// It lets traffic through that a wider route would drop.
     pub(super) spares: bool,
+    /// That of the filter which it is for.
+    pub(super) target: IpNet,
 }
 
 /// FlowSpec component types, in the order in which a route must list them.
@@ -65,6 +67,7 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
             let sparing = Route {
                 attributes: attributes(Ipv4Addr::UNSPECIFIED.into(), &flowspec.communities),
                 spares: true,
+                target: filter.target,
             };
             let mut blocking = Route { spares: false, ..sparing.clone() };
             blocking.attributes.push(traffic_rate(filter.action));
@@ -83,7 +86,11 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
             } else {
                 blackhole.next_hop_v6.into()
             };
-            let route = Route { attributes: attributes(next_hop, &blackhole.communities), spares: false };
+            let route = Route {
+                attributes: attributes(next_hop, &blackhole.communities),
+                spares: false,
+                target: filter.target,
+            };
             for piece in policy::remainder(filter.target, &filter.except) {
                 let nlri = [&[piece.prefix_len()], &prefix_bytes(piece)[..]].concat();
                 routes.insert(Key { afi: afi(piece), safi: UNICAST, nlri }, route.clone());
@@ -188,7 +195,7 @@ fn octets(address: IpAddr) -> Vec<u8> {
     }
 }
 
-fn afi(net: IpNet) -> u8 {
+pub(super) fn afi(net: IpNet) -> u8 {
     if net.addr().is_ipv4() { 1 } else { 2 }
 }
 
