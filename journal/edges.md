@@ -92,7 +92,7 @@ One malloc arena cut a controller from 179 to 132 MiB at 1.5 M records a second,
 | RFC 7999, whole | The community's value and `no-export` are right. Origin validation must let blackholes in, which the docs now say. |
 | RFC 8956 | Still not at hand. BIRD's parsing remains the only check. |
 | openraft 0.10.2: `RaftLogStorage`, and when it purges | Writes are serial and a purge waits for its snapshot. We do not save the commit index, so a restarted state can be old; the contract then asks that reads wait, and they do. |
-| redb 5.0.1: `Builder::create`, the commit | It verifies no checksum in a file that was closed cleanly, as SIGTERM leaves it: a flipped bit was read as data. Files of up to 64 MiB are now checked at each start. It does not sync a new file's folder; we already did. |
+| redb 5.0.1: `Builder::create`, the commit | It verifies no checksum in a file that was closed cleanly, as SIGTERM leaves it: a flipped bit was read as data. Every file but the archive, which has checksums of its own, is now checked at each start. It does not sync a new file's folder; we already did. |
 | our own writes outside redb | `floodwall.toml` was renamed into place unsynced, and secrets were truncated in place and kept a looser old mode. |
 | our `recvmmsg`, its control messages and `SO_MEMINFO` | Nothing. The kernel's source was not opened for this, nor for nftables, which was tried with real packets. |
 

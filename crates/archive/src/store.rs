@@ -22,7 +22,7 @@ use crate::Error;
 use crate::minute::{Minute, raise_peak, span};
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 
-pub(crate) const NAME: &str = "minutes";
+pub(crate) const NAME: &str = floodwall_node::ARCHIVE;
 pub(crate) const FORMAT: u32 = 1;
 
 const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");

@@ -10,6 +10,10 @@ use tokio::sync::oneshot;
 /// The one table that every database has beside its owner's.
 const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
 
+/// The name of the database of saved minutes. It has checksums of its own, by which it mends one minute at a time,
+/// and is too large to verify whole at each start.
+pub const ARCHIVE: &str = "minutes";
+
 /// The page cache of each database. The kernel caches the file as well, and redb's default is 1 GiB.
 const CACHE_BYTES: usize = 4 << 20;
 

@@ -23,7 +23,7 @@ use floodwall_model::Member;
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{Disk, DiskError, Offloaded, Shelf};
+pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, Shelf};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer};

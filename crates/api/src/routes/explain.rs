@@ -114,7 +114,7 @@ impl Facts {
     fn blocking(&self, address: IpAddr) -> Option<String> {
         let applies = |view: &&RuleView| {
             let spared = view.rule.filter.except.iter().any(|range| range.contains(&address));
-            !view.rule.is_alert() && view.rule.ending.is_none() && !spared
+            !view.rule.is_alert() && view.rule.ending.is_none() && !view.rule.is_lifted() && !spared
         };
         let view = self.views.iter().filter(applies).max_by_key(|view| view.rule.target().prefix_len())?;
         let outlook = match (&view.held, view.rule.hold_seconds) {
@@ -138,6 +138,8 @@ impl Facts {
         } else if let Some(alert) = self.views.iter().find(|view| view.rule.is_alert()) {
             let why = Rule::recorded(&alert.rule).reason.unwrap_or_default();
             format!("{} is flooded, but {why}", alert.rule.target())
+        } else if let Some(view) = self.views.iter().find(|view| view.rule.is_lifted()) {
+            format!("the filter of rule {} is lifted, to see whether its flood goes on", view.rule.id())
         } else if alert_only || plan.policy.alert_only {
             "no flood is seen, and one would only raise an alert: alert-only is set".into()
         } else if self.paused {

@@ -9,14 +9,11 @@ use std::time::Duration;
 use redb::{Builder, Database, DatabaseError};
 
 use super::StartError;
-use crate::disk::{Job, Storage};
+use crate::disk::{ARCHIVE, Job, Storage};
 
 /// A process that has just been killed holds its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LOCK_RETRY: Duration = Duration::from_millis(20);
-/// redb verifies no checksum in a file that was closed cleanly, so one flipped bit could move a rule to another
-/// address. Only an archive is too large to be read whole at each start.
-const ALWAYS_CHECKED_BYTES: u64 = 64 << 20;
 
 /// A data folder that this process has to itself.
 pub(super) struct Folder {
@@ -77,7 +74,8 @@ impl Storage for Folder {
         if path.try_exists()? {
             let (mut database, suspect) = (builder.create(&path)?, path.with_extension("suspect"));
             let is_suspect = suspect.try_exists()?;
-            if is_suspect || path.metadata()?.len() <= ALWAYS_CHECKED_BYTES {
+            // redb verifies no checksum in a file that was closed cleanly, so a flipped bit could move a rule.
+            if is_suspect || name != ARCHIVE {
                 database.check_integrity()?;
             }
             if is_suspect {
@@ -107,33 +105,30 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_small_database_is_checked_whole_as_it_is_opened_and_a_large_one_after_a_panic() {
+    async fn a_database_is_checked_whole_as_it_is_opened_and_the_archive_only_after_a_panic() {
         const TABLE: redb::TableDefinition<u8, &str> = redb::TableDefinition::new("table");
         let place = tempfile::tempdir().unwrap();
         let folder = Folder::lock(place.path().into()).await.unwrap();
-        for (name, padding) in [("sound", 0), ("small", 0), ("large", ALWAYS_CHECKED_BYTES)] {
+        for name in ["sound", "rotten", ARCHIVE] {
             let database = folder.create(name, &Builder::new()).unwrap();
             let transaction = database.begin_write().unwrap();
-            let text = "intact".to_owned() + &" ".repeat(padding as usize);
-            transaction.open_table(TABLE).unwrap().insert(0, &*text).unwrap();
+            transaction.open_table(TABLE).unwrap().insert(0, "intact").unwrap();
             transaction.commit().unwrap();
         }
-        for rotten in ["small.redb", "large.redb"].map(|name| place.path().join(name)) {
+        for rotten in ["rotten", ARCHIVE].map(|name| place.path().join(format!("{name}.redb"))) {
             let mut file = std::fs::read(&rotten).unwrap();
             let at = file.windows(6).position(|bytes| bytes == b"intact").unwrap();
             file[at] ^= 1;
             std::fs::write(rotten, file).unwrap();
         }
         let is_refused = |name| {
-            matches!(
-                folder.create(name, &Builder::new()).map_err(redb::Error::from),
-                Err(redb::Error::Corrupted(_))
-            )
+            let opened = folder.create(name, &Builder::new()).map_err(redb::Error::from);
+            matches!(opened, Err(redb::Error::Corrupted(_)))
         };
-        assert!(is_refused("small"));
+        assert!(is_refused("rotten"));
 
         std::panic::catch_unwind(|| panic!("as redb may")).unwrap_err();
         assert!(folder.create("sound", &Builder::new()).is_ok());
-        assert!(is_refused("large"));
+        assert!(is_refused(ARCHIVE));
     }
 }
