@@ -94,7 +94,8 @@ One malloc arena cut a controller from 179 to 132 MiB at 1.5 M records a second,
 | openraft 0.10.2: `RaftLogStorage`, and when it purges | Writes are serial and a purge waits for its snapshot. We do not save the commit index, so a restarted state can be old; the contract then asks that reads wait, and they do. |
 | redb 5.0.1: `Builder::create`, the commit | It verifies no checksum in a file that was closed cleanly, as SIGTERM leaves it: a flipped bit was read as data. Every file but the archive, which has checksums of its own, is now checked at each start. It does not sync a new file's folder; we already did. |
 | our own writes outside redb | `floodwall.toml` was renamed into place unsynced, and secrets were truncated in place and kept a looser old mode. |
-| our `recvmmsg`, its control messages and `SO_MEMINFO` | Nothing. The kernel's source was not opened for this, nor for nftables, which was tried with real packets. |
+| excerpts of Linux: `sk_get_meminfo`, `__sock_recv_timestamp` | Nothing. `SO_MEMINFO` has the socket's own drop count, and every datagram gets a timestamp. |
+| excerpts of Linux: `nft_payload.c`, the hook priorities | Nothing. Priority -450 is ahead of reassembly, and a port never matches a later fragment, so those need their own rule, which they have. |
 
 Rereading the docs' caveats found four defaults that were wrong. Each had a sentence where it needed a fix:
 

@@ -147,8 +147,7 @@ impl Judge<'_> {
     fn host_over_limit(&mut self, host: IpAddr, pieces: &[Piece], limits: &[ClassLimit]) -> bool {
         let past = self.view.host_pieces(host, 0..SPAN_SECONDS.start);
         let profile = past.iter().chain(pieces).collect();
-        self.report(host.into(), Level::Host, &profile, limits, |_| true)
-            || self.rules.contains_key(&host.into())
+        self.report(host.into(), Level::Host, &profile, limits, |_| true) || self.is_filtered(host.into())
     }
 
     /// Judges a subnet or a row whose load over two whole seconds is at most `load`, and returns its room.
@@ -209,7 +208,7 @@ impl Judge<'_> {
         let limits = [ClassLimit { classes: ClassSet::ALL, limit }];
         self.report(target, level, &sums.profile, &limits, |end| certain.contains(&end));
         let highest = SPANS.map(own_load).fold(0.0, f64::max);
-        self.found.doubted |= certain.is_empty() && is_over(highest) && !self.rules.contains_key(&target);
+        self.found.doubted |= certain.is_empty() && is_over(highest) && !self.is_filtered(target);
     }
 
     /// Adds the crossing in a profile, if what the target's rule leaves has one.
@@ -235,6 +234,11 @@ impl Judge<'_> {
             detected_at: self.now,
         });
         true
+    }
+
+    /// A lifted rule matches nothing, and its target is judged as if it had none.
+    pub(crate) fn is_filtered(&self, target: IpNet) -> bool {
+        self.rules.get(&target).is_some_and(|matched| !matched.is_empty())
     }
 
     pub(crate) fn host_limits(&self) -> Vec<ClassLimit> {

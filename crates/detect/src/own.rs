@@ -55,7 +55,6 @@ impl Judge<'_> {
         let narrower = |net: &IpNet| net.prefix_len() > target.prefix_len();
         let inside = |outer: IpNet| {
             let rules = self.rules.range(outer..).take_while(move |(net, _)| outer.contains(*net));
-            // A lifted rule matches nothing.
             rules.filter(|(_, matched)| !matched.is_empty()).map(|(net, _)| *net)
         };
         let ruled: Vec<IpNet> = IpNet::aggregate(&inside(target).filter(narrower).collect());

@@ -304,3 +304,24 @@ fn a_burst_across_two_settled_seconds_is_caught_when_a_stalled_router_sends_its_
     shard.send_late(&victim(), Udp, 62, 1500..2500, 8000);
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }
+
+#[test]
+fn a_flood_under_a_lifted_rule_is_proved_just_as_with_no_rule() {
+    let cases = [
+        ("10.1.2.3/32", "10.1.2.3/32", 200),
+        ("10.1.0.0/17", "10.1.0.0/17", 40_000),
+        ("10.1.2.0/24", "10.1.2.0/28", 1280),
+    ];
+    for (lifted, flooded, per_second) in cases {
+        let all = hosts(flooded);
+        let scattered: Vec<_> = (0..all.len()).map(|n| all[n * 7919 % all.len()]).collect();
+        let [without, with] = [None, Some((lifted.parse().unwrap(), ClassSet::NONE))].map(|rule| {
+            let mut shard = shard();
+            shard.traffic.set_rules(rule);
+            shard.send(&scattered, Udp, per_second, 1300..5000);
+            shard.play()
+        });
+        assert!(!without.is_empty(), "{flooded}");
+        assert_eq!(with, without, "{flooded}");
+    }
+}
