@@ -336,6 +336,23 @@ Leaving out every record that may belong next door would keep even partial windo
 
 The price is that a prompt router whose clock is slow by between 100 ms and its period can be partial for good.
 
+## A delay that wanders
+
+On saturated machines, with routers up to 2 s behind, two windows were up to 0.02% too high. In simulated time a router
+was put aside again and again for 35 s, with twelve seeds. If it stamped its headers as they left, no record was misplaced.
+If they left late, the delay was taken for the clock, and records landed up to 2 s late, in complete windows too.
+
+| change | v5, v9 and sFlow runs with a misplaced record | IPFIX |
+| --- | --- | --- |
+| before | 8 of 12 | 8 |
+| Count the 20 s only while the delay is level. They had run from its start. | 3 | 8 |
+| A rise that moves again is a delay. That had been judged once, when it was still small. | 1 | 5 |
+| No tick is tried for a step during a known delay. The delay had become the front's usual distance. | 1 | 0 |
+
+The one that is left really was level for 20 s, at the model's cap. A router that is starved from its first datagram is
+still misplaced in half the runs, since its quickest datagram is all there is to go by. The saturated run was not repeated,
+so it is not proved that this was its cause.
+
 ## Records that were not lost
 
 One run beside the other tools counted 0.8% fewer sFlow records than were sent. In ten more, three were short, by 0.13

@@ -301,6 +301,9 @@ impl Clock {
         // A step ahead just before a tick hardly moves that tick. The next one shows it.
         let too_soon = self.front.is_in_the_future(self.offset)
             && self.unsure_since.is_some_and(|since| arrived - since < SECOND);
+        if ticks && self.rounds.is_delayed() {
+            return self.acquit();
+        }
         if ticks && !too_soon && self.trial.is_none() {
             self.trial = Some(Trial { at: arrived, low: residual });
         }

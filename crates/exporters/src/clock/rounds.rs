@@ -13,8 +13,11 @@ use crate::span::{Ms, SECOND, Span};
 /// The offset is the least residual of this many rounds, each a second or longer.
 const ROUNDS: usize = 3;
 const LONGEST_ROUND: Ms = 15_000;
-/// A delay that has not begun to drain by now is taken for a step after all.
-const LONGEST_DOUBT: Ms = 20_000;
+/// A delay that has stayed within `LEVEL` for this long is taken for a step after all: a clock does not wander.
+const LONGEST_LEVEL: Ms = 20_000;
+const LEVEL: Ms = STEP * 3 / 4;
+/// So is any that is not draining by now, since windows cannot wait for ever.
+const LONGEST_DOUBT: Ms = 120_000;
 /// On coarse evidence the offset rises by a millisecond in this many, which is five times a poor crystal's drift.
 const DRIFT_RATIO: Ms = 1_000;
 
@@ -42,8 +45,10 @@ impl Round {
 
 struct Doubt {
     since: Ms,
-    /// Arrivals paused for long enough to explain it, or it came by degrees.
+    /// Arrivals paused for long enough to explain it, or it came by degrees, or it has moved since.
     is_like_delay: bool,
+    /// Where it has stood, and since when.
+    plateau: (Residual, Ms),
 }
 
 /// A new estimate of the offset.
@@ -66,6 +71,11 @@ impl Rounds {
 
     pub(super) fn doubted_since(&self) -> Option<Ms> {
         self.doubt.as_ref().map(|doubt| doubt.since)
+    }
+
+    /// Whether its datagrams are late, and not because its clock stepped.
+    pub(super) fn is_delayed(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.is_like_delay)
     }
 
     /// In the last second or two.
@@ -124,11 +134,17 @@ impl Rounds {
         let half = (last.low.least() - offset) / 2;
         let is_gradual = self.ended.iter().all(|round| round.steepest.is_some_and(|rise| rise < half));
         let is_like_delay = is_gradual || pauses().max()? - usual_pause >= half;
-        let doubt = self.doubt.get_or_insert(Doubt { since: last.began - SECOND, is_like_delay });
+        let since = last.began - SECOND;
+        let doubt = self.doubt.get_or_insert(Doubt { since, is_like_delay, plateau: (last.low, since) });
+        let (height, _) = doubt.plateau;
+        if (last.low.least() - height.value).max(height.least() - last.low.value) > LEVEL {
+            (doubt.plateau, doubt.is_like_delay) = ((last.low, since), true);
+        }
         let level = self.ended.len() == ROUNDS
-            && self.ended.iter().all(|round| round.low.least() - best.value <= STEP * 3 / 4);
+            && self.ended.iter().all(|round| round.low.least() - best.value <= LEVEL);
         let draining = self.ended[0].low.value - last.low.value > STEP / 2;
-        let is_step = (level && !doubt.is_like_delay) || (now - doubt.since > LONGEST_DOUBT && !draining);
+        let has_lasted = now - doubt.plateau.1 > LONGEST_LEVEL || now - doubt.since > LONGEST_DOUBT;
+        let is_step = (level && !doubt.is_like_delay) || (has_lasted && !draining);
         let when = Span::between(doubt.since - (best.value - offset).min(SECOND), now);
         is_step.then_some(Rise::Step { to: best, when })
     }

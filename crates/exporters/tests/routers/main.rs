@@ -10,5 +10,6 @@ mod records;
 mod rig;
 mod stalls;
 mod starts;
+mod starved;
 mod steps;
 mod wire;
