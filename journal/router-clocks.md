@@ -307,6 +307,8 @@ means "now", so each flow landed late by its fraction of the header's second. Ev
 
 A clock that stamps flows is now taken to run until its tick is overdue, and 500,000 records may wait. What is left is a
 lagging router beyond that limit. Its first records are late, and the time is taken back too slowly to look like a burst.
+The checker's `warming-collectors`, changed to 250,000 IPFIX records a second at each collector, had 163 answers over the
+bound before and none after.
 
 | option, on paper | why not |
 | --- | --- |
