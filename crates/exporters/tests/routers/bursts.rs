@@ -78,6 +78,20 @@ fn a_router_with_the_right_time_is_not_taken_for_a_prompt_one_whose_clock_is_slo
 }
 
 #[test]
+fn a_lagging_router_on_a_timer_is_as_exact_as_health_says_even_if_it_looks_prompt() {
+    for pause in [100, 200, 250, 1_000] {
+        for phase in (50..1000).step_by(200).chain([0]) {
+            println!("pause {pause}, phase {phase}");
+            let rig = in_bursts(phase, 300, |_| pause);
+            let precision = rig.health().clock_precision_ms;
+            assert!(precision <= pause + 20, "{precision} ms");
+            let errors = rig.counted.iter().map(|counted| (counted.end - rig.truth[counted.number]).abs());
+            assert!(errors.max().unwrap() <= precision.max(50));
+        }
+    }
+}
+
+#[test]
 fn a_loose_clock_costs_no_window_whose_records_keep_clear_of_its_edges() {
     let mut rig = Rig::with(Format::Ipfix, |router| {
         (router.period, router.packets, router.lag, router.wall) = (250, 30, 700, router.wall + 100);
