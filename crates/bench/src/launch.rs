@@ -9,36 +9,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwall_testkit::Ports;
-use floodwall_traffic::{Scenario, World};
+use floodwall_traffic::World;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 use ureq::Agent;
 
-use crate::Api;
 use crate::api::command;
+use crate::{Api, Sizes};
 
 const START_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(25);
 const PORTS_A_NODE: u32 = 4;
 /// Tells a node to end when the thread that started it does.
 const PARENT_VARIABLE: &str = "FLOODWALL_PARENT";
-
-#[derive(Clone, Copy, Debug)]
-pub struct Sizes {
-    pub collectors: u32,
-    pub shards: u32,
-    pub enforcers: u32,
-}
-
-impl Sizes {
-    /// The carrier's proportions: three collectors to twenty routers, and a shard to 4 million records.
-    pub fn fitting(scenario: &Scenario) -> Self {
-        let collectors = (scenario.routers.count * 3).div_ceil(20).max(2);
-        let shards = scenario.routers.records_per_second.div_ceil(4_000_000).max(1) as u32;
-        Self { collectors, shards, enforcers: 2 }
-    }
-}
 
 /// Dropping it kills the nodes and removes the folder. Nodes also die with the thread that started them.
 pub struct LocalCluster {

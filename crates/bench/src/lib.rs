@@ -15,14 +15,16 @@ mod outage;
 mod recording;
 mod report;
 mod run;
+mod sizes;
 mod usage;
 mod windows;
 
 pub use api::{Api, Node};
 pub use edges::{Sighting, Traffic};
 pub use judge::judge;
-pub use launch::{LocalCluster, Sizes};
+pub use launch::LocalCluster;
 pub use outage::Outage;
 pub use recording::Recording;
 pub use report::Report;
 pub use run::{Fault, FaultKind, Run};
+pub use sizes::Sizes;

@@ -21,7 +21,7 @@ pub(crate) struct Args {
     /// How many collectors [default: three to twenty routers]
     #[arg(long, value_name = "N")]
     collectors: Option<u32>,
-    /// How many shards [default: one to 4 million records a second]
+    /// How many shards [default: enough for the traffic; the carrier gets three]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
     /// How many enforcers [default: 2]
@@ -80,7 +80,6 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     let fault =
         args.kill.map(|node| (FaultKind::Kill, node)).or(args.pause.map(|node| (FaultKind::Pause, node)));
     let fault = fault.map(|(kind, node)| plan_fault(&mut scenario, kind, node));
-    let fitting = Sizes::fitting(&scenario);
     let world = Arc::new(World::new(scenario)?);
     let interrupted = &*load::interruption()?;
 
@@ -88,6 +87,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     let api = if let Some(dir) = &args.attach {
         load::attach(dir)?
     } else {
+        let fitting = Sizes::fitting(&world);
         let sizes = Sizes {
             collectors: args.collectors.unwrap_or(fitting.collectors),
             shards: args.shards.unwrap_or(fitting.shards),

@@ -28,8 +28,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     scenario.seconds = args.seconds.unwrap_or(scenario.seconds);
     let world = Arc::new(World::new(scenario)?);
 
-    let mut cluster =
-        LocalCluster::init(&std::env::current_exe()?, &world, Sizes::fitting(world.scenario()))?;
+    let mut cluster = LocalCluster::init(&std::env::current_exe()?, &world, Sizes::fitting(&world))?;
     let api = cluster.api()?;
     let mut out = stdout();
     writeln!(out, "Starting a cluster in {}", cluster.dir().display())?;
