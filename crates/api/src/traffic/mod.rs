@@ -114,8 +114,8 @@ impl<A: Aggregators> Traffic<A> {
 
     async fn load(&self, period: Period, previous: Option<Arc<View>>) -> Loaded {
         let _turn = self.loads.acquire().await;
-        let last_second = period.end().epoch() - 1;
-        let shards = 0..self.replicas.plans()?.at(last_second).shards;
+        let plan = self.replicas.plans()?.at(period.end().epoch() - 1).clone();
+        let shards = 0..plan.shards;
         let mut parts = join_all(shards.map(|shard| self.part(shard, period, previous.as_deref()))).await;
         // Shards added since then have no part in it, whatever they say. A plan that is committed late can add
         // one to a minute that has been shown as saved, so what the first shard saved has the last word.
@@ -139,6 +139,6 @@ impl<A: Aggregators> Traffic<A> {
         if !exists {
             return Err(Error::NotFound(format!("{period} no longer exists, or never did")));
         }
-        View::new(period, parts, previous.as_deref()).await.map(Arc::new)
+        View::new(period, plan, parts, previous.as_deref()).await.map(Arc::new)
     }
 }

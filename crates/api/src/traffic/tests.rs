@@ -57,7 +57,8 @@ impl Aggregators for Script {
             shard: name[..1].parse().ok(),
             key_generation: 0,
         };
-        let customers = Source { path: "customers.csv".into(), text: "customer,prefix\na,10.0.0.0/8".into() };
+        let text = "customer,prefix\nc0,10.0.0.0/24\nc1,10.0.1.0/24\nidle,10.0.0.128/28".into();
+        let customers = Source { path: "customers.csv".into(), text };
         Some(Plans::new(Arc::new(Plan {
             version: 1,
             from: 0,
@@ -556,4 +557,17 @@ async fn a_window_that_becomes_complete_while_it_is_fetched_waits_for_its_next_s
     let script = Script { whole: &["0a"], ..healthy().0 };
     script.set("0a 0b 0c", standing(Status::Open, Backing::Unknown));
     assert_eq!(report(&Traffic::new(script), WINDOW).await.unwrap()["status"], "open");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_with_no_traffic_counts_nothing_of_the_busy_subnet_around_it() {
+    let (script, traffic) = healthy();
+    let mut cells = Summary::decode(&part(0, Status::Complete, 10).summary).unwrap().into_cells();
+    cells[0].floor = cells[0].lines[0].tally.count;
+    let summary = Summary::new(1, Count::ZERO, cells).encode();
+    script.set("0a 0b 0c", Reply::Part(Part { summary, ..part(0, Status::Complete, 10) }));
+    let view = traffic.view(WINDOW).await.unwrap();
+    let packets = |target: &str| view.count(target.parse().unwrap(), None).ok().map(|count| count.packets);
+    let targets = ["10.0.0.128/28", "10.0.0.136/29", "10.0.0.0/28", "10.0.0.0/24"];
+    assert_eq!(targets.map(packets), [Some(0), Some(0), None, Some(10)]);
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, Missing, MissingKind, Protocol, ShardId, Time};
+use floodwall_model::{Count, Epoch, Missing, MissingKind, Plan, Protocol, ShardId, Time};
 use floodwall_sketch::{By, MalformedSummary, Scope, Summary};
 use floodwall_wire::query::{Part, Status};
 use futures_util::future::try_join_all;
@@ -152,6 +152,8 @@ impl Counts {
 
 pub struct View {
     pub period: Period,
+    /// That of its last second.
+    plan: Arc<Plan>,
     /// By shard. A minute has no part from a shard that was down throughout.
     parts: Vec<Option<Part>>,
     counts: Arc<Counts>,
@@ -162,6 +164,7 @@ pub struct View {
 impl View {
     pub(super) async fn new(
         period: Period,
+        plan: Arc<Plan>,
         parts: Vec<Option<Part>>,
         previous: Option<&Self>,
     ) -> Result<Self, Error> {
@@ -174,7 +177,13 @@ impl View {
                 counts.map_err(|error| Error::Unavailable(format!("{period}: {error}")))?.into()
             }
         };
-        Ok(Self { period, parts, counts, asked: previous.map(|view| view.asked.clone()).unwrap_or_default() })
+        Ok(Self {
+            period,
+            plan,
+            parts,
+            counts,
+            asked: previous.map(|view| view.asked.clone()).unwrap_or_default(),
+        })
     }
 
     pub(super) fn part(&self, shard: ShardId) -> Option<&Part> {
@@ -270,7 +279,7 @@ impl View {
 
     /// One target's count. It fails for a part of a subnet whose hosts were too light to be listed.
     pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Result<Count, Error> {
-        self.counts.summary.count(target, protocol).ok_or_else(|| {
+        self.counts.summary.count_under(&self.plan, target, protocol).ok_or_else(|| {
             Error::Unavailable(format!(
                 "{target} cannot be counted within the bound; ask for its hosts or its subnet"
             ))

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use floodwall_model::{Count, Protocol, subnet_of};
+use floodwall_model::{Count, Plan, Protocol, subnet_of};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -81,11 +81,23 @@ impl Summary {
 
     /// The traffic to the customers' addresses in `target`.
     ///
-    /// There is always an answer for a host, a subnet, a row and anything wider. For another part of a subnet
-    /// there is none if its unlisted hosts leave more doubt than the bound allows.
+    /// There is always an answer for a host, a subnet, a row with traffic and anything wider. For another part of
+    /// a subnet there is none if its unlisted hosts leave more doubt than the bound allows.
     pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
         let (upper, doubt) = self.bounds(target.trunc(), protocol);
         doubt.within(self.allowed()).then_some(upper)
+    }
+
+    /// The same, told of the rows that had no traffic and so have no cell. Their addresses are not those of the
+    /// wider cell around them.
+    pub fn count_under(&self, plan: &Plan, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
+        let target = target.trunc();
+        let owner = plan.customers.covering(target).map(|row| plan.customers.row(row).prefix);
+        if self.plan != Some(plan.version) || self.around(target).any(|cell| Some(cell.prefix()) == owner) {
+            return self.count(target, protocol);
+        }
+        let inside = self.cells_from(target).take_while(|cell| target.contains(&cell.subnet));
+        Some(inside.map(|cell| cell.count(protocol)).sum())
     }
 
     /// Each row's customer, prefix and exact count for each of `Protocol::ALL`.
