@@ -136,7 +136,7 @@ impl Driver {
                 () = tokio::task::yield_now(), if unfinished => true,
                 () = tokio::time::sleep(DETECT) => false,
             };
-            self.drain(spare);
+            let is_drained = self.drain(spare);
             self.replica.detect(self.now());
             self.flush();
             let now = self.now();
@@ -145,19 +145,24 @@ impl Driver {
                 self.tick();
                 next_tick = now.instant + TICK;
             }
+            // The connections share this thread. Until they run, no evidence, answer or keepalive leaves.
+            if !is_drained && !spare {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
-    /// Handles what waits in the inbox and then, with time to `spare`, stale deltas.
-    fn drain(&mut self, spare: bool) {
+    /// Handles what waits in the inbox and then, with time to `spare`, stale deltas. False if time ran out.
+    fn drain(&mut self, spare: bool) -> bool {
         let deadline = self.now().instant + DRAIN;
         while self.uplink.env.clock.instant() < deadline {
             match self.uplink.try_next() {
                 Some(input) => self.handle(input),
                 None if spare && self.replica.has_stale() => self.replica.merge_stale(self.now()),
-                None => break,
+                None => return true,
             }
         }
+        false
     }
 
     fn tick(&mut self) {
