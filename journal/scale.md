@@ -98,3 +98,43 @@ enforcer under 60. The busiest shard used at most 1.3 times the mean CPU, so row
 **Queries.** A controller decoded the shards' summaries one after another, and copied and sorted all cells again for
 each shard. On one core, with 280,000 cells in 12 shards, decoding took 83 ms and adding 131 ms. Adding now moves the
 cells and sorts once, in 53 ms, and the shards are decoded side by side.
+
+## Ten times
+
+This time 90 machines of 8 cores could be had, a few at a time. Runs 19 to 24 are of 1838fcc. Clocks were set from one
+machine before each.
+
+| run | set-up | p50 and p99 (ms) | complete windows | cores: aggregators, collectors, all | result |
+| --- | --- | --- | --- | --- | --- |
+| 19 | 1×, 4 shards, 70 s | 543, 565 | 62 of 62 | 5.8, 4.6, 13.7 | Passed. |
+| 20 | 10×, 40 shards, 66 machines, 70 s | 619, 763 | 55 of 62 | 109.6, 71.4, 186.6 | Right, but **too slow, and not the whole load:** one machine's routers missed the start, which left 116 M records/s. |
+| 21 | 10×, 56 shards, 88 machines, 150 s | 600, 639 | 142 of 142 | 119.2, 74.2, 198.7 | Passed, at 1.45 times the CPU a record. |
+| 22 | As 21, with a 200 ms tick, 60 s | 768, 814 | 52 of 52 | 96.4, 66.1, 167.7 | Right, at 1.23 times the CPU, but **too slow.** |
+| 23 | 1×, routers and collectors on 120 machines of their own, three sites, 90 s | 579, 610 | 82 of 82 | 5.0, 4.9, 13.2 | Passed. |
+| 24 | As 23, with live changes, 225 s | 583, 1,682 | 210 of 217 | | **Failed:** one partial window was 0.29% too high. |
+
+In run 20 the aggregators averaged 0.91 of a core, which is their one thread. In run 21 the generators were late on one
+tick in 4,700, by up to 259 ms, and skipped 6,462 of 18 billion records.
+
+**The guess was wrong about what costs.** Messages were expected to: there were 1.3 M a second. But the kernel had only
+an eighth of an aggregator's time. By `perf` on one machine in run 21, the rest went mostly to what grows with the
+cluster, and not with a shard's own load:
+
+| share of an aggregator | where | why |
+| --- | --- | --- |
+| about 23% | finding each entry's row | At 1× a delta's addresses lie close together in the table, and each search starts from the last. At 10× a few hundred lie among 200,000 rows, and each is a whole binary search. |
+| about 21% | adding the entry | The same work as at 1×, though a record makes 0.69 entries and not 0.57. |
+| about 9% | the arbiter of dual export | It noted every delta with each of its routers, and looked through all 4,000 for shared ones every 20 ms. |
+| 3 to 6% | how far the collectors have seen | It asked all 600 after each batch of deltas. |
+
+**A 200 ms tick** was meant to cost 50 ms of the time to block, and cost 170. Why was not traced.
+It meets the goal for
+CPU and misses the one for time, so the tick stays at 100 ms.
+
+**Export.** Runs 12 to 14 lost datagrams at 19,000 a second on a link, and not at 10,000. Run 23 has five times the
+links, and lost none of the carrier's 12 M records/s.
+
+**Run 24** went through the operator's commands with the bundles copied between machines. The wrong window came a second
+after a collector restarted, which was a known gap. The three enforcers that were restarted came back without the
+filters of their last two seconds, and installed them again; that makes the p99. Each new plan slowed blocks for about
+two seconds, to 1.6 s at worst, while detection kept its pace. The enforcers ran 133 to a machine, beside the controllers.

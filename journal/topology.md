@@ -52,5 +52,10 @@ A tier would add a hop and up to a tick to every block, and a role to run. It wo
 completeness rests on: each collector's own deltas, which they count once and add up to its close. Two mergers cut their
 batches differently, so one's could not stand in for the other's.
 
-On CPU alone the tier probably wins at ten times, and the flat design probably misses the goal there. A 200 ms tick
-would halve the messages for about 50 ms of the time to block, and should be tried before the tier is built.
+## What ten times then showed
+
+[It ran](scale.md#ten-times), flat, and blocked within 640 ms. It took 199 cores, where the estimate above was 145 to 170.
+Doubling the tick to 200 ms removed 390,000 messages a second and saved 31 cores, which is 79 µs for each with all that
+is done for a delta. So a tier could save some 60 cores of the 199, less its own work. But doubling the tick also added
+170 ms, and a tier adds a tick too. With 110 ms left under the goal, it would probably trade one goal for the other too.
+The work for each delta was cut instead.
