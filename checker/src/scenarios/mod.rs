@@ -83,6 +83,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("bursty-steps", timing::bursty_steps),
     ("lagging-timers", timing::lagging_timers),
     ("dual-long-flows", timing::dual_long_flows),
+    ("dual-long-innocents", timing::dual_long_innocents),
     ("warming-collectors", timing::warming_collectors),
     ("widening", controllers::widening),
     ("new-limits", lifecycle::new_limits),

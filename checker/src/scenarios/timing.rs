@@ -133,6 +133,33 @@ pub(super) fn dual_long_flows(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
+/// Long records at 0.89 times the limit come from routers with two collectors, while each of those is killed, cut
+/// off and paused. No copy of one may be added to the other.
+pub(super) fn dual_long_innocents(setting: &Setting) -> Result<Report> {
+    let mut plan = dual(setting.seed, 72.0, 0);
+    plan.slow_exporters = true;
+    plan.routers.iter_mut().for_each(|router| router.timeout = Some(2));
+    // A record for each target every 2 s, so that one leaves in every 50 ms.
+    for index in 0..160 {
+        let (innocent, from) = (plan.victim(), 4.0 + f64::from(index / 4) * 0.05);
+        let stream = plan.traffic(innocent, UDP, 0.5, from..72.0);
+        (stream.routers, stream.span) = (vec![[0, 1, 4, 5][index as usize % 4]], 2 * TICKS);
+        stream.weight = (HOST_LIMIT * 0.89 * 2.0) as u64;
+    }
+    let times = [14.0, 22.0, 32.0, 40.0, 50.0, 58.0].map(|time| plan.phase(time));
+    let mut run = Run::start(setting, plan)?;
+    for (round, time) in times.into_iter().enumerate() {
+        let name = format!("collector-{}", round % 2);
+        match round / 2 {
+            0 => run.at(time).kill(&name).and_then(|()| run.at(time + 1.0).restart(&name, Disk::Own))?,
+            1 => run.at(time).isolate(&name).and_then(|()| run.at(time + 3.0).heal(&name))?,
+            _ => run.at(time).pause(&name).and_then(|()| run.at(time + 1.5).resume(&name))?,
+        }
+    }
+    run.record.disturbed.push(0.0..66.0);
+    run.finish()
+}
+
 /// Collectors restart again and again under routers whose clocks are up to 2 s wrong. While they measure those, no
 /// window is above the truth.
 pub(super) fn warming_collectors(setting: &Setting) -> Result<Report> {
