@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Member, NodeName, Plan};
-use floodwall_node::{Clock, Disk, Frame, Monitor, Net};
+use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
 use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
-use crate::store::{self, Store};
+use crate::store::{self, Contents, Store};
 use crate::sums::{Second, Sums};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -252,6 +252,13 @@ fn health(view: &View) -> Health {
     }
 }
 
+async fn reopen(disk: &Disk, corruption: Option<String>) -> Result<(Store, Contents), DiskError> {
+    if let Some(damage) = corruption {
+        disk.set_aside(store::NAME, &damage).await?;
+    }
+    disk.load(store::NAME, store::FORMAT, Store::open).await
+}
+
 async fn keep(
     mut keeper: Keeper,
     around: Surroundings,
@@ -279,7 +286,7 @@ async fn keep(
         }
         if keeper.needs_store() && clock.instant() >= next_open {
             next_open = clock.instant() + REOPEN;
-            match disk.load(store::NAME, store::FORMAT, Store::open).await {
+            match reopen(&disk, keeper.take_corruption()).await {
                 Ok((store, contents)) => keeper.handle_opened(store, contents),
                 Err(error) => {
                     keeper.handle_failure(

@@ -92,6 +92,7 @@ pub(crate) struct Keeper {
     next_scrub: (Instant, Epoch),
     caught_up: bool,
     failure: Option<String>,
+    corruption: Option<String>,
     damaged: u64,
     outbox: VecDeque<(NodeName, Exchange)>,
 }
@@ -116,6 +117,7 @@ impl Keeper {
             next_scrub: (now + SCRUB_INTERVAL, Epoch::MIN),
             caught_up: false,
             failure: None,
+            corruption: None,
             damaged: 0,
             outbox: VecDeque::new(),
         }
@@ -149,6 +151,16 @@ impl Keeper {
         }
         self.failure = Some(failure);
         self.store = None;
+    }
+
+    fn fail(&mut self, error: &Error) {
+        self.corruption = matches!(error, Error::Disk(redb::Error::Corrupted(_))).then(|| error.to_string());
+        self.handle_failure(error.to_string());
+    }
+
+    /// Whether, and how, the file itself has proved bad, so that opening it again would not help.
+    pub(crate) fn take_corruption(&mut self) -> Option<String> {
+        self.corruption.take()
     }
 
     pub(crate) fn poll_send(&mut self) -> Option<(NodeName, Exchange)> {
@@ -287,7 +299,7 @@ impl Keeper {
     fn write(&mut self, change: impl FnOnce(&Store) -> Result<(), Error>) -> bool {
         match self.store.as_ref().map(change) {
             Some(Ok(())) => return true,
-            Some(Err(error @ Error::Disk(_))) => self.handle_failure(error.to_string()),
+            Some(Err(error @ Error::Disk(_))) => self.fail(&error),
             Some(Err(error @ Error::Damaged)) => {
                 tracing::error!(%error, "refused a minute from another replica")
             }
@@ -301,7 +313,7 @@ impl Keeper {
         let store = self.store.as_ref().filter(|_| self.inventory.saved.contains(&start))?;
         match read(store, start) {
             Ok(value) => return Some(value),
-            Err(error @ Error::Disk(_)) => self.handle_failure(error.to_string()),
+            Err(error @ Error::Disk(_)) => self.fail(&error),
             Err(Error::Damaged) => {
                 tracing::error!(
                     minute = start,

@@ -202,3 +202,14 @@ fn a_file_that_has_lost_a_table_is_damaged_as_a_whole() {
     let database = redb::Database::create(folder.path().join("a")).unwrap();
     assert!(matches!(Store::open(Arc::new(database)), Err(redb::Error::Corrupted(_))));
 }
+
+#[test]
+fn a_file_that_opens_and_then_proves_corrupt_is_given_up() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
+    give(&mut keeper(folder.path(), "a", time), 60, value(60));
+    // The type of one of redb's own tables, which it opens only to write.
+    rot(folder.path(), b"redb::PageList", 7);
+    let mut keeper = keeper(folder.path(), "a", time);
+    give(&mut keeper, 120, value(120));
+    assert!(keeper.needs_store() && keeper.take_corruption().is_some());
+}

@@ -82,17 +82,18 @@ impl Disk {
         };
         match load().await {
             Err(error) if error.is_damage() => {
-                tracing::error!(
-                    ?error,
-                    "the {name} database is damaged; setting it aside and starting empty"
-                );
-                let (storage, owned) = (self.0.clone(), name.to_owned());
-                let set_aside = self.offload(move || storage.set_aside(&owned)).await;
-                set_aside.map_err(|error| failed(name, error.into()))?;
+                self.set_aside(name, &format!("{error:?}")).await?;
                 load().await
             }
             loaded => loaded,
         }
+    }
+
+    /// Gives up a database that has proved damaged, so that it is empty when it is next opened.
+    pub async fn set_aside(&self, name: &str, damage: &str) -> Result<(), DiskError> {
+        tracing::error!(damage, "the {name} database is damaged; setting it aside and starting empty");
+        let (storage, owned) = (self.0.clone(), name.to_owned());
+        self.offload(move || storage.set_aside(&owned)).await.map_err(|error| failed(name, error.into()))
     }
 
     /// Starts blocking or long work away from the node's event loop. It runs to its end whether or not the

@@ -1,5 +1,6 @@
 //! A node's data folder.
 
+use std::cell::Cell;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -42,17 +43,44 @@ impl Folder {
     }
 }
 
+thread_local! {
+    /// The database that this thread is opening or checking.
+    static OPENING: Cell<Option<PathBuf>> = const { Cell::new(None) };
+}
+
 /// redb trusts the pages that it reads, and a damaged one can make it panic at every start. So a panic has the
-/// folder's databases checked whole when they are next opened.
+/// folder's databases checked whole when they are next opened. One that cannot even be checked is set aside.
 fn suspect_on_panic(folder: PathBuf) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
+        if let Some(database) = OPENING.take() {
+            eprintln!("{} is damaged; setting it aside", database.display());
+            _ = set_aside(&database);
+            return;
+        }
         let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
         for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb")) {
             _ = File::create(database.with_extension("suspect"));
         }
     }));
+}
+
+fn set_aside(database: &Path) -> io::Result<()> {
+    std::fs::rename(database, database.with_extension("damaged"))
+}
+
+fn open(name: &str, path: &Path, builder: &Builder) -> Result<Database, DatabaseError> {
+    let (mut database, suspect) = (builder.create(path)?, path.with_extension("suspect"));
+    let is_suspect = suspect.try_exists()?;
+    // redb verifies no checksum in a file that was closed cleanly, so a flipped bit could move a rule.
+    if is_suspect || name != ARCHIVE {
+        database.check_integrity()?;
+    }
+    if is_suspect {
+        std::fs::remove_file(suspect)?;
+    }
+    Ok(database)
 }
 
 /// Makes a folder and those above it, each synced into its parent so that a power cut cannot undo it.
@@ -72,16 +100,10 @@ impl Storage for Folder {
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError> {
         let path = self.path.join(format!("{name}.redb"));
         if path.try_exists()? {
-            let (mut database, suspect) = (builder.create(&path)?, path.with_extension("suspect"));
-            let is_suspect = suspect.try_exists()?;
-            // redb verifies no checksum in a file that was closed cleanly, so a flipped bit could move a rule.
-            if is_suspect || name != ARCHIVE {
-                database.check_integrity()?;
-            }
-            if is_suspect {
-                std::fs::remove_file(suspect)?;
-            }
-            return Ok(database);
+            OPENING.set(Some(path.clone()));
+            let opened = open(name, &path, builder);
+            OPENING.take();
+            return opened;
         }
         let draft = path.with_extension("new");
         File::create(&draft)?;
@@ -92,7 +114,7 @@ impl Storage for Folder {
     }
 
     fn set_aside(&self, name: &str) -> std::io::Result<()> {
-        std::fs::rename(self.path.join(format!("{name}.redb")), self.path.join(format!("{name}.damaged")))
+        set_aside(&self.path.join(format!("{name}.redb")))
     }
 
     fn run(&self, job: Job) {
@@ -130,5 +152,22 @@ mod tests {
         std::panic::catch_unwind(|| panic!("as redb may")).unwrap_err();
         assert!(folder.create("sound", &Builder::new()).is_ok());
         assert!(is_refused(ARCHIVE));
+    }
+
+    #[tokio::test]
+    async fn a_database_that_panics_as_it_is_opened_does_so_only_once() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(place.path().into()).await.unwrap();
+        let path = place.path().join("rotten.redb");
+        drop(folder.create("rotten", &Builder::new()).unwrap());
+        let sound = std::fs::read(&path).unwrap();
+        let panics_with_a_flip = |at: usize| {
+            let mut file = sound.clone();
+            file[at] ^= 0x40;
+            std::fs::write(&path, file).unwrap();
+            std::panic::catch_unwind(|| drop(folder.create("rotten", &Builder::new()))).is_err()
+        };
+        assert!((0..sound.len()).filter(|at| sound[*at] != 0).any(panics_with_a_flip));
+        assert!(folder.create("rotten", &Builder::new()).is_ok() && path.with_extension("damaged").exists());
     }
 }
