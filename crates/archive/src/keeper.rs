@@ -153,7 +153,7 @@ impl Keeper {
         self.store = None;
     }
 
-    fn fail(&mut self, error: &Error) {
+    pub(crate) fn fail(&mut self, error: &Error) {
         self.corruption = matches!(error, Error::Disk(redb::Error::Corrupted(_))).then(|| error.to_string());
         self.handle_failure(error.to_string());
     }

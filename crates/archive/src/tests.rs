@@ -204,12 +204,12 @@ fn a_file_that_has_lost_a_table_is_damaged_as_a_whole() {
 }
 
 #[test]
-fn a_file_that_opens_and_then_proves_corrupt_is_given_up() {
-    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
-    give(&mut keeper(folder.path(), "a", time), 60, value(60));
-    // The type of one of redb's own tables, which it opens only to write.
-    rot(folder.path(), b"redb::PageList", 7);
-    let mut keeper = keeper(folder.path(), "a", time);
-    give(&mut keeper, 120, value(120));
-    assert!(keeper.needs_store() && keeper.take_corruption().is_some());
+fn a_file_that_proves_corrupt_in_use_is_given_up_and_one_on_a_full_disk_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let full = redb::Error::Io(std::io::ErrorKind::StorageFull.into());
+    for (error, given_up) in [(redb::Error::Corrupted("a system table".into()), true), (full, false)] {
+        let mut keeper = keeper(folder.path(), "a", Time(0));
+        keeper.fail(&error.into());
+        assert_eq!((keeper.needs_store(), keeper.take_corruption().is_some()), (true, given_up));
+    }
 }
