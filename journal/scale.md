@@ -127,9 +127,10 @@ cluster, and not with a shard's own load:
 | about 9% | the arbiter of dual export | It noted every delta with each of its routers, and looked through all 4,000 for shared ones every 20 ms. |
 | 3 to 6% | how far the collectors have seen | It asked all 600 after each batch of deltas. |
 
-**A 200 ms tick** was meant to cost 50 ms of the time to block, and cost 170. Why was not traced.
-It meets the goal for
-CPU and misses the one for time, so the tick stays at 100 ms.
+**A 200 ms tick** was meant to cost 50 ms of the time to block, and cost 170. That was a bug. On one machine, ticks of 50, 100 and
+200 ms added 27, 53 and 99 ms to detection with 48 idle collectors, as they should, but 113 and 229 ms for the last two
+with 200,000 records a second on each collector. A collector reads for 5 ms at a time, and ticked after the first such
+turn, so whatever it had not reached waited for a whole further tick. The tick now waits for the queue to empty, for up to half a period.
 
 **Export.** Runs 12 to 14 lost datagrams at 19,000 a second on a link, and not at 10,000. Run 23 has five times the
 links, and lost none of the carrier's 12 M records/s.

@@ -91,7 +91,9 @@ impl<S: Socket> Driver<S> {
         loop {
             let emptied = self.read(&clock);
             let now = moment(&clock);
-            if now.instant >= self.next_tick {
+            // What is still in the queue at a tick waits for the next one, so the tick waits for the queue.
+            let patience = if emptied { Duration::ZERO } else { self.between_ticks / 2 };
+            if now.instant >= self.next_tick + patience {
                 self.next_tick = tick_after(now, self.between_ticks, self.phase);
                 self.tick(now);
             }

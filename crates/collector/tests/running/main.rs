@@ -3,6 +3,7 @@
 mod rig;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_model::routers::Router;
 use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Row, Time, Volume};
@@ -23,6 +24,20 @@ async fn steady_export_gives_complete_windows_on_every_replica_and_spools_nothin
     assert_eq!(rig.metric("collector_spooled_bytes"), Some(0.0));
     assert_eq!(rig.metric("collector_resent_deltas_total"), Some(0.0));
     assert_eq!(rig.metric(r#"exporter_sampling_rate{exporter="127.0.0.9"}"#), Some(1000.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_takes_long_to_read_is_sent_at_its_own_tick_and_not_the_next() {
+    let mut rig = Rig::warm().await;
+    rig.set_reading_time(Duration::from_millis(6));
+    rig.play(1).await;
+    // A tick of 25 ms, the reading and the way to the replica.
+    for _ in 0..100 {
+        rig.send_record(rig.world.now());
+        sleep_ms(7).await;
+        let age_ms = rig.world.now().ms_since(rig.notes(0).0.last().unwrap().read_at);
+        assert!(age_ms <= 25 + 6 + 5, "the replica has nothing of the last {age_ms} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]

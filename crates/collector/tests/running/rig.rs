@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use floodwall_collector::memory::MemorySocket;
+use floodwall_collector::{Queue, Received, Socket};
 use floodwall_model::{Action, Count, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
 use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Env, Event, Monitor, RuleSet};
@@ -74,8 +77,36 @@ pub(crate) struct Rig {
     sequence: u32,
 }
 
-struct Process {
+/// A socket whose queue can take a while to get through.
+#[derive(Clone)]
+struct SlowSocket {
     socket: MemorySocket,
+    takes: Arc<Mutex<Duration>>,
+    has_begun: bool,
+}
+
+impl Socket for SlowSocket {
+    fn queue(&mut self) -> Queue {
+        self.socket.queue()
+    }
+
+    fn read(&mut self, each: impl FnMut(Received)) -> bool {
+        let takes = *self.takes.lock().unwrap();
+        self.has_begun = !self.has_begun && !takes.is_zero();
+        if self.has_begun {
+            // The first poll moves the paused clock.
+            _ = pin!(tokio::time::advance(takes)).poll(&mut Context::from_waker(Waker::noop()));
+        }
+        self.has_begun || self.socket.read(each)
+    }
+
+    async fn filling(&mut self) {
+        self.socket.filling().await;
+    }
+}
+
+struct Process {
+    socket: SlowSocket,
     monitor: Monitor,
     paused: watch::Sender<bool>,
     task: JoinHandle<()>,
@@ -85,6 +116,7 @@ impl Process {
     fn start(world: &World, cores: usize) -> Self {
         let env = world.env(COLLECTOR);
         let (socket, monitor) = (MemorySocket::new(env.clock.clone(), QUEUE_BYTES), env.monitor.clone());
+        let socket = SlowSocket { socket, takes: Arc::default(), has_begun: false };
         let mut run = Box::pin(floodwall_collector::run(env, socket.clone(), cores));
         let (paused, mut is_paused) = watch::channel(false);
         let task = tokio::spawn(async move {
@@ -195,6 +227,11 @@ impl Rig {
         self.process.paused.send_replace(paused);
     }
 
+    /// From now on, the newest datagrams are reached only after this much reading.
+    pub(crate) fn set_reading_time(&self, takes: Duration) {
+        *self.process.socket.takes.lock().unwrap() = takes;
+    }
+
     pub(crate) fn restart(&mut self) {
         self.restart_with_cores(1);
     }
@@ -225,7 +262,7 @@ impl Rig {
     }
 
     pub(crate) fn deliver(&self, source: SocketAddr, payload: &[u8]) -> bool {
-        self.process.socket.deliver(source, payload)
+        self.process.socket.socket.deliver(source, payload)
     }
 }
 
