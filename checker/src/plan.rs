@@ -82,6 +82,8 @@ pub(crate) struct Router {
     /// When a queue on its path delays it, and by how much. The queue builds and drains over twice that time.
     pub queued: Range<f64>,
     pub delay: f64,
+    /// How far that delay rises and falls, every six seconds or so.
+    pub wander: f64,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
     /// When it sends templates and options, once a second.
@@ -380,6 +382,7 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         most_at_once: usize::MAX,
         queued: 0.0..0.0,
         delay: 0.35,
+        wander: 0.0,
         timeout: None,
         announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,

@@ -151,7 +151,8 @@ impl<'a> Exporter<'a> {
             }
             if self.router.queued.contains(&due) {
                 let depth = (due - self.router.queued.start).min(self.router.queued.end - due);
-                self.queue.push_back((due + (depth / 2.0).min(self.router.delay), datagram.to_vec()));
+                let delay = self.router.delay + self.router.wander * (due - self.router.queued.start).sin();
+                self.queue.push_back((due + (depth / 2.0).min(delay), datagram.to_vec()));
                 continue;
             }
             if self.overtaken.is_none() && self.random.random_bool(self.router.reorder) {

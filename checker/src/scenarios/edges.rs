@@ -229,6 +229,7 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
 }
 
 /// With two trusted sources a filter takes three routes. Covers keep twelve floods blocked within a budget of 18.
+/// Then the edge is retired.
 pub(super) fn route_budget(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 30.0);
     plan.settings.push(("budget = 3000", "budget = 18"));
@@ -257,6 +258,16 @@ pub(super) fn route_budget(setting: &Setting) -> Result<Report> {
     }
     let routes = router.routes("ipv4-flowspec").len();
     run.expect(routes <= 18, "an edge has no more routes than the budget", routes);
+    run.record.faults.push(Fault {
+        node: EDGE.into(),
+        harm: Harm::Down,
+        during: run.clock.now()..f64::INFINITY,
+    });
+    run.operate(&format!("retire {EDGE}"))?;
+    run.operate("reload")?;
+    run.expect_within(3.0, "a retired enforcer clears its edge", |_| {
+        router.routes("ipv4-flowspec").is_empty()
+    });
     run.finish()
 }
 

@@ -119,6 +119,7 @@ pub(super) fn api(setting: &Setting) -> Result<Report> {
         narrowed(&mut run, &name);
         read_only(&mut run, &name)?;
     }
+    edge_token(&mut run)?;
     run.finish()
 }
 
@@ -183,6 +184,22 @@ fn read_only(run: &mut Run, name: &str) -> Result<()> {
         let (code, _) =
             api.send(method, &format!("{}/api/v1/{path}", run.cluster.node(name).http), body.as_ref())?;
         run.expect(code == wanted, "the read-only token only reads", format!("{method} {path}: {code}"));
+    }
+    Ok(())
+}
+
+fn edge_token(run: &mut Run) -> Result<()> {
+    let api = Api::new(run.operate("token --edge enforcer-0")?.trim());
+    let (drops, rule) = (json!({ "drops": [] }), json!({ "target": "10.0.0.1" }));
+    for (name, path, body, allowed) in [
+        ("enforcer-0", "drops", &drops, true),
+        ("enforcer-1", "drops", &drops, false),
+        ("controller-0", "rules", &rule, false),
+    ] {
+        let (code, _) =
+            api.send("POST", &format!("{}/api/v1/{path}", run.cluster.node(name).http), Some(body))?;
+        let holds = if allowed { (200..300).contains(&code) } else { matches!(code, 401 | 403) };
+        run.expect(holds, "an edge's token posts its own drops and no more", format!("{name}: {code}"));
     }
     Ok(())
 }

@@ -6,8 +6,8 @@ use rand::Rng;
 use super::routers::dual;
 use crate::check::Report;
 use crate::cluster::Disk;
-use crate::customers::HOST_LIMIT;
-use crate::plan::{Format, Plan, TICKS, UDP};
+use crate::customers::{HOST_LIMIT, net};
+use crate::plan::{Format, Plan, Router, TICKS, UDP};
 use crate::run::{Run, Setting};
 
 /// Routers of the given formats with everyday traffic, and a target each at 0.89 times its limit.
@@ -39,6 +39,18 @@ pub(super) fn ending_delays(setting: &Setting) -> Result<Report> {
     let mut run = Run::start(setting, plan)?;
     run.record.disturbed.push(0.0..44.0);
     run.finish()
+}
+
+/// The export of each format is delayed by 1 to 2 s, rising and falling, for 35 s. Windows stay exact.
+pub(super) fn wandering_delays(setting: &Setting) -> Result<Report> {
+    let formats = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow].repeat(2);
+    let mut plan = with_innocents(setting.seed, 60.0, &formats, 16_000.0);
+    for index in 0..formats.len() {
+        let (from, router) = (plan.phase(12.0), &mut plan.routers[index]);
+        (router.queued, router.delay, router.wander) = (from..from + 35.0, 1.5, 0.45);
+    }
+    plan.slow_exporters = true;
+    Run::start(setting, plan)?.finish()
 }
 
 /// sFlow agents stall, restamp their backlogs, and send them at only 1.2 to 3 times their usual rate.
@@ -105,6 +117,23 @@ pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
     plan.warm = 24;
     let mut run = Run::start(setting, plan)?;
     run.record.disturbed.push(0.0..23.5);
+    run.finish()
+}
+
+/// Lagging routers join whose timers divide a second, and so never pin their clocks. No window is complete and wrong.
+pub(super) fn unpinned_timers(setting: &Setting) -> Result<Report> {
+    const SECONDS: f64 = 40.0;
+    let mut plan = Plan::usual(setting.seed, SECONDS);
+    for (every, lag, wrong) in [(25, 0.12, 0), (25, 0.4, 1), (50, 0.3, 0), (50, 0.7, 1)] {
+        let (chassis, clock_error_ms) = (plan.routers.len(), plan.random.random_range(-2000..2000) * wrong);
+        plan.routers.push(Router { chassis, every, lag, clock_error_ms, ..plan.routers[0].clone() });
+        plan.traffic(net("192.0.2.0/24"), UDP, TICKS as f64, 14.0..SECONDS).routers = vec![chassis];
+        let stream = plan.traffic(net("172.16.0.0/16"), UDP, 2500.0, 14.0..SECONDS);
+        (stream.routers, stream.inner) = (vec![chassis], true);
+    }
+    plan.warm = SECONDS as i64;
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(12.0..SECONDS);
     run.finish()
 }
 
