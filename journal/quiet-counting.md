@@ -150,6 +150,13 @@ holds. Three things came up while writing it:
   export once a minute, so it gives up when no replica reports, or when late records can no longer explain the wait.
 - A wider target leaves out the traffic of ruled ones inside it, and would have missed a carpet under a lifted cover.
 
+A fourth came later, from a test that a flood is proved alike under a lifted rule and under none. A subnet stops waiting for
+hosts that are near their limits after 1.6 s, but that timer ran only for targets without a rule.
+
+It was run in real time with GoBGP and BIRD, and a router that stopped exporting whatever BIRD had a route for. Two floods began at
+three times the limit, and one ended after ten seconds. Both routes were withdrawn after 1,804 s. That of the flood which went on was
+back 0.35 s later, under the same rule; the other rule stayed listed for 63 s more.
+
 ## The time of the acknowledgement
 
 `acknowledged_at` was the leader's stamp on the proposal: with disks that take 1 s, 1,001 ms before the commit. The
