@@ -10,8 +10,7 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 use crate::hosts::BUCKETS;
-use crate::log::{Log, Newest, Trail};
-use crate::packed::Packed;
+use crate::log::{Log, Slots};
 use crate::room::is_host;
 
 /// A host with over one part in this many of its limit stays listed, so it is counted exactly, and a late
@@ -22,17 +21,8 @@ const LIMIT_SHARE: u64 = 4;
 pub(crate) struct Contents {
     pub(crate) plan: Arc<Plan>,
     pub(crate) log: Log,
-    /// The place, the row and the target of each cell that has entries, in order of target.
-    pub(crate) cells: Vec<(u32, RowId, IpNet)>,
-}
-
-impl Contents {
-    /// The entries of each cell that has any.
-    fn trails(&self) -> impl Iterator<Item = (&Row, Trail<'_>)> {
-        self.cells.iter().map(|&(cell, row, target)| {
-            (self.plan.customers.row(row), Trail { log: &self.log, cell, newest: Newest::default(), target })
-        })
-    }
+    /// The row and the target of each cell.
+    pub(crate) cells: Vec<(RowId, IpNet)>,
 }
 
 /// The summary of a window's frozen part and its live one. `floor` is the sum of its blocks' floors.
@@ -51,21 +41,23 @@ pub(crate) fn summarise(
     let earlier = cells.len();
     let mut names = HashMap::<&str, Arc<str>, FixedState>::default();
     let mut sums = Sums::new();
-    for (row, from) in live.trails() {
-        let first = cells[..earlier].partition_point(|other| other.subnet < from.target);
-        let same = cells[first..earlier].iter().take_while(|other| other.subnet == from.target);
+    live.log.for_each_cell(|place, slots| {
+        let (row, target) = live.cells[place as usize];
+        let row = live.plan.customers.row(row);
+        let first = cells[..earlier].partition_point(|other| other.subnet < target);
+        let same = cells[first..earlier].iter().take_while(|other| other.subnet == target);
         let spent: Count = same.map(|other| other.floor).sum();
         let allowed = allowance(row, bound).zip(spent, u64::saturating_sub).map(|amount| amount / thrift);
         let neighbour =
             cells[earlier..].last().map(|cell| &cell.customer).filter(|name| ***name == row.customer);
         let customer = neighbour
             .unwrap_or_else(|| names.entry(&row.customer).or_insert_with(|| row.customer.as_str().into()));
-        let mut cell = Cell::new(customer.clone(), row.prefix, from.target);
-        sums.fill(&mut cell, from, allowed);
+        let mut cell = Cell::new(customer.clone(), row.prefix, target);
+        sums.fill(&mut cell, slots, allowed);
         if !cell.lines.is_empty() {
             cells.push(cell);
         }
-    }
+    });
     // A spray's floor is spent from the same bound, so only the first compaction folds one.
     let spray = if frozen.is_none() { bound } else { Count::ZERO };
     Summary::new(live.plan.version, floor, cells).with_sprays_folded(spray)
@@ -81,7 +73,6 @@ fn allowance(row: &Row, bound: Count) -> Count {
 
 /// Working memory for summing a cell's entries. Between cells it holds nothing.
 struct Sums {
-    slots: Vec<Packed>,
     /// Of each bucket's listed entries.
     totals: [Count; BUCKETS],
     unlisted: ByKind,
@@ -94,7 +85,6 @@ struct Sums {
 impl Sums {
     fn new() -> Self {
         Self {
-            slots: Vec::new(),
             totals: [Count::ZERO; BUCKETS],
             unlisted: ByKind::default(),
             heavy: vec![(None, ByKind::default()); BUCKETS],
@@ -104,8 +94,8 @@ impl Sums {
     }
 
     /// Gives a cell its lines, unlisting the hosts within `allowed`.
-    fn fill(&mut self, cell: &mut Cell, trail: Trail<'_>, allowed: Count) {
-        let entries = trail.gather(&mut self.slots).filter(|entry| entry.origin().is_counted());
+    fn fill(&mut self, cell: &mut Cell, slots: Slots<'_>, allowed: Count) {
+        let entries = slots.entries(cell.subnet).filter(|entry| entry.origin().is_counted());
         let line = |host| move |kind, tally| Line { host, kind, tally };
         if is_host(cell.subnet) {
             let (_, listed) = &mut self.heavy[0];

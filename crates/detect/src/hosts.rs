@@ -1,5 +1,7 @@
 //! The rooms of all the hosts of one window, side by side.
 
+use prefetch_index::prefetch_index;
+
 use crate::room::Room;
 
 /// A subnet's hosts fall into this many buckets. An IPv4 host has one to itself.
@@ -8,7 +10,7 @@ pub(crate) const BUCKETS: usize = 256;
 const SHARED_LOAD: f32 = 0.3;
 
 /// Where a subnet's hosts have their rooms: one for each bucket, or one for all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Berth(u32);
 
 impl Berth {
@@ -100,10 +102,9 @@ impl HostRooms {
         }
     }
 
-    /// Reads a room, to bring it into the cache.
     #[inline]
-    pub(crate) fn touch(&self, berth: Berth, bucket: u8) -> u32 {
-        (self.rooms[berth.of(bucket)] == Room::FULL).into()
+    pub(crate) fn prefetch(&self, berth: Berth, bucket: u8) {
+        prefetch_index(&self.rooms, berth.of(bucket));
     }
 
     #[inline]

@@ -102,7 +102,7 @@ impl Judge<'_> {
                     total += entry.volume();
                     if entry.listed() {
                         loads[usize::from(entry.bucket())] +=
-                            scale.host_load(by_class, entry.kind().class(), entry.volume());
+                            scale.host_load(by_class, entry.kind().class(), entry.volume().into());
                     }
                 });
             }
@@ -111,7 +111,7 @@ impl Judge<'_> {
                 total += volume;
                 if let Some(host) = line.host {
                     loads[usize::from(bucket_of(host))] +=
-                        scale.host_load(by_class, line.kind.class(), volume);
+                        scale.host_load(by_class, line.kind.class(), volume.into());
                 }
             }
         }

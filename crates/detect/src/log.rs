@@ -1,200 +1,182 @@
 //! Every entry of one window, in a form that is cheap to add to and can still be read by cell.
 //!
 //! Each block sweeps the whole of a shard's address space. Appending each entry to a list of its cell's would miss
-//! the cache every time, and nearly all those lists would be read only once. So entries go to the end of one
-//! array, each with a link to its cell's previous one. When there are a few for every cell, that array is sorted
-//! by cell into a *run*, which never changes again and can be shared with another thread.
+//! the cache every time, and nearly all those lists would be read only once. So 256 neighbouring cells share a
+//! *shelf*, which gets a block's entries many at a time. Beside each entry it keeps a byte for the cell. A
+//! judgement searches those bytes, and a summary sorts one shelf at a time, which fits in the cache.
 
-use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use floodwall_model::Volume;
 use floodwall_sketch::{Line, Tally};
 use ipnet::IpNet;
+use memchr::memchr_iter;
+use prefetch_index::prefetch_index;
 
 use crate::packed::Packed;
 
-/// A run has at least this many slots, and this many for each cell, so that its index is a small part of it.
-const SHORTEST_RUN: usize = 1 << 13;
-const SLOTS_PER_CELL: usize = 8;
+const SHELF_CELLS: usize = 256;
 
-/// The place of a cell's newest entry, counted from one through the whole window. Zero if it has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Newest(u32);
-
-impl Newest {
-    pub(crate) fn exists(self) -> bool {
-        self.0 != 0
-    }
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Log {
-    runs: Vec<Arc<Run>>,
-    /// How many slots the runs have.
-    sorted: u32,
-    slots: Vec<Packed>,
-    /// For each of `slots`, its cell and that cell's entry before it.
-    links: Vec<(u32, Newest)>,
+    shelves: Vec<Shelf>,
     /// The tallies that do not fit in a slot.
     large: Vec<Tally>,
 }
 
+#[derive(Clone, Default)]
+struct Shelf {
+    /// What has been shared with another thread, and never changes again.
+    sealed: Vec<Arc<Run>>,
+    open: Run,
+}
+
+#[derive(Clone, Default)]
 struct Run {
-    /// Where each cell's slots start, and where the last one's end.
-    starts: Vec<u32>,
+    /// The cell of each slot, counted from the shelf's first.
+    cells: Vec<u8>,
     slots: Vec<Packed>,
 }
 
 impl Run {
-    #[inline]
-    fn range(&self, cell: u32) -> Range<usize> {
-        let bounds = self.starts.get(cell as usize..).and_then(<[u32]>::first_chunk);
-        bounds.map_or(0..0, |[start, end]| *start as usize..*end as usize)
+    fn with_room_for(slots: usize) -> Self {
+        Self { cells: Vec::with_capacity(slots), slots: Vec::with_capacity(slots) }
+    }
+}
+
+impl Shelf {
+    fn runs(&self) -> impl Iterator<Item = &Run> + Clone {
+        self.sealed.iter().map(Arc::deref).chain([&self.open])
     }
 
-    #[inline]
-    fn of(&self, cell: u32) -> &[Packed] {
-        &self.slots[self.range(cell)]
-    }
-
-    /// Appends a cell's slots. They are few, so copying a fixed number and dropping the excess saves a branch
-    /// that no processor could predict.
-    #[inline]
-    fn copy(&self, cell: u32, to: &mut Vec<Packed>) {
-        let range = self.range(cell);
-        let end = to.len() + range.len();
-        match self.slots[range.start..].first_chunk::<{ 2 * SLOTS_PER_CELL }>() {
-            Some(chunk) if range.len() <= chunk.len() => to.extend_from_slice(chunk),
-            _ => to.extend_from_slice(&self.slots[range]),
-        }
-        to.truncate(end);
+    fn len(&self) -> usize {
+        self.runs().map(|run| run.slots.len()).sum()
     }
 }
 
 impl Log {
-    /// For a window that is expected to have this many cells.
-    pub(crate) fn with_room_for(cells: usize) -> Self {
-        let slots = (SLOTS_PER_CELL + 1) * cells;
-        Self { slots: Vec::with_capacity(slots), links: Vec::with_capacity(slots), ..Self::default() }
+    /// An empty log, with room for a little more than this one has.
+    pub(crate) fn successor(&self) -> Self {
+        let room = |shelf: &Shelf| Run::with_room_for(shelf.len() + shelf.len() / 4);
+        let shelves = self.shelves.iter().map(|shelf| Shelf { sealed: Vec::new(), open: room(shelf) });
+        Self { shelves: shelves.collect(), large: Vec::new() }
+    }
+
+    /// Gives a new cell its place.
+    pub(crate) fn admit(&mut self, cell: u32) {
+        self.shelves.resize_with(self.shelves.len().max(cell as usize / SHELF_CELLS + 1), Shelf::default);
     }
 
     /// How many slots it has. An entry takes one, and another for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
-        self.sorted as usize + self.slots.len()
+        self.shelves.iter().map(Shelf::len).sum()
     }
 
     /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
     #[inline(always)]
-    pub(crate) fn push(
-        &mut self,
-        cell: u32,
-        newest: &mut Newest,
-        entry: Packed,
-        large: &[Tally],
-        address: Option<Ipv6Addr>,
-    ) {
-        let link = (cell, std::mem::replace(newest, Newest(self.len() as u32 + 1)));
+    pub(crate) fn push(&mut self, cell: u32, entry: Packed, large: &[Tally], address: Option<Ipv6Addr>) {
         let entry = entry.moved(large, &mut self.large);
+        let Run { cells, slots } = &mut self.shelves[cell as usize / SHELF_CELLS].open;
         if let Some(address) = address {
-            self.slots.extend(entry.with_address(address));
-            self.links.extend([link; 2]);
+            slots.extend(entry.with_address(address));
+            cells.extend([cell as u8; 2]);
         } else {
-            self.slots.push(entry);
-            self.links.push(link);
+            slots.push(entry);
+            cells.push(cell as u8);
         }
+        prefetch_index(&*slots, slots.len() + 16);
     }
 
-    /// Makes a run of the newest entries, if there are enough. The window has this many `cells`.
-    pub(crate) fn sort_if_due(&mut self, cells: usize) {
-        if self.slots.len() >= SHORTEST_RUN.max(SLOTS_PER_CELL * cells) {
-            self.runs.push(self.newest_as_run(cells));
-            self.sorted += self.slots.len() as u32;
-            self.slots.clear();
-            self.links.clear();
+    /// The same entries, without copying them.
+    pub(crate) fn share(&mut self) -> Self {
+        for Shelf { sealed, open } in self.shelves.iter_mut().filter(|shelf| !shelf.open.slots.is_empty()) {
+            let mut run = std::mem::take(open);
+            run.cells.shrink_to_fit();
+            run.slots.shrink_to_fit();
+            sealed.push(Arc::new(run));
         }
+        self.clone()
     }
 
-    /// The same entries, all in runs.
-    pub(crate) fn sorted_copy(&self, cells: usize) -> Self {
-        let runs = self.runs.iter().cloned().chain([self.newest_as_run(cells)]).collect();
-        Self { runs, sorted: self.len() as u32, large: self.large.clone(), ..Self::default() }
-    }
-
-    fn newest_as_run(&self, cells: usize) -> Arc<Run> {
-        // Until the slots have been dealt, each cell's start is kept in the next one's place.
-        let mut starts = vec![0u32; cells + 1];
-        self.links.iter().for_each(|(cell, _)| starts[*cell as usize + 1] += 1);
-        starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
-        let mut slots = vec![Packed::default(); self.slots.len()];
-        for ((cell, _), slot) in self.links.iter().zip(&self.slots) {
-            let next = &mut starts[*cell as usize + 1];
-            slots[*next as usize] = *slot;
-            *next += 1;
+    /// Calls `each` with every cell that has entries, in order.
+    #[inline]
+    pub(crate) fn for_each_cell(&self, mut each: impl FnMut(u32, Slots<'_>)) {
+        let mut sorted = Vec::new();
+        for (first, shelf) in (0..).step_by(SHELF_CELLS).zip(&self.shelves) {
+            let mut ends = [0u32; SHELF_CELLS];
+            shelf.runs().for_each(|run| run.cells.iter().for_each(|cell| ends[usize::from(*cell)] += 1));
+            let len = ends.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+            sorted.resize(sorted.len().max(len as usize), Packed::default());
+            for run in shelf.runs() {
+                for (cell, slot) in run.cells.iter().zip(&run.slots) {
+                    let end = &mut ends[usize::from(*cell)];
+                    sorted[*end as usize] = *slot;
+                    *end += 1;
+                }
+            }
+            let mut start = 0;
+            for (cell, end) in (first..).zip(ends.map(|end| end as usize)) {
+                if end > start {
+                    each(cell, Slots { slots: &sorted[start..end], large: &self.large });
+                }
+                start = end;
+            }
         }
-        Arc::new(Run { starts, slots })
     }
 }
 
-/// One cell's entries, in no particular order.
+/// One cell's entries, side by side.
+#[derive(Clone, Copy)]
+pub(crate) struct Slots<'a> {
+    slots: &'a [Packed],
+    large: &'a [Tally],
+}
+
+impl<'a> Slots<'a> {
+    /// `target` is the cell's.
+    #[inline]
+    pub(crate) fn entries(self, target: IpNet) -> impl Iterator<Item = Logged<'a>> + Clone {
+        let (Self { mut slots, large }, neighbour) = (self, target.addr());
+        std::iter::from_fn(move || {
+            let (entry, (first, rest)) = (Logged { slots, large, neighbour }, slots.split_first()?);
+            slots = if first.has_address() { &rest[1..] } else { rest };
+            Some(entry)
+        })
+    }
+}
+
+/// One cell's entries, where they lie.
 #[derive(Clone, Copy)]
 pub(crate) struct Trail<'a> {
     pub(crate) log: &'a Log,
     pub(crate) cell: u32,
-    pub(crate) newest: Newest,
     pub(crate) target: IpNet,
 }
 
 impl<'a> Trail<'a> {
     /// At least how many entries there are, and at most twice that.
     pub(crate) fn len(&self) -> usize {
-        self.log.runs.iter().map(|run| run.of(self.cell).len()).sum::<usize>() + self.unsorted().count()
+        self.runs().map(|run| memchr_iter(self.cell as u8, &run.cells).count()).sum()
     }
 
     #[inline]
     pub(crate) fn for_each(&self, mut each: impl FnMut(Logged<'a>)) {
-        let runs = || self.log.runs.iter().map(|run| run.of(self.cell));
-        // Reading a byte of each run first lets the cache misses overlap.
-        black_box(runs().fold(0, |sum, slots| sum ^ slots.first().map_or(0, |slot| slot.bucket())));
-        runs().for_each(|slots| self.entries(slots).for_each(&mut each));
-        self.unsorted().filter_map(|at| self.entries(&self.log.slots[at..]).next()).for_each(each);
-    }
-
-    /// The entries side by side in `buffer`, to be read more than once.
-    #[inline]
-    pub(crate) fn gather<'b>(
-        &self,
-        buffer: &'b mut Vec<Packed>,
-    ) -> impl Iterator<Item = Logged<'b>> + Clone + use<'b, 'a>
-    where
-        'a: 'b,
-    {
-        buffer.clear();
-        self.log.runs.iter().for_each(|run| run.copy(self.cell, buffer));
-        for slots in self.unsorted().map(|at| &self.log.slots[at..]) {
-            buffer.extend_from_slice(&slots[..=usize::from(slots[0].has_address())]);
-        }
-        self.entries(buffer)
-    }
-
-    #[inline]
-    fn entries<'b>(&self, mut slots: &'b [Packed]) -> impl Iterator<Item = Logged<'b>> + Clone + use<'b, 'a>
-    where
-        'a: 'b,
-    {
         let (large, neighbour) = (&self.log.large[..], self.target.addr());
-        std::iter::from_fn(move || {
-            let entry = Logged { slots, large, neighbour };
-            slots = slots.get(1 + usize::from(slots.first()?.has_address())..)?;
-            Some(entry)
-        })
+        for run in self.runs() {
+            let mut places = memchr_iter(self.cell as u8, &run.cells);
+            while let Some(at) = places.next() {
+                if run.slots[at].has_address() {
+                    places.next();
+                }
+                each(Logged { slots: &run.slots[at..], large, neighbour });
+            }
+        }
     }
 
-    fn unsorted(&self) -> impl Iterator<Item = usize> {
-        let index = |newest: Newest| newest.0.checked_sub(self.log.sorted + 1).map(|index| index as usize);
-        std::iter::successors(index(self.newest), move |at| index(self.log.links[*at].1))
+    fn runs(&self) -> impl Iterator<Item = &'a Run> + use<'a> {
+        self.log.shelves[self.cell as usize / SHELF_CELLS].runs()
     }
 }
 
@@ -255,16 +237,15 @@ mod tests {
     use crate::packed::Origin;
 
     #[test]
-    fn each_cell_gets_back_its_own_entries_whether_they_are_in_runs_or_not() {
+    fn each_cell_gets_back_its_own_entries_whether_or_not_they_have_been_shared() {
         let targets: [IpNet; 4] = ["10.0.0.0/24", "2001:db8::/48", "2001:db8:1::1/128", "10.0.1.0/24"]
             .map(|net| net.parse().unwrap());
-        let (mut log, mut newest, mut rng) =
-            (Log::default(), [Newest::default(); 4], SmallRng::seed_from_u64(1));
+        // The last cell is rare, and has the first one's byte on another shelf.
+        let (places, mut log, mut rng) = ([0, 1, 255, 512], Log::default(), SmallRng::seed_from_u64(1));
+        places.into_iter().for_each(|place| log.admit(place));
         let mut expected: [Vec<Line>; 4] = Default::default();
-        for packets in 0..5 * SHORTEST_RUN as u64 {
-            // The last cell is rare, and does not exist while the first run is made.
-            let cells = if log.runs.is_empty() { 3 } else { 4 };
-            let cell = if cells == 4 && rng.random_ratio(1, 1000) { 3 } else { rng.random_range(0..3) };
+        for packets in 0..20_000 {
+            let cell = if rng.random_ratio(1, 1000) { 3 } else { rng.random_range(0..3) };
             let host = rng.random::<u8>();
             let (address, stored) = match (cell, targets[cell].addr()) {
                 (1, IpAddr::V6(first)) => {
@@ -281,21 +262,21 @@ mod tests {
             let (entry, mut large) =
                 (Entry { address, listed: true, kind, slices: Slices::WHOLE, tally }, Vec::new());
             let packed = Packed::new(&entry, Origin::new(0, 0, Time(0)), &mut large);
-            log.push(cell as u32, &mut newest[cell], packed, &large, stored);
-            log.sort_if_due(cells);
+            log.push(places[cell], packed, &large, stored);
+            if packets % 7000 == 6999 {
+                log.share();
+            }
             expected[cell].push(Line { host: Some(address), kind, tally });
         }
-        assert!(log.runs.len() > 4 && !log.slots.is_empty());
-        for log in [&log, &log.sorted_copy(4)] {
-            for (cell, expected) in expected.iter().enumerate() {
-                let trail = Trail { log, cell: cell as u32, newest: newest[cell], target: targets[cell] };
-                let (mut read, mut buffer) = (Vec::new(), Vec::new());
-                trail.for_each(|entry| read.push(entry.line()));
-                for mut lines in [read, trail.gather(&mut buffer).map(Logged::line).collect()] {
-                    lines.sort_by_key(|line| line.tally.count.packets);
-                    assert!(lines == *expected, "cell {cell}");
-                }
-            }
+        let mut searched: [Vec<Line>; 4] = Default::default();
+        for ((lines, cell), target) in searched.iter_mut().zip(places).zip(targets) {
+            Trail { log: &log, cell, target }.for_each(|entry| lines.push(entry.line()));
         }
+        let mut sorted: [Vec<Line>; 4] = Default::default();
+        log.share().for_each_cell(|place, slots| {
+            let cell = places.binary_search(&place).unwrap();
+            sorted[cell].extend(slots.entries(targets[cell]).map(Logged::line));
+        });
+        assert!(searched == expected && sorted == expected && !expected[3].is_empty());
     }
 }

@@ -7,6 +7,8 @@ use floodwall_model::{Count, Epoch, Time};
 use floodwall_sketch::{Entry, Kind, Slices, Tally};
 use foldhash::fast::FixedState;
 
+use crate::room::Weight;
+
 const LAG_STEP_MS: i64 = 250;
 /// In an origin, above the collector.
 const UNCOUNTED: u32 = 1 << 21;
@@ -138,6 +140,14 @@ impl Packed {
     #[inline]
     pub(crate) fn origin(self) -> Origin {
         Origin((self.about >> 42) as u32)
+    }
+
+    #[inline]
+    pub(crate) fn weight(self, large: &[Tally]) -> Weight {
+        if self.about & LARGE != 0 {
+            return self.tally(large).count.volume().into();
+        }
+        Weight { packets: self.amounts as u32 as f32, bytes: (self.amounts >> 32) as u32 as f32 }
     }
 
     #[inline]

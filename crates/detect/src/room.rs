@@ -3,6 +3,20 @@
 use floodwall_model::{Class, ClassLimit, Limit, Row, Volume};
 use ipnet::IpNet;
 
+/// Packets and bytes, near enough to take off a room.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weight {
+    pub(crate) packets: f32,
+    pub(crate) bytes: f32,
+}
+
+impl From<Volume> for Weight {
+    #[inline]
+    fn from(Volume { packets, bytes }: Volume) -> Self {
+        Self { packets: packets as f32, bytes: bytes as f32 }
+    }
+}
+
 /// Turns traffic into a part of one second's limit.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Scale {
@@ -17,17 +31,17 @@ impl Scale {
 
     /// The loads of parts add up to no less than the load of their sum.
     #[inline]
-    pub(crate) fn load(self, volume: Volume) -> f32 {
-        let float = |amount: u64| amount.min(i64::MAX as u64) as i64 as f32;
-        let (packets, bytes) = (float(volume.packets) * self.per_packet, float(volume.bytes) * self.per_byte);
+    pub(crate) fn load(self, weight: impl Into<Weight>) -> f32 {
+        let weight = weight.into();
+        let (packets, bytes) = (weight.packets * self.per_packet, weight.bytes * self.per_byte);
         if packets > bytes { packets } else { bytes }
     }
 
     /// A bound on what some traffic adds to a host's load, under this limit or any of `by_class`.
     #[inline]
-    pub(crate) fn host_load(self, by_class: &[ClassLimit], class: Class, volume: Volume) -> f32 {
+    pub(crate) fn host_load(self, by_class: &[ClassLimit], class: Class, weight: Weight) -> f32 {
         let limits = by_class.iter().filter(|limit| limit.classes.contains(class));
-        limits.map(|limit| Self::of(limit.limit).load(volume)).fold(self.load(volume), f32::max)
+        limits.map(|limit| Self::of(limit.limit).load(weight)).fold(self.load(weight), f32::max)
     }
 }
 
@@ -50,6 +64,11 @@ impl Room {
     /// The part of the limit that is not known to be free.
     pub(crate) fn load(self) -> f32 {
         1.0 - f32::from(self.0) / Self::LIMIT
+    }
+
+    /// As a part of the limit.
+    pub(crate) fn free(self) -> f32 {
+        if self == Self::MUTED { f32::INFINITY } else { f32::from(self.0) / Self::LIMIT }
     }
 
     /// How much more this is than another room.

@@ -14,7 +14,6 @@ use crate::packed::Origin;
 use crate::profile::JUDGED;
 use crate::reading::{Seen, read};
 use crate::view::{Second, View};
-use crate::watch::Alarm;
 
 /// A window is compacted no sooner than this after its start, when no new span looks back at it.
 const LIVE_MS: i64 = 3100;
@@ -65,9 +64,9 @@ impl Window {
     }
 
     /// `None` if it has no live part. See [`summarise`] for `thrift`.
-    fn snapshot(&self, thrift: u64) -> Option<Snapshot> {
+    fn snapshot(&mut self, thrift: u64) -> Option<Snapshot> {
         let (live, frozen, total, floor) =
-            (self.live.as_ref()?.contents(), self.frozen.clone(), self.total, self.floor);
+            (self.live.as_mut()?.contents(), self.frozen.clone(), self.total, self.floor);
         Some(Snapshot::new(move || {
             Frozen::new(&summarise(&live, frozen.as_ref().map(Snapshot::frozen), total, floor, thrift))
         }))
@@ -126,7 +125,7 @@ impl Traffic {
         let window = self.windows.entry(block.epoch).or_default();
         window.total += block.total;
         window.floor += block.floor;
-        Ok(self.batch.entries.len())
+        Ok(self.batch.len())
     }
 
     /// Adds traffic that is judged like any other until its window is compacted, but is in no total or summary.
@@ -212,8 +211,7 @@ impl Traffic {
         let (earlier, mut alarms) = (self.earlier(epoch, &live.plan), std::mem::take(&mut live.alarms));
         alarms.retain(|unit| {
             let Some(room) = live.room_by_quarters(*unit, earlier) else { return true };
-            let watch = live.watch_mut(*unit);
-            (watch.room, watch.alarm) = (room, Alarm::Off);
+            live.watch_mut(*unit).renew(room);
             false
         });
         self.windows.entry(epoch).or_default().live = Some(live);
@@ -235,7 +233,8 @@ impl Traffic {
             live.set_host_rooms(unit, hosts);
         }
         let watch = live.watch_mut(unit);
-        (watch.room, watch.alarm, watch.changed) = (room, Alarm::Off, false);
+        watch.renew(room);
+        watch.changed = false;
         if found.doubted {
             live.doubted_since.entry(unit).or_insert(self.now);
         }
@@ -332,7 +331,7 @@ impl Traffic {
             }
         }
         if let Some((_, epoch)) = largest.filter(|_| size > ENTRY_BUDGET)
-            && let Some(summary) = self.windows[&-epoch].snapshot(4)
+            && let Some(summary) = self.windows.get_mut(&-epoch).and_then(|window| window.snapshot(4))
         {
             self.compact(-epoch, summary);
         }

@@ -104,7 +104,7 @@ impl<'a> View<'a> {
         });
         let frozen = SPAN_SECONDS.flat_map(|second| self.frozen_cells(second, self.row.prefix));
         let lines = frozen.flat_map(|cell| cell.lines).map(|line| line.tally.count.volume());
-        live.sum::<f32>() + Scale::of(self.row.limits.prefix).load(lines.sum())
+        live.sum::<f32>() + Scale::of(self.row.limits.prefix).load(lines.sum::<Volume>())
     }
 
     /// What the row has in one second, subnet by subnet.

@@ -55,8 +55,8 @@ pub(crate) struct Watch {
     pub(crate) scale: Scale,
     /// This second's loads.
     pub(crate) quarters: Quarters,
-    /// For the spans that end in this second.
-    pub(crate) room: Room,
+    /// The part of the limit that is free in the spans that end in this second. It is infinite while muted.
+    room: f32,
     pub(crate) alarm: Alarm,
     /// Entries came since it was last judged.
     pub(crate) changed: bool,
@@ -64,18 +64,34 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub(crate) fn new(scale: Scale, room: Room) -> Self {
-        Self { scale, quarters: Quarters::default(), room, alarm: Alarm::Off, changed: false }
+        Self { scale, quarters: Quarters::default(), room: room.free(), alarm: Alarm::Off, changed: false }
     }
 
-    /// Takes a load off the room. True if that raises the alarm, as it also does if a host had no room.
+    /// Adds a load, which `shares` spreads over this second. False if there was not room for it.
     #[inline]
-    pub(crate) fn take(&mut self, load: f32, host_had_room: bool) -> bool {
+    pub(crate) fn take(&mut self, load: f32, shares: Quarters) -> bool {
         self.changed = true;
-        if self.room.take(load) & host_had_room {
-            return false;
-        }
-        let alarm = self.alarm.max(if host_had_room { Alarm::Own } else { Alarm::Host });
+        self.quarters.add(load, shares);
+        // The epsilon is more than rounding can lose.
+        self.room -= load + f32::EPSILON;
+        self.room >= 0.0
+    }
+
+    /// True if no alarm was on.
+    pub(crate) fn raise(&mut self, alarm: Alarm) -> bool {
+        let alarm = self.alarm.max(alarm);
         std::mem::replace(&mut self.alarm, alarm) == Alarm::Off
+    }
+
+    pub(crate) fn renew(&mut self, room: Room) {
+        (self.room, self.alarm) = (room.free(), Alarm::Off);
+    }
+
+    /// Leaves it no room if it is muted, so that its next entry has it judged.
+    pub(crate) fn unmute(&mut self) {
+        if self.room == Room::MUTED.free() {
+            self.room = 0.0;
+        }
     }
 }
 

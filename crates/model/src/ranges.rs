@@ -4,13 +4,16 @@
 //! an answer touches. Here it is one: a leaf holds the starts of a few ranges together with their values, and
 //! the addresses mostly come in order, so the leaf is found by walking a short array.
 
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
+use prefetch_index::prefetch_index;
 
 /// Ranges in a leaf. With values of four bytes, those of IPv4 fill a cache line.
 const LEAF: usize = 8;
+/// This many searches go in step, so that none waits for its own last comparison.
+const LANES: usize = 4;
 
 /// Ranges are numbered from zero, those of IPv4 first.
 #[derive(Clone, Debug)]
@@ -65,13 +68,13 @@ impl<V: Copy> Ranges<V> {
     pub fn find<T>(&self, items: &[T], address: impl Fn(&T) -> IpAddr + Copy, found: &mut Vec<(V, u32)>) {
         found.clear();
         for family in items.chunk_by(|a, b| address(a).is_ipv4() == address(b).is_ipv4()) {
-            let bits = family.iter().map(move |item| match address(item) {
+            let bits = move |item: &T| match address(item) {
                 IpAddr::V4(address) => address.to_bits().into(),
                 IpAddr::V6(address) => address.to_bits(),
-            });
+            };
             match address(&family[0]) {
-                IpAddr::V4(_) => self.v4.find(bits.map(|bits| bits as u32), found),
-                IpAddr::V6(_) => self.v6.find(bits, found),
+                IpAddr::V4(_) => self.v4.find(family, |item| bits(item) as u32, found),
+                IpAddr::V6(_) => self.v6.find(family, bits, found),
             }
         }
     }
@@ -116,6 +119,16 @@ struct Leaf<K, V> {
     values: [V; LEAF],
 }
 
+impl<K, V> Leaf<K, V> {
+    #[inline]
+    fn prefetch(&self) {
+        (0..LEAF).step_by(64 / size_of::<K>()).for_each(|at| prefetch_index(&self.starts, at));
+        if size_of::<Self>() > 64 {
+            prefetch_index(&self.values, 0);
+        }
+    }
+}
+
 impl<K: Copy + Default + Ord, V: Copy> Table<K, V> {
     fn new(ranges: &[(K, V)], first_range: usize) -> Self {
         let leaf = |ranges: &[(K, V)]| {
@@ -139,42 +152,42 @@ impl<K: Copy + Default + Ord, V: Copy> Table<K, V> {
 
     #[inline]
     fn get(&self, address: K) -> V {
-        let leaf = &self.leaves[self.leaf_of(address, 0)];
+        let leaf = &self.leaves[self.leaf_of(address)];
         leaf.values[passed(&leaf.starts[1..], address)]
     }
 
-    #[inline]
-    fn find(&self, addresses: impl Iterator<Item = K> + Clone, found: &mut Vec<(V, u32)>) {
-        let (before, mut leaf, any) = (found.len(), 0, self.leaves[0].values[0]);
-        found.extend(addresses.clone().map(|address| {
-            leaf = self.leaf_of(address, leaf);
-            (any, leaf as u32)
-        }));
+    #[inline(never)]
+    fn find<T>(&self, items: &[T], address: impl Fn(&T) -> K, found: &mut Vec<(V, u32)>) {
+        let before = found.len();
+        found.resize(before + items.len(), (self.leaves[0].values[0], 0));
         let found = &mut found[before..];
-        // Only a loop this short has many cache misses under way at once.
-        for (value, leaf) in found.iter_mut() {
-            *value = self.leaves[*leaf as usize].values[0];
+        let (low, high) = items.iter().map(&address).fold((address(&items[0]), K::default()), |(low, high), address| (low.min(address), high.max(address)));
+        let (low, high) = (self.leaf_of(low), self.leaf_of(high));
+        for (items, found) in items.chunks(LANES).zip(found.chunks_mut(LANES)) {
+            let addresses: [K; LANES] = std::array::from_fn(|at| address(&items[at.min(items.len() - 1)]));
+            let (mut leaves, mut left) = ([low; LANES], high - low + 1);
+            while left > 1 {
+                let half = left / 2;
+                for (leaf, address) in leaves.iter_mut().zip(addresses) {
+                    *leaf = select_unpredictable(self.firsts[*leaf + half] <= address, *leaf + half, *leaf);
+                }
+                left -= half;
+            }
+            for (leaf, (_, number)) in leaves.into_iter().zip(found) {
+                self.leaves[leaf].prefetch();
+                *number = leaf as u32;
+            }
         }
-        if size_of::<Leaf<K, V>>() > 64 {
-            let starts = found.iter().map(|(_, leaf)| &self.leaves[*leaf as usize].starts);
-            black_box(starts.filter(|starts| starts[0] < starts[LEAF - 1]).count());
-        }
-        for (address, (value, number)) in addresses.zip(found) {
+        for (item, (value, number)) in items.iter().zip(found) {
             let leaf = &self.leaves[*number as usize];
-            let at = passed(&leaf.starts[1..], address);
+            let at = passed(&leaf.starts[1..], address(item));
             (*value, *number) = (leaf.values[at], (self.first_range + *number as usize * LEAF + at) as u32);
         }
     }
 
     #[inline]
-    fn leaf_of(&self, address: K, last: usize) -> usize {
-        let after = match self.firsts[last..].first_chunk::<{ 2 * LEAF }>() {
-            Some(near @ [first, .., end]) if *first <= address && address < *end => {
-                last + passed(near, address)
-            }
-            _ => self.firsts.partition_point(|first| *first <= address),
-        };
-        after - 1
+    fn leaf_of(&self, address: K) -> usize {
+        self.firsts.partition_point(|first| *first <= address) - 1
     }
 }
 

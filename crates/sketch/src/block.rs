@@ -12,7 +12,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, SLICES};
 use serde::{Deserialize, Serialize};
 
-use crate::varint::{put, take};
+use crate::varint::{put, take, take_or};
 use crate::{Entry, Kind, Slices, Tally};
 
 const RATE_SLOTS: usize = 4;
@@ -29,7 +29,7 @@ const TRUSTED: u8 = 13;
 /// Not an entry: the next rate slot's rate follows.
 const RATE: u8 = 14;
 /// Not an entry: a run starts, IPv6 if the low half is 1. Its first and last slice follow.
-const RUN: u8 = 15;
+const RUN_HEAD: u8 = 15 << 4;
 
 /// What one collector adds to one window of one shard. Blocks add up in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,47 +58,62 @@ impl Block {
 }
 
 #[inline]
-fn decode(mut input: &[u8], mut each: impl FnMut(Entry)) -> Option<Count> {
-    let input = &mut input;
-    let (mut rates, mut known_rates) = ([0; RATE_SLOTS], 0);
-    let (mut slices, mut ipv6, mut position) = (Slices::WHOLE, false, 0u64);
-    let mut total = Count::ZERO;
-    while let Some(&head) = input.split_off_first() {
-        let form = head >> 4;
-        if form == RATE {
-            *rates.get_mut(known_rates)? = take(input)?;
-            known_rates += 1;
-            continue;
-        } else if form == RUN {
-            let (first, last) = (*input.split_off_first()?, *input.split_off_first()?);
-            (first <= last && usize::from(last) < SLICES).then_some(())?;
-            (slices, ipv6, position) = (Slices { first, last }, head & 1 == 1, 0);
-            continue;
+fn decode(input: &[u8], mut each: impl FnMut(Entry)) -> Option<Count> {
+    let mut reader = Reader { input, rates: [0; RATE_SLOTS], known_rates: 0, total: Count::ZERO };
+    while let [head, first, last, ref rest @ ..] = *reader.input {
+        (head >= RUN_HEAD && first <= last && usize::from(last) < SLICES).then_some(())?;
+        reader.input = rest;
+        match head & 1 {
+            0 => reader.run::<false>(Slices { first, last }, &mut each)?,
+            _ => reader.run::<true>(Slices { first, last }, &mut each)?,
         }
-        let step = take(input)?;
-        let address = if ipv6 {
-            position = position.wrapping_add(step >> 1) % (1 << 48);
-            let low = u128::from(take(input)? as u16) << 64 | u128::from(take(input)?);
-            IpAddr::V6(Ipv6Addr::from_bits(u128::from(position) << 80 | low))
-        } else {
-            position = position.wrapping_add(step >> 1);
-            IpAddr::V4(Ipv4Addr::from_bits(position as u32))
-        };
-        let tally = if form < GENERAL {
-            let rate: u64 = rates[usize::from(form) % RATE_SLOTS];
-            let records = if form < SAMPLES { 1 } else { take(input)? };
-            let samples = if form < FLOWS { records } else { take(input)? };
-            let (packets, bytes) = (samples.checked_mul(rate)?, take(input)?.checked_mul(rate)?);
-            Tally { count: Count { records, packets, bytes }, samples }
-        } else {
-            let (records, samples) = (take(input)?, take(input)?);
-            Tally { count: Count { records, packets: take(input)?, bytes: take(input)? }, samples }
-        };
-        total += tally.count;
-        let kind = Kind::from_index(usize::from(head & 15) | usize::from(form == TRUSTED) << 4);
-        each(Entry { address, listed: step & 1 == 0, kind, slices, tally });
     }
-    Some(total)
+    reader.input.is_empty().then_some(reader.total)
+}
+
+struct Reader<'a> {
+    input: &'a [u8],
+    rates: [u64; RATE_SLOTS],
+    known_rates: usize,
+    total: Count,
+}
+
+impl Reader<'_> {
+    /// Reads entries up to the next run.
+    #[inline(always)]
+    fn run<const IPV6: bool>(&mut self, slices: Slices, each: &mut impl FnMut(Entry)) -> Option<()> {
+        let (input, mut position) = (&mut self.input, 0u64);
+        while let [head @ ..RUN_HEAD, ref rest @ ..] = **input {
+            *input = rest;
+            let (form, step) = (head >> 4, take(input)?);
+            if form == RATE {
+                *self.rates.get_mut(self.known_rates)? = step;
+                self.known_rates += 1;
+                continue;
+            }
+            position = position.wrapping_add(step >> 1);
+            let address = if IPV6 {
+                let low = u128::from(take(input)? as u16) << 64 | u128::from(take(input)?);
+                IpAddr::V6(Ipv6Addr::from_bits(u128::from(position) << 80 | low))
+            } else {
+                IpAddr::V4(Ipv4Addr::from_bits(position as u32))
+            };
+            let tally = if form < GENERAL {
+                let rate = self.rates[usize::from(form) % RATE_SLOTS];
+                let records = take_or(input, form >= SAMPLES, 1)?;
+                let samples = if form < FLOWS { records } else { take(input)? };
+                let (packets, bytes) = (samples.checked_mul(rate)?, take(input)?.checked_mul(rate)?);
+                Tally { count: Count { records, packets, bytes }, samples }
+            } else {
+                let (records, samples) = (take(input)?, take(input)?);
+                Tally { count: Count { records, packets: take(input)?, bytes: take(input)? }, samples }
+            };
+            self.total += tally.count;
+            let kind = Kind::from_index(usize::from(head & 15) | usize::from(form == TRUSTED) << 4);
+            each(Entry { address, listed: step & 1 == 0, kind, slices, tally });
+        }
+        Some(())
+    }
 }
 
 /// Encodes one block at a time.
@@ -122,7 +137,7 @@ impl BlockWriter {
     pub(crate) fn push(&mut self, entry: &Entry) {
         let run = (entry.slices, entry.address.is_ipv6());
         if self.run != Some(run) {
-            self.bytes.extend([RUN << 4 | u8::from(run.1), run.0.first, run.0.last]);
+            self.bytes.extend([RUN_HEAD | u8::from(run.1), run.0.first, run.0.last]);
             (self.run, self.position) = (Some(run), 0);
         }
         let Tally { count, samples } = entry.tally;

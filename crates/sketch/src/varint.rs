@@ -3,6 +3,8 @@
 //! Lengths in a block vary at random, so a decoder that branches on each byte, as LEB128's does, mostly
 //! waits on mispredictions. This one has no branch that depends on the length.
 
+use std::hint::select_unpredictable;
+
 #[inline]
 pub(crate) fn put(out: &mut Vec<u8>, value: u64) {
     if value >> 56 != 0 {
@@ -29,6 +31,19 @@ pub(crate) fn take(input: &mut &[u8]) -> Option<u64> {
     let length = word.trailing_zeros() + 1;
     *input = input.get(length as usize..)?;
     Some(word >> length & ((1 << (7 * length)) - 1))
+}
+
+/// The next integer if it `is_there`, and else `default`. Which of the two may vary at random too.
+#[inline]
+pub(crate) fn take_or(input: &mut &[u8], is_there: bool, default: u64) -> Option<u64> {
+    let mut rest = *input;
+    match take(&mut rest) {
+        Some(value) => {
+            *input = &input[select_unpredictable(is_there, input.len() - rest.len(), 0)..];
+            Some(select_unpredictable(is_there, value, default))
+        }
+        None => (!is_there).then_some(default),
+    }
 }
 
 #[cfg(test)]

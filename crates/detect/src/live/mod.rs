@@ -1,26 +1,24 @@
 //! The part of a window that is still kept entry by entry.
 
+mod merge;
+
 use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
-use std::hint::black_box;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Level, NO_ROW, Plan, RowId, Time, subnet_key};
-use floodwall_sketch::Slices;
+use floodwall_model::{Level, Plan, RowId, Time, subnet_key};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use ipnet::IpNet;
 
-use crate::batch::{Batch, Decoded};
+use self::merge::Chunk;
 use crate::compact::Contents;
 use crate::hosts::{Berth, HostRooms, Judged};
-use crate::log::{Log, Newest, Trail};
+use crate::log::{Log, Trail};
 use crate::room::{Room, Scale, host_limit, is_host};
 use crate::watch::{Alarm, Quarters, Watch};
 
-/// Entries are placed this many at a time, so that what they touch stays in the nearest cache.
-const CHUNK: usize = 256;
 /// In place of a cell or a row that there is none of.
 const NOWHERE: u32 = u32::MAX;
 
@@ -44,7 +42,8 @@ struct Cell {
     hosts: Berth,
     /// The place of its row in `Live::rows`, unless it is the row's only cell.
     wide: u32,
-    newest: Newest,
+    /// It has entries of this second.
+    is_used: bool,
 }
 
 /// A row of several subnets.
@@ -82,8 +81,7 @@ pub(crate) struct Live {
     has_class_limits: bool,
     /// The room of a target that has had no traffic yet.
     fresh_room: Room,
-    /// The row and the cell of each entry of the chunk being placed.
-    places: Vec<(RowId, u32)>,
+    chunk: Chunk,
 }
 
 #[inline]
@@ -110,7 +108,7 @@ impl Live {
             doubted_since: BTreeMap::new(),
             has_class_limits: false,
             fresh_room: if matches!(earlier, Earlier::Unknown) { Room::default() } else { Room::FULL },
-            places: Vec::new(),
+            chunk: Chunk::default(),
         };
         if let Earlier::Live(earlier) = earlier {
             live.inherit(earlier);
@@ -125,7 +123,7 @@ impl Live {
         self.cells.reserve(expected);
         self.targets.reserve(expected);
         self.cell_places = HashTable::with_capacity(expected);
-        self.log = Log::with_room_for(expected);
+        self.log = earlier.log.successor();
         self.has_class_limits = earlier.has_class_limits;
         let after = |watch: &Watch| Watch::new(watch.scale, Room::above(watch.quarters.load()));
         for (target, place) in used {
@@ -136,7 +134,7 @@ impl Live {
                 berth => self.hosts.inherit(&earlier.hosts, berth),
             };
             let row = earlier.rows.get(from.wide as usize).map(|row| after(&row.watch));
-            let cell = Cell { watch: after(&from.watch), hosts, newest: Newest::default(), ..*from };
+            let cell = Cell { watch: after(&from.watch), hosts, is_used: false, ..*from };
             self.insert(cell, target, row);
         }
     }
@@ -144,7 +142,7 @@ impl Live {
     /// The target and the place of each cell that has entries, in order.
     fn used_cells(&self) -> Vec<(IpNet, u32)> {
         let cells = self.targets.iter().copied().zip(0..).zip(&self.cells);
-        let mut used: Vec<_> = cells.filter(|(_, cell)| cell.newest.exists()).map(|(used, _)| used).collect();
+        let mut used: Vec<_> = cells.filter(|(_, cell)| cell.is_used).map(|(used, _)| used).collect();
         // All but the newest are in order already, which this sort makes use of.
         used.sort();
         used
@@ -155,96 +153,6 @@ impl Live {
         self.log.len() + 8 * self.cells.len() + self.hosts.size() / 16
     }
 
-    /// Adds a block's entries to the log, and takes them off the rooms.
-    pub(crate) fn add(&mut self, batch: &Batch) {
-        let mut shares = (Slices::WHOLE, Quarters::shares(Slices::WHOLE));
-        self.for_each_placed(batch, |live, place, entry| {
-            if entry.packed.slices() != shares.0 {
-                shares = (entry.packed.slices(), Quarters::shares(entry.packed.slices()));
-            }
-            let cell = &mut live.cells[place as usize];
-            let address = match entry.address {
-                IpAddr::V6(address) if entry.packed.listed() && cell.hosts != Berth::NONE => Some(address),
-                _ => None,
-            };
-            live.log.push(place, &mut cell.newest, entry.packed, &batch.large, address);
-            live.take_room(place, entry, batch, shares.1);
-        });
-        self.log.sort_if_due(self.cells.len());
-    }
-
-    /// Takes a block of the second before off the rooms, since the spans that end in this one cover it too.
-    pub(crate) fn add_earlier(&mut self, batch: &Batch) {
-        self.for_each_placed(batch, |live, place, entry| {
-            live.take_room(place, entry, batch, Quarters::default())
-        });
-    }
-
-    /// Calls `each` with every entry that a customer owns, and its cell.
-    ///
-    /// Each step towards a room can miss the cache. Short loops over many entries, a step at a time, let the
-    /// processor wait for dozens of misses at once.
-    #[inline]
-    fn for_each_placed(&mut self, batch: &Batch, mut each: impl FnMut(&mut Self, u32, &Decoded)) {
-        let mut places = std::mem::take(&mut self.places);
-        for entries in batch.entries.chunks(CHUNK) {
-            self.plan.customers.owners().find(entries, |entry| entry.address, &mut places);
-            // The first cell with the right tag is nearly always the right one. It is checked once it is at hand.
-            for ((row, place), entry) in places.iter_mut().zip(entries) {
-                *place =
-                    self.cell_places.find(hash(*row, entry.subnet), |_| true).map_or(NOWHERE, |place| *place);
-            }
-            let cell = |place: u32| self.cells.get(place as usize);
-            black_box(
-                places.iter().filter_map(|(_, place)| cell(*place)).fold(0, |sum, cell| sum ^ cell.row),
-            );
-            let last_row = self.rows.len().saturating_sub(1);
-            black_box(places.iter().zip(entries).fold(0, |sum, ((_, place), entry)| {
-                let Some(cell) = cell(*place) else { return sum };
-                let row = self.rows.get(last_row.min(cell.wide as usize)).map_or(0, |row| row.row);
-                sum ^ row ^ self.hosts.touch(cell.hosts, entry.packed.bucket())
-            }));
-            for (&(row, place), entry) in places.iter().zip(entries) {
-                let place = match self.cells.get(place as usize) {
-                    Some(cell) if (cell.row, cell.subnet) == (row, entry.subnet) => place,
-                    _ if row == NO_ROW => continue,
-                    _ => self.place_of(row, entry.subnet, entry.address),
-                };
-                each(self, place, entry);
-            }
-        }
-        self.places = places;
-    }
-
-    /// `shares` says how the entry is spread over this second.
-    #[inline(always)]
-    fn take_room(&mut self, place: u32, entry: &Decoded, batch: &Batch, shares: Quarters) {
-        let (packed, volume) = (entry.packed, batch.volume(entry));
-        if packed.kind().trusted() {
-            return;
-        }
-        let cell = &mut self.cells[place as usize];
-        let (mut load, mut host_load) = (cell.watch.scale.load(volume), cell.host_scale.load(volume));
-        if self.has_class_limits {
-            let by_class = &self.plan.customers.row(cell.row).limits.by_class;
-            host_load = cell.host_scale.host_load(by_class, packed.kind().class(), volume);
-            load = if cell.hosts == Berth::NONE { host_load } else { load };
-        }
-        let berth = if packed.listed() { cell.hosts } else { Berth::NONE };
-        let host_had_room = self.hosts.room(berth, packed.bucket()).take(host_load);
-        cell.watch.quarters.add(load, shares);
-        if cell.watch.take(load, host_had_room) {
-            self.alarms.push(Unit::Cell(place));
-        }
-        if let Some(row) = self.rows.get_mut(cell.wide as usize) {
-            let load = row.watch.scale.load(volume);
-            row.watch.quarters.add(load, shares);
-            if row.watch.take(load, true) {
-                self.alarms.push(Unit::Row(cell.wide));
-            }
-        }
-    }
-
     fn find(&self, row: RowId, subnet: u64) -> Option<u32> {
         let is_it = |place: &u32| {
             self.cells.get(*place as usize).is_some_and(|cell| (cell.row, cell.subnet) == (row, subnet))
@@ -253,8 +161,8 @@ impl Live {
     }
 
     #[inline(never)]
-    fn place_of(&mut self, row: RowId, subnet: u64, address: IpAddr) -> u32 {
-        self.find(row, subnet).unwrap_or_else(|| self.add_cell(row, address))
+    fn place_of(&mut self, row: RowId, address: IpAddr) -> u32 {
+        self.find(row, subnet_key(address)).unwrap_or_else(|| self.add_cell(row, address))
     }
 
     fn add_cell(&mut self, id: RowId, address: IpAddr) -> u32 {
@@ -271,7 +179,7 @@ impl Live {
             host_scale: Scale::of(host_limit(row)),
             hosts: if is_host(target) { Berth::NONE } else { self.hosts.add_shared(self.fresh_room) },
             wide: NOWHERE,
-            newest: Newest::default(),
+            is_used: false,
         };
         self.insert(cell, target, wide)
     }
@@ -286,6 +194,7 @@ impl Live {
             });
             self.rows[cell.wide as usize].cells.push(place);
         }
+        self.log.admit(place);
         self.targets.push(target);
         self.cells.push(cell);
         let hash_of = |place: &u32| hash(self.cells[*place as usize].row, self.cells[*place as usize].subnet);
@@ -343,10 +252,7 @@ impl Live {
 
     /// Leaves no room to whatever is muted in a unit, so that its next entry has it judged.
     pub(crate) fn unmute(&mut self, unit: Unit) {
-        let room = &mut self.watch_mut(unit).room;
-        if *room == Room::MUTED {
-            *room = Room::default();
-        }
+        self.watch_mut(unit).unmute();
         if let Unit::Cell(place) = unit {
             self.hosts.unmute(self.cells[place as usize].hosts);
         }
@@ -364,14 +270,13 @@ impl Live {
     }
 
     fn trail_at(&self, cell: u32) -> Option<Trail<'_>> {
-        let newest = self.cells[cell as usize].newest;
-        newest.exists().then(|| Trail { log: &self.log, cell, newest, target: self.targets[cell as usize] })
+        let target = self.targets[cell as usize];
+        self.cells[cell as usize].is_used.then_some(Trail { log: &self.log, cell, target })
     }
 
     /// Its entries as they are now, apart from it.
-    pub(crate) fn contents(&self) -> Contents {
-        let with_row = |(target, place): (IpNet, u32)| (place, self.cells[place as usize].row, target);
-        let cells = self.used_cells().into_iter().map(with_row).collect();
-        Contents { plan: self.plan.clone(), log: self.log.sorted_copy(self.cells.len()), cells }
+    pub(crate) fn contents(&mut self) -> Contents {
+        let cells = self.cells.iter().map(|cell| cell.row).zip(self.targets.iter().copied()).collect();
+        Contents { plan: self.plan.clone(), log: self.log.share(), cells }
     }
 }
