@@ -6,13 +6,14 @@
 //! Most traffic is whole samples at one of a few sampling rates, so the short forms name a rate's
 //! slot and give the amounts before scaling.
 
+use std::hint::select_unpredictable;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, SLICES};
 use serde::{Deserialize, Serialize};
 
-use crate::varint::{put, take, take_or};
+use crate::varint::{put, put_if, put_word, spell, take, take_or};
 use crate::{Entry, Kind, Slices, Tally};
 
 const RATE_SLOTS: usize = 4;
@@ -133,74 +134,69 @@ impl BlockWriter {
         self.bytes.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, entry: &Entry) {
         let run = (entry.slices, entry.address.is_ipv6());
         if self.run != Some(run) {
             self.bytes.extend([RUN_HEAD | u8::from(run.1), run.0.first, run.0.last]);
             (self.run, self.position) = (Some(run), 0);
         }
-        let Tally { count, samples } = entry.tally;
-        let slot = if entry.kind.trusted() { None } else { self.rate_slot(entry.tally) };
-        let form = match slot {
-            Some(slot) if count.records != samples => FLOWS + slot,
-            Some(slot) if samples != 1 => SAMPLES + slot,
-            Some(slot) => SINGLE + slot,
+        let (Tally { count, samples }, unlisted) = (entry.tally, u64::from(!entry.listed));
+        self.total += count;
+        self.needs_floor |= !entry.listed;
+        let unscaled = if entry.kind.trusted() { None } else { self.unscale(entry.tally) };
+        let form = match unscaled {
+            Some((slot, _)) if count.records != samples => FLOWS + slot,
+            Some((slot, _)) => select_unpredictable(samples == 1, SINGLE, SAMPLES) + slot,
             None => GENERAL + u8::from(entry.kind.trusted()),
         };
-        self.bytes.push(form << 4 | entry.kind.class() as u8);
-        self.push_address(entry);
-        if form >= SAMPLES {
-            put(&mut self.bytes, count.records);
+        let head = u64::from(form << 4 | entry.kind.class() as u8);
+        let (position, span) = match entry.address {
+            IpAddr::V4(address) => (address.to_bits().into(), 1 << 32),
+            IpAddr::V6(address) => ((address.to_bits() >> 80) as u64, 1 << 48),
+        };
+        let gap = position.wrapping_sub(std::mem::replace(&mut self.position, position)) & (span - 1);
+        let (step, length) = spell(gap << 1 | unlisted);
+        put_word(&mut self.bytes, (step << 8 | head, length + 1));
+        if let IpAddr::V6(address) = entry.address {
+            put(&mut self.bytes, address.segments()[3].into());
+            put(&mut self.bytes, address.to_bits() as u64);
         }
+        put_if(&mut self.bytes, form >= SAMPLES, count.records);
         if form >= FLOWS {
             put(&mut self.bytes, samples);
         }
-        match slot {
-            Some(slot) => put(&mut self.bytes, count.bytes / self.rates[usize::from(slot)]),
+        match unscaled {
+            Some((_, bytes)) => put(&mut self.bytes, bytes),
             None => [count.packets, count.bytes].into_iter().for_each(|amount| put(&mut self.bytes, amount)),
         }
-        self.total += count;
-        self.needs_floor |= !entry.listed;
     }
 
-    #[inline]
-    fn push_address(&mut self, entry: &Entry) {
-        let unlisted = u64::from(!entry.listed);
-        match entry.address {
-            IpAddr::V4(address) => {
-                let gap = address.to_bits().wrapping_sub(self.position as u32);
-                put(&mut self.bytes, u64::from(gap) << 1 | unlisted);
-                self.position = address.to_bits().into();
+    /// The slot of a rate that scales the tally's samples and divides its bytes, if there is or can be one, and the
+    /// bytes before scaling.
+    #[inline(always)]
+    fn unscale(&mut self, Tally { count, samples }: Tally) -> Option<(u8, u64)> {
+        let scales = |rate: &u64| rate.checked_mul(samples) == Some(count.packets);
+        let slot = match self.rates.iter().position(scales) {
+            Some(slot) => slot,
+            // Only a lone record shows a true rate: a sum over several rates would waste the slot.
+            None if self.rates.len() == RATE_SLOTS || (count.records != 1 && !self.rates.is_empty()) => {
+                return None;
             }
-            IpAddr::V6(address) => {
-                let (site, network) = ((address.to_bits() >> 80) as u64, address.segments()[3]);
-                put(&mut self.bytes, (site.wrapping_sub(self.position) % (1 << 48)) << 1 | unlisted);
-                put(&mut self.bytes, network.into());
-                put(&mut self.bytes, address.to_bits() as u64);
-                self.position = site;
+            None => {
+                self.add_rate(count.packets.checked_div(samples).filter(|rate| *rate != 0).filter(scales)?)
             }
-        }
-    }
-
-    /// The slot of a rate that scales the tally's samples and divides its bytes, if there is or can be one.
-    #[inline]
-    fn rate_slot(&mut self, Tally { count, samples }: Tally) -> Option<u8> {
-        let fits = |rate: &u64| {
-            rate.checked_mul(samples) == Some(count.packets) && count.bytes.is_multiple_of(*rate)
         };
-        if let Some(slot) = self.rates.iter().position(fits) {
-            return Some(slot as u8);
-        }
-        // Only a lone record shows a true rate: a sum over several rates would waste the slot.
-        if self.rates.len() == RATE_SLOTS || (count.records != 1 && !self.rates.is_empty()) {
-            return None;
-        }
-        let rate = count.packets.checked_div(samples).filter(|rate| *rate != 0).filter(fits)?;
+        let rate = self.rates[slot];
+        count.bytes.is_multiple_of(rate).then_some((slot as u8, count.bytes / rate))
+    }
+
+    #[cold]
+    fn add_rate(&mut self, rate: u64) -> usize {
         self.bytes.push(RATE << 4);
         put(&mut self.bytes, rate);
         self.rates.push(rate);
-        Some(self.rates.len() as u8 - 1)
+        self.rates.len() - 1
     }
 
     /// Ends the block and keeps the buffer for the next.

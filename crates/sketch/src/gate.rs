@@ -1,74 +1,95 @@
-//! The count-min sketch that decides which traffic may go unlisted.
+//! The count-min sketch that decides which traffic may wait at the collector.
 //!
-//! A count-min estimate is never below the truth. The gate absorbs a host's traffic only if the host's
-//! estimate stays within its floor, so what it has absorbed of any host is certainly within that floor. A
-//! collision can only put a light host on the list, never hide a heavy one. Its size is fixed, however many
-//! addresses are sprayed.
+//! A count-min estimate is never below the truth. The gate admits a piece only if the estimates for its host and for
+//! its subnet both stay within their leeways, so what it has admitted of either certainly does. A collision can only
+//! send light traffic on at once, never keep heavy traffic back. Its size is fixed, however many addresses are
+//! sprayed.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
-use floodwall_model::Count;
+use floodwall_model::subnet_key;
 use foldhash::fast::FixedState;
+use prefetch_index::prefetch_index;
 
 const LINES: usize = 4096;
+const COUNTERS: usize = 16;
+/// What a counter reads when a whole leeway is used up.
+const FULL: u32 = 65_000;
 
-/// Two rows of counters, interleaved so that a host's two lie in one cache line. A counter is the part of
-/// a floor that is used up, in 255ths.
 pub(crate) struct Gate {
-    lines: Vec<Line>,
+    lines: Box<[Line]>,
 }
 
+/// A subnet's counter lies in one cache line with those of its hosts.
 #[derive(Clone, Default)]
 #[repr(align(64))]
-struct Line([[u8; 32]; 2]);
+struct Line {
+    subnets: [u16; COUNTERS],
+    hosts: [u16; COUNTERS],
+}
 
-/// A host's place in every gate.
+/// The place of a host and its subnet in every gate.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Hashed(u32);
+pub(crate) struct Hashed {
+    subnet: u16,
+    host: u8,
+}
 
 impl Hashed {
     #[inline]
-    pub(crate) fn of(host: IpAddr) -> Self {
-        Self(match host {
-            IpAddr::V4(host) => FixedState::default().hash_one(host.to_bits()),
+    pub(crate) fn of(address: IpAddr) -> Self {
+        let subnet = FixedState::default().hash_one(subnet_key(address));
+        let host = match address {
+            IpAddr::V4(host) => u64::from(host.to_bits()).wrapping_add(subnet >> 16),
             IpAddr::V6(host) => FixedState::default().hash_one(host.to_bits()),
-        } as u32)
+        };
+        Self { subnet: subnet as u16, host: host as u8 }
     }
 
     #[inline]
     fn line(self) -> usize {
-        (self.0 >> 10) as usize % LINES
+        usize::from(self.subnet) / COUNTERS % LINES
+    }
+}
+
+/// What a piece adds to its host's counter and to its subnet's.
+#[derive(Clone, Copy)]
+pub(crate) struct Weight([u32; 2]);
+
+impl Weight {
+    pub(crate) const TOO_MUCH: Self = Self([FULL + 1; 2]);
+
+    /// From the parts that it is of the two leeways.
+    #[inline]
+    pub(crate) fn of(parts: [f32; 2]) -> Self {
+        // Adding 2^23 leaves the nearest whole number in the low bits, and costs a third of what `as` does.
+        let whole = |amount: f32| (amount + (1 << 23) as f32).to_bits() % (1 << 23);
+        Self(parts.map(|part| whole(if part < 1.0 { part } else { 1.0 } * FULL as f32) + 1))
     }
 }
 
 impl Gate {
     pub(crate) fn new() -> Self {
-        Self { lines: vec![Line::default(); LINES] }
+        Self { lines: vec![Line::default(); LINES].into() }
     }
 
-    /// Reads each host's line, so that their cache misses overlap.
     #[inline]
-    pub(crate) fn touch(&self, hosts: impl Iterator<Item = Hashed>) {
-        black_box(hosts.fold(0, |sum, host| sum ^ self.lines[host.line()].0[0][0]));
+    pub(crate) fn prefetch(&self, place: Hashed) {
+        prefetch_index(&self.lines, place.line());
     }
 
-    /// Absorbs `count` if all that was absorbed of this host then stays within `floor`. A host's floor may
-    /// rise between calls, but not fall.
+    /// Admits a piece, if its host and its subnet then stay within their leeways.
     #[inline]
-    pub(crate) fn absorb(&mut self, host: Hashed, count: Count, floor: Count) -> bool {
-        if !count.within(floor) {
-            return false;
-        }
-        let part = count.zip(floor, |amount, floor| amount.saturating_mul(255).div_ceil(floor.max(1)));
-        let saturated =
-            [count.records, count.packets, count.bytes].into_iter().any(|amount| amount > u64::MAX / 255);
-        let Line([upper, lower]) = &mut self.lines[host.line()];
-        let (a, b) = (&mut upper[host.0 as usize % 32], &mut lower[(host.0 >> 5) as usize % 32]);
-        let estimate = u64::from(*a.min(b)) + part.records.max(part.packets).max(part.bytes);
-        let (Ok(estimate), false) = (u8::try_from(estimate), saturated) else { return false };
-        (*a, *b) = (estimate.max(*a), estimate.max(*b));
-        true
+    pub(crate) fn admit(&mut self, place: Hashed, Weight([of_host, of_subnet]): Weight) -> bool {
+        let Line { subnets, hosts } = &mut self.lines[place.line()];
+        let host = &mut hosts[usize::from(place.host) % COUNTERS];
+        let subnet = &mut subnets[usize::from(place.subnet) % COUNTERS];
+        let after = [u32::from(*host) + of_host, u32::from(*subnet) + of_subnet];
+        let fits = after[0].max(after[1]) <= FULL;
+        *host = select_unpredictable(fits, after[0] as u16, *host);
+        *subnet = select_unpredictable(fits, after[1] as u16, *subnet);
+        fits
     }
 }

@@ -1,236 +1,150 @@
-//! Holds light traffic back until it is worth an entry.
+//! Holds light traffic back until its second is over.
 //!
-//! Where limits are high, most traffic is of no interest to detection, and sending each tick's crumbs would
-//! cost more than everything else. At any moment a collector holds no more than its share of a thirty-second
-//! of any limit, so all collectors together delay no more than that of any flood.
+//! Where limits are high, most traffic is of no interest to detection, and sending each tick's crumbs would cost more
+//! than everything else. So the first traffic of each host and subnet in a second waits, up to the collector's share
+//! of a thirty-second of its limit, and whatever comes after that goes on at once. Waiting is an append, and nothing
+//! is looked up again until the release. That sorts it all, so it knows each host's sum exactly, and takes those that
+//! are within the collector's floor off the list.
 //!
-//! What is released is dated like the entry that tipped it over. While time runs forwards, that moves no more
-//! than one leeway across any moment. But routers with different lags feed a second at different places, and
-//! release after release could move one router's traffic onto another's, until the heap crossed a limit. So
-//! once a subnet has released anything, only entries at its newest slice are held.
+//! What is released is spread over its second, which misdates at most one leeway.
 
-use std::hash::BuildHasher;
-use std::hint::black_box;
-use std::net::IpAddr;
+use floodwall_model::{Count, RowId, ShardId, subnet_key};
 
-use floodwall_model::{Count, Level, Limit, Row, RowId, ShardId, Volume, subnet_key};
-use foldhash::fast::FixedState;
-use hashbrown::HashTable;
+use crate::gate::{Gate, Hashed, Weight};
+use crate::lanes::{Key, Lane, Sums};
+use crate::piece::Amounts;
+use crate::routes::Routes;
+use crate::{ByKind, Entry, GATE_BOUND, Slices};
 
-use crate::{Entry, Kind, LIMIT_SHARE, Slices, Tally};
+/// Pieces are judged this many at a time, so that their cache misses overlap.
+const CHUNK: usize = 128;
+/// With this many pieces, which are 2 to 8 MiB, a hold is released early.
+const MOST: usize = 1 << 18;
 
-/// The most entries held for one subnet, which bounds the search through them.
-const SUBNET_ENTRIES: usize = 32;
-/// The most subnets held. A wider spray is passed straight on.
-const SUBNETS: usize = 1 << 15;
-
-/// How much of one host, and of one subnet, of a row a collector may keep from the aggregators. Each is
-/// packets and bytes.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Leeway {
-    host: [u32; 2],
-    subnet: [u32; 2],
-}
-
-impl Leeway {
-    pub(crate) fn of(row: &Row, collectors: u64) -> Self {
-        let share = |limit: Limit, parts: u64| {
-            let parts = parts.saturating_mul(LIMIT_SHARE * collectors.max(1));
-            Volume { packets: limit.pps / parts, bytes: limit.bps / 8 / parts }
-        };
-        let subnet_bits = row.target(Level::Subnet, row.prefix.addr()).prefix_len() - row.prefix.prefix_len();
-        let subnet = share(row.limits.subnet, 1).zip(share(row.limits.prefix, 1 << subnet_bits), u64::min);
-        let host = share(row.limits.tightest_for_host(), 1).zip(subnet, u64::min);
-        let narrow =
-            |volume: Volume| [volume.packets, volume.bytes].map(|n| n.try_into().unwrap_or(u32::MAX));
-        Self { host: narrow(host), subnet: narrow(subnet) }
-    }
-
-    #[inline]
-    pub(crate) fn host(self) -> Volume {
-        Volume { packets: self.host[0].into(), bytes: self.host[1].into() }
-    }
-
-    #[inline]
-    fn subnet(self) -> Volume {
-        Volume { packets: self.subnet[0].into(), bytes: self.subnet[1].into() }
-    }
-}
-
-/// What is held for one window, by row and subnet.
-#[derive(Default)]
+/// What is held for one window.
 pub(crate) struct Hold {
-    places: HashTable<Place>,
-    subnets: Vec<Subnet>,
-}
-
-/// Where a row's subnet is held.
-#[derive(Clone, Copy)]
-pub(crate) struct Place(u32);
-
-/// A row and one of its subnets.
-type Key = (RowId, u64);
-
-#[inline]
-fn hash(key: Key) -> u64 {
-    FixedState::default().hash_one(key)
-}
-
-#[repr(align(64))]
-struct Subnet {
-    subnet: u64,
-    row: RowId,
-    shard: ShardId,
-    newest_slice: u8,
-    has_released: bool,
-    /// The sum of the crumbs.
-    held: Volume,
-    /// The unlisted ones come first, since most entries are looking for one of those.
-    crumbs: Vec<Crumb>,
-}
-
-/// A held entry, in half a cache line.
-#[derive(Clone, Copy)]
-struct Crumb {
-    address: IpAddr,
-    listed: bool,
-    kind: Kind,
-    records: u16,
-    samples: u16,
-    packets: u32,
-    bytes: u32,
-}
-
-impl Crumb {
-    #[inline]
-    fn of(&Entry { address, listed, kind, tally, .. }: &Entry) -> Option<Self> {
-        let (records, samples) = (tally.count.records.try_into().ok()?, tally.samples.try_into().ok()?);
-        let (packets, bytes) = (tally.count.packets.try_into().ok()?, tally.count.bytes.try_into().ok()?);
-        Some(Self { address, listed, kind, records, samples, packets, bytes })
-    }
-
-    #[inline]
-    fn tally(&self) -> Tally {
-        let count =
-            Count { records: self.records.into(), packets: self.packets.into(), bytes: self.bytes.into() };
-        Tally { count, samples: self.samples.into() }
-    }
-
-    #[inline]
-    fn entry(&self, slices: Slices) -> Entry {
-        Entry { address: self.address, listed: self.listed, kind: self.kind, slices, tally: self.tally() }
-    }
+    gate: Gate,
+    lane: Lane,
+    /// This collector's traffic in the window, but for what is still held.
+    pub(crate) sent: Count,
+    /// The most that the releases so far have left unlisted of any host.
+    floor: Count,
+    found: Vec<(ShardId, u32)>,
 }
 
 impl Hold {
-    /// The place that a row's subnet most likely has. It reads only the index.
-    #[inline]
-    pub(crate) fn guess(&self, row: RowId, address: IpAddr) -> Option<Place> {
-        self.places.find(hash((row, subnet_key(address))), |_| true).copied()
+    /// `lane` is empty, and given for its memory.
+    pub(crate) fn new(lane: Lane) -> Self {
+        Self { gate: Gate::new(), lane, sent: Count::ZERO, floor: Count::ZERO, found: Vec::new() }
     }
 
-    /// Reads from each place, so that their cache misses overlap.
-    #[inline]
-    pub(crate) fn touch(&self, places: impl Iterator<Item = Place> + Clone) {
-        let subnets = places.map(|place| &self.subnets[place.0 as usize]);
-        black_box(subnets.clone().fold(0, |sum, subnet| sum ^ subnet.row));
-        // An empty list reads as a crumb that is at hand, which takes no branch.
-        let crumbs = subnets.map(|subnet| subnet.crumbs.first().map_or(&subnet.row, |crumb| &crumb.bytes));
-        black_box(crumbs.fold(0, |sum, word| sum ^ word));
+    pub(crate) fn into_lane(self) -> Lane {
+        self.lane
     }
 
-    /// The place that it really has, or `None` if the hold is full.
-    #[inline]
-    pub(crate) fn place(
+    pub(crate) fn is_full(&self) -> bool {
+        self.lane.len() >= MOST
+    }
+
+    /// Takes from a lane the pieces that may wait.
+    pub(crate) fn sift(&mut self, lane: &mut Lane, amounts: &Amounts, routes: &Routes) {
+        let mut sieve = Sieve { gate: &mut self.gate, found: &mut self.found, amounts, routes };
+        sieve.sift(&mut lane.v4, &mut self.lane.v4);
+        sieve.sift(&mut lane.v6, &mut self.lane.v6);
+    }
+
+    /// Releases everything, and returns the most that this leaves unlisted of any host.
+    pub(crate) fn release(
         &mut self,
-        guess: Option<Place>,
-        row: RowId,
-        shard: ShardId,
-        address: IpAddr,
-    ) -> Option<Place> {
-        let (key, subnets) = ((row, subnet_key(address)), &mut self.subnets);
-        let key_of = |subnets: &[Subnet], place: &Place| {
-            (subnets[place.0 as usize].row, subnets[place.0 as usize].subnet)
-        };
-        let is_it = |place: &Place| key_of(subnets, place) == key;
-        guess.filter(is_it).or_else(|| self.places.find(hash(key), is_it).copied()).or_else(|| {
-            let place = (subnets.len() < SUBNETS).then_some(Place(subnets.len() as u32))?;
-            let (subnet, held, crumbs) = (key.1, Volume::ZERO, Vec::new());
-            subnets.push(Subnet { subnet, row, shard, newest_slice: 0, has_released: false, held, crumbs });
-            self.places.insert_unique(hash(key), place, |place| hash(key_of(subnets, place)));
-            Some(place)
-        })
-    }
-
-    /// Holds an entry, and releases whatever then exceeds a leeway, dated like this entry.
-    #[inline]
-    pub(crate) fn add(
-        &mut self,
-        place: Place,
-        entry: &Entry,
-        leeway: Leeway,
-        mut release: impl FnMut(&Entry),
-    ) {
-        let Subnet { newest_slice, has_released, held, crumbs, .. } = &mut self.subnets[place.0 as usize];
-        *newest_slice = entry.slices.last.max(*newest_slice);
-        if *has_released && entry.slices.first < *newest_slice {
-            return release(entry);
-        }
-        *held += entry.tally.count.volume();
-        let same_place =
-            |other: &Crumb| other.listed == entry.listed && (!entry.listed || other.address == entry.address);
-        let (mut host, mut twin) = (entry.tally.count.volume(), None);
-        if entry.listed {
-            for (at, other) in crumbs.iter().enumerate().filter(|(_, other)| same_place(other)) {
-                host += other.tally().count.volume();
-                twin = if other.kind == entry.kind { Some(at) } else { twin };
-            }
-        } else {
-            twin = crumbs.iter().take_while(|other| !other.listed).position(|other| other.kind == entry.kind);
-        }
-        let mut sum = *entry;
-        twin.inspect(|at| sum.tally += crumbs[*at].tally());
-        let all = (twin.is_none() && crumbs.len() == SUBNET_ENTRIES) || !held.within(leeway.subnet());
-        let stays = !all && (!entry.listed || host.within(leeway.host()));
-        match (Crumb::of(&sum).filter(|_| stays), twin) {
-            (Some(crumb), Some(at)) => crumbs[at] = crumb,
-            (Some(crumb), None) if crumb.listed => crumbs.push(crumb),
-            (Some(crumb), None) => {
-                crumbs.insert(crumbs.iter().take_while(|other| !other.listed).count(), crumb)
-            }
-            (None, _) => {
-                twin.map(|at| crumbs.remove(at));
-                *has_released = true;
-                release(&sum);
-                for other in crumbs.extract_if(.., |other| all || same_place(other)) {
-                    release(&other.entry(entry.slices));
+        sums: &mut Sums,
+        amounts: &Amounts,
+        routes: &Routes,
+        mut send: impl FnMut(ShardId, &Entry),
+    ) -> Count {
+        let bound = (self.sent + self.lane.total(amounts)).map(|amount| amount / GATE_BOUND);
+        let (allowed, mut floor) = (bound.zip(self.floor, u64::saturating_sub), Count::ZERO);
+        let mut counter = Counter::default();
+        sums.drain(&mut self.lane, amounts, Slices::WHOLE, |entries| {
+            routes.find(entries, |entry| entry.address, &mut self.found);
+            let mut first = 0;
+            for host in entries.chunk_by(|a, b| a.address == b.address) {
+                let ((shard, range), count) = (self.found[first], host.iter().map(|entry| entry.tally.count));
+                let count: Count = count.sum();
+                first += host.len();
+                if !count.within(allowed) {
+                    host.iter().for_each(|entry| send(shard, entry));
+                    continue;
                 }
-                *held = crumbs.iter().map(|crumb| crumb.tally().count.volume()).sum();
+                floor = floor.zip(count, u64::max);
+                let place = (routes.owner(range).row, subnet_key(host[0].address));
+                if counter.place != Some(place) {
+                    counter.flush(&mut send);
+                    let address = routes.start_of_subnet(host[0].address, range).unwrap_or(host[0].address);
+                    (counter.place, counter.line) =
+                        (Some(place), Some((shard, Entry { address, listed: false, ..host[0] })));
+                }
+                host.iter().for_each(|entry| counter.sums.add(entry.kind, entry.tally));
             }
+        });
+        counter.flush(&mut send);
+        self.floor += floor;
+        floor
+    }
+}
+
+/// The unlisted hosts of one row in one subnet.
+#[derive(Default)]
+struct Counter {
+    place: Option<(RowId, u64)>,
+    /// Where its entries go, and all of them but the kind and the tally.
+    line: Option<(ShardId, Entry)>,
+    sums: ByKind,
+}
+
+impl Counter {
+    fn flush(&mut self, send: &mut impl FnMut(ShardId, &Entry)) {
+        if let Some((shard, line)) = self.line {
+            self.sums
+                .drain(|kind, tally| Entry { kind, tally, ..line })
+                .for_each(|entry| send(shard, &entry));
         }
     }
+}
 
-    /// Releases everything that is still held, spread over its second, in order of subnet. The subnets'
-    /// memory stays for a later window, unless the table is full.
-    pub(crate) fn drain(&mut self, mut release: impl FnMut(ShardId, &Entry)) {
-        // In order, the next window's entries walk through them from one end to the other.
-        if !self.subnets.is_sorted_by_key(|subnet| subnet.subnet) {
-            self.subnets.sort_by_key(|subnet| subnet.subnet);
-            self.places.clear();
-            let hash_of = |place: &Place| {
-                hash((self.subnets[place.0 as usize].row, self.subnets[place.0 as usize].subnet))
-            };
-            for place in (0..self.subnets.len() as u32).map(Place) {
-                self.places.insert_unique(hash_of(&place), place, hash_of);
+struct Sieve<'a> {
+    gate: &'a mut Gate,
+    found: &'a mut Vec<(ShardId, u32)>,
+    amounts: &'a Amounts,
+    routes: &'a Routes,
+}
+
+impl Sieve<'_> {
+    /// Whether a piece waits is as good as random, so it is written to both lists, and only one of them grows.
+    fn sift<K: Key>(&mut self, keys: &mut Vec<K>, held: &mut Vec<K>) {
+        let (mut places, mut weights, mut passed) =
+            ([Hashed::default(); CHUNK], [Weight::TOO_MUCH; CHUNK], 0);
+        for start in (0..keys.len()).step_by(CHUNK) {
+            let (chunk, mut waiting) = (&keys[start..keys.len().min(start + CHUNK)], held.len());
+            self.routes.find(chunk, |key| key.address(), self.found);
+            for ((key, (_, range)), place) in chunk.iter().zip(&*self.found).zip(&mut places) {
+                *place = Hashed::of(key.address());
+                self.gate.prefetch(*place);
+                self.routes.prefetch_owner(*range);
             }
+            for ((key, (_, range)), weight) in chunk.iter().zip(&*self.found).zip(&mut weights) {
+                let (volume, leeway) =
+                    (self.amounts.small_volume(key.piece()), &self.routes.owner(*range).leeway);
+                *weight = volume.map_or(Weight::TOO_MUCH, |volume| Weight::of(leeway.parts(volume)));
+            }
+            held.extend_from_slice(chunk);
+            for ((at, place), weight) in (start..start + chunk.len()).zip(&places).zip(&weights) {
+                let (key, waits) = (keys[at], self.gate.admit(*place, *weight));
+                (keys[passed], held[waiting]) = (key, key);
+                passed += usize::from(!waits);
+                waiting += usize::from(waits);
+            }
+            held.truncate(waiting);
         }
-        for Subnet { shard, newest_slice, has_released, held, crumbs, .. } in &mut self.subnets {
-            (*newest_slice, *has_released, *held) = (0, false, Volume::ZERO);
-            crumbs.sort_unstable_by_key(|crumb| crumb.address);
-            crumbs.drain(..).for_each(|crumb| release(*shard, &crumb.entry(Slices::WHOLE)));
-        }
-        if self.subnets.len() == SUBNETS {
-            *self = Self::default();
-        }
+        keys.truncate(passed);
     }
 }

@@ -1,15 +1,14 @@
 //! The pieces of samples since the last tick, and their sums by host.
-//!
-//! Nearly every record is a few packets at one of a few sampling rates. Such a record fits in its own sort
-//! key, so a tick of IPv4 traffic takes eight bytes a record.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Count, Epoch};
 
-use crate::radix::sort_by_high_half;
-use crate::{ByKind, Entry, Kind, Sample, Slices, Tally};
+use crate::piece::{Amounts, KIND_SHIFT, Piece};
+use crate::radix::sort_by_bits_from;
+use crate::{Entry, Kind, Sample, Slices, Tally};
 
 /// The lanes whose memory is kept for the next batch. Prompt exporters use two or three.
 const SPARE_LANES: usize = 4;
@@ -24,71 +23,65 @@ pub(crate) struct Lanes {
     /// The time and the lane of the last piece, which are nearly always those of the next.
     current: Option<((Epoch, Slices), usize)>,
     len: usize,
-    amounts: Amounts,
-    sorting: Vec<u64>,
-    chunk: Vec<Entry>,
+    pub(crate) amounts: Amounts,
 }
 
 #[derive(Default)]
-struct Lane {
-    /// The address, above a [`Piece`].
-    v4: Vec<u64>,
-    v6: Vec<(u128, Piece)>,
+pub(crate) struct Lane {
+    pub(crate) v4: Vec<u64>,
+    pub(crate) v6: Vec<(u128, Piece)>,
 }
 
-/// From the top: 5 bits of kind, and one that marks a large piece. The other 26 are then the index of its
-/// tally. In a small piece they are a rate's slot, and one record's packets and bytes before scaling.
-#[derive(Clone, Copy)]
-struct Piece(u32);
+impl Lane {
+    pub(crate) fn len(&self) -> usize {
+        self.v4.len() + self.v6.len()
+    }
 
-impl Piece {
-    #[inline]
-    fn kind(self) -> Kind {
-        Kind::from_index((self.0 >> KIND_SHIFT) as usize)
+    pub(crate) fn total(&self, amounts: &Amounts) -> Count {
+        let pieces = self.v4.iter().map(|key| key.piece()).chain(self.v6.iter().map(|key| key.piece()));
+        pieces.map(|piece| amounts.tally(piece).count).sum()
     }
 }
 
-const KIND_SHIFT: u32 = 27;
-const LARGE: u32 = 1 << 26;
-const RATE_SLOTS: usize = 4;
-const PACKET_BITS: u32 = 6;
-const BYTE_BITS: u32 = 18;
-
-/// What pieces refer to.
-#[derive(Default)]
-struct Amounts {
-    /// Zero marks a free slot.
-    rates: [u32; RATE_SLOTS],
-    large: Vec<Tally>,
+/// A piece with its address.
+pub(crate) trait Key: Copy {
+    fn address(self) -> IpAddr;
+    fn piece(self) -> Piece;
+    fn has_host_and_kind_of(self, other: Self) -> bool;
 }
 
-impl Amounts {
+/// The address is the high half.
+impl Key for u64 {
     #[inline]
-    fn small(&mut self, kind: Kind, sample: &Sample) -> Option<Piece> {
-        if sample.packets >> PACKET_BITS | sample.bytes >> BYTE_BITS != 0 || sample.rate == 0 {
-            return None;
-        }
-        let slot = self.rates.iter().position(|rate| *rate == sample.rate || *rate == 0)?;
-        self.rates[slot] = sample.rate;
-        let amounts =
-            ((slot as u32) << PACKET_BITS | sample.packets as u32) << BYTE_BITS | sample.bytes as u32;
-        Some(Piece((kind.index() as u32) << KIND_SHIFT | amounts))
-    }
-
-    fn large(&mut self, kind: Kind, tally: Tally) -> Piece {
-        self.large.push(tally);
-        Piece((kind.index() as u32) << KIND_SHIFT | LARGE | (self.large.len() as u32 - 1))
+    fn address(self) -> IpAddr {
+        Ipv4Addr::from_bits((self >> 32) as u32).into()
     }
 
     #[inline]
-    fn tally(&self, Piece(bits): Piece) -> Tally {
-        if bits & LARGE != 0 {
-            return self.large[(bits % LARGE) as usize];
-        }
-        let rate = u64::from(self.rates[(bits >> (PACKET_BITS + BYTE_BITS)) as usize % RATE_SLOTS]);
-        let (samples, bytes) = ((bits >> BYTE_BITS) % (1 << PACKET_BITS), bits % (1 << BYTE_BITS));
-        let (samples, bytes) = (u64::from(samples), u64::from(bytes));
-        Tally { count: Count { records: 1, packets: samples * rate, bytes: bytes * rate }, samples }
+    fn piece(self) -> Piece {
+        Piece(self as u32)
+    }
+
+    #[inline]
+    fn has_host_and_kind_of(self, other: Self) -> bool {
+        (self ^ other) >> KIND_SHIFT == 0
+    }
+}
+
+impl Key for (u128, Piece) {
+    #[inline]
+    fn address(self) -> IpAddr {
+        Ipv6Addr::from_bits(self.0).into()
+    }
+
+    #[inline]
+    fn piece(self) -> Piece {
+        self.1
+    }
+
+    #[inline]
+    fn has_host_and_kind_of(self, other: Self) -> bool {
+        (self.0 == other.0) & (self.1.kind() == other.1.kind())
     }
 }
 
@@ -143,65 +136,78 @@ impl Lanes {
         self.by_time.first_key_value().map(|((epoch, _), _)| *epoch)
     }
 
-    /// Hands over the sums of the oldest window, lane by lane in order of address. Call it until no window is
-    /// left before adding again.
-    pub(crate) fn pop_window(&mut self, mut each: impl FnMut(&mut [Entry])) {
+    /// Hands over each lane of the oldest window, to be emptied. Call it until no window is left before adding again.
+    pub(crate) fn pop_window(&mut self, mut each: impl FnMut(Slices, &mut Lane, &Amounts)) {
         let epoch = self.oldest_window();
-        let mut by_kind = ByKind::default();
         while let Some(next) = self.by_time.first_entry().filter(|next| Some(next.key().0) == epoch) {
             let ((_, slices), lane) = next.remove_entry();
-            let Lane { v4, v6 } = &mut self.lanes[lane];
-            sort_by_high_half(v4, &mut self.sorting);
-            v6.sort_unstable_by_key(|(address, _)| *address);
-            let (amounts, chunk) = (&self.amounts, &mut self.chunk);
-            let mut sums = Sums { amounts, slices, by_kind: &mut by_kind, chunk, each: &mut each };
-            for same in v4.chunk_by(|a, b| a >> 32 == b >> 32) {
-                sums.host(Ipv4Addr::from_bits((same[0] >> 32) as u32).into(), same, |key| Piece(*key as u32));
-            }
-            for same in v6.chunk_by(|a, b| a.0 == b.0) {
-                sums.host(Ipv6Addr::from_bits(same[0].0).into(), same, |key| key.1);
-            }
-            v4.clear();
-            v6.clear();
+            each(slices, &mut self.lanes[lane], &self.amounts);
         }
-        each(&mut self.chunk);
-        self.chunk.clear();
         if self.by_time.is_empty() {
             self.lanes.truncate(SPARE_LANES);
-            self.amounts.large.clear();
-            (self.amounts.rates, self.current, self.len) = ([0; _], None, 0);
+            self.amounts.forget_large();
+            (self.current, self.len) = (None, 0);
         }
     }
 }
 
-/// Adds up one lane.
-struct Sums<'a, F> {
-    amounts: &'a Amounts,
-    slices: Slices,
-    /// Empty between hosts.
-    by_kind: &'a mut ByKind,
-    chunk: &'a mut Vec<Entry>,
-    each: F,
+/// Working memory for adding up lanes.
+#[derive(Default)]
+pub(crate) struct Sums {
+    sorting: Vec<u64>,
+    chunk: Vec<Entry>,
 }
 
-impl<F: FnMut(&mut [Entry])> Sums<'_, F> {
-    #[inline(always)]
-    fn host<K>(&mut self, address: IpAddr, keys: &[K], piece_of: impl Fn(&K) -> Piece) {
-        let slices = self.slices;
-        let entry = |kind, tally| Entry { address, listed: true, kind, slices, tally };
-        if let [only] = keys {
-            let piece = piece_of(only);
-            self.chunk.push(entry(piece.kind(), self.amounts.tally(piece)));
-        } else {
-            keys.iter()
-                .map(piece_of)
-                .for_each(|piece| self.by_kind.add(piece.kind(), self.amounts.tally(piece)));
-            self.chunk.extend(self.by_kind.drain(entry));
+impl Sums {
+    /// Empties a lane into an entry for each host and kind, in that order. A chunk of entries has one family, and
+    /// whole hosts.
+    #[inline]
+    pub(crate) fn drain(
+        &mut self,
+        lane: &mut Lane,
+        amounts: &Amounts,
+        slices: Slices,
+        mut each: impl FnMut(&[Entry]),
+    ) {
+        sort_by_bits_from(KIND_SHIFT, &mut lane.v4, &mut self.sorting);
+        lane.v6.sort_unstable_by_key(|(address, piece)| (*address, piece.kind()));
+        self.add_up(&mut lane.v4, amounts, slices, &mut each);
+        self.add_up(&mut lane.v6, amounts, slices, &mut each);
+    }
+
+    /// Most hosts have one piece, and no processor could predict which do not. So every piece writes the running sum,
+    /// and the place moves on when the next piece differs.
+    #[inline(never)]
+    fn add_up<K: Key>(
+        &mut self,
+        keys: &mut Vec<K>,
+        amounts: &Amounts,
+        slices: Slices,
+        each: &mut impl FnMut(&[Entry]),
+    ) {
+        let entry = |key: K, tally| Entry {
+            address: key.address(),
+            listed: true,
+            kind: key.piece().kind(),
+            slices,
+            tally,
+        };
+        let Some(&(mut last)) = keys.first() else { return };
+        let (mut sum, mut place) = (Tally::default(), 0);
+        self.chunk.resize(CHUNK + Kind::COUNT, entry(last, sum));
+        for key in keys.drain(..) {
+            if place >= CHUNK && key.address() != last.address() {
+                each(&self.chunk[..=place]);
+                (sum, place, last) = (Tally::default(), 0, key);
+            }
+            let goes_on = key.has_host_and_kind_of(last);
+            let kept = |amount| select_unpredictable(goes_on, amount, 0);
+            sum = Tally { count: sum.count.map(kept), samples: kept(sum.samples) };
+            sum += amounts.tally(key.piece());
+            place += usize::from(!goes_on);
+            (self.chunk[place], last) = (entry(key, sum), key);
         }
-        if self.chunk.len() >= CHUNK {
-            (self.each)(self.chunk);
-            self.chunk.clear();
-        }
+        each(&self.chunk[..=place]);
     }
 }
 
@@ -211,13 +217,14 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::piece::{BYTE_BITS, PACKET_BITS, RATE_SLOTS};
 
     /// Amounts lie on both sides of what a small piece holds, and there are more rates than slots.
     fn sample() -> impl Strategy<Value = Sample> {
         let near = |bits: u32| prop_oneof![0..3u64, (1u64 << bits) - 2..(1 << bits) + 2, any::<u64>()];
         let dst = (any::<bool>(), 0..40u8)
             .prop_map(|(v4, host)| if v4 { IpAddr::from([host; 4]) } else { IpAddr::from([host; 16]) });
-        let rate = prop_oneof![0..6u32, Just(u32::MAX)];
+        let rate = prop_oneof![0..RATE_SLOTS as u32 + 3, Just(u32::MAX)];
         (dst, 0..16usize, any::<bool>(), 900..1100i64, -5..80i64, near(PACKET_BITS), near(BYTE_BITS), rate)
             .prop_map(|(dst, class, trusted, start, span, packets, bytes, rate)| {
                 let (class, start, end) = (Class::ALL[class], Time(start), Time(start + span));
@@ -230,7 +237,7 @@ mod tests {
         fn every_host_and_kind_comes_out_once_with_its_sum(
             batches in prop::collection::vec(prop::collection::vec(sample(), 0..400), 2),
         ) {
-            let mut lanes = Lanes::default();
+            let (mut lanes, mut sums) = (Lanes::default(), Sums::default());
             for samples in batches {
                 let (mut expected, mut found) = (BTreeMap::<_, Tally>::new(), Vec::new());
                 for sample in &samples {
@@ -242,7 +249,9 @@ mod tests {
                 }
                 while let Some(epoch) = lanes.oldest_window() {
                     let keyed = |entry: &Entry| ((epoch, entry.slices, entry.address, entry.kind), entry.tally);
-                    lanes.pop_window(|entries| found.extend(entries.iter().map(keyed)));
+                    lanes.pop_window(|slices, lane, amounts| {
+                        sums.drain(lane, amounts, slices, |entries| found.extend(entries.iter().map(keyed)));
+                    });
                 }
                 prop_assert_eq!(found, Vec::from_iter(expected));
             }

@@ -10,6 +10,7 @@ mod entry;
 mod gate;
 mod hold;
 mod lanes;
+mod piece;
 mod radix;
 mod routes;
 mod sample;

@@ -1,104 +1,109 @@
-//! Where a plan sends each address's traffic.
+//! Where a plan sends each address's traffic, and how much of it may wait.
 
 use std::net::IpAddr;
 
-use floodwall_model::{Plan, Ranges, Role, RowId, ShardId, subnet_of};
+use floodwall_model::{Level, Limit, NO_ROW, Plan, Ranges, Role, Row, RowId, ShardId, Volume, subnet_of};
+use prefetch_index::prefetch_index;
 
-use crate::Entry;
-use crate::hold::Leeway;
+use crate::LIMIT_SHARE;
 
-/// A row of one host shares its place in the hold with nobody, so an entry waits there only if this many like
-/// it could. Otherwise finding the place costs more than sending the entry.
-const WORTH_HOLDING: u64 = 4;
+/// The shard of an address that no customer has.
+pub(crate) const NO_SHARD: ShardId = ShardId::MAX;
 
-/// What is read for every entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
-    pub(crate) shard: ShardId,
-    /// The most packets in an entry that may be held, rounded up, as the high half of an `f32`.
-    light_packets: u16,
-}
-
-impl Route {
-    pub(crate) const NO_CUSTOMER: Self = Self { shard: ShardId::MAX, light_packets: 0 };
-
-    fn new(shard: ShardId, light_packets: u64) -> Self {
-        Self { shard, light_packets: (light_packets as f32).to_bits().div_ceil(1 << 16) as u16 }
-    }
-
-    /// False if an entry with this many packets is certainly not to be held.
-    #[inline]
-    pub(crate) fn may_be_light(self, packets: u64) -> bool {
-        packets.min(u32::MAX.into()) as u32 as f32 <= f32::from_bits(u32::from(self.light_packets) << 16)
-    }
-}
-
-/// What is read only for an entry that may be light.
-#[derive(Clone, Copy, Default)]
+/// What is read only where traffic may wait.
+#[derive(Clone, Copy)]
 pub(crate) struct Owner {
     pub(crate) row: RowId,
-    /// A row of one address gains nothing from going unlisted.
-    pub(crate) many_hosts: bool,
     pub(crate) leeway: Leeway,
 }
 
+/// How much of one host, and of one subnet, of a row a collector may keep from the aggregators in a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Leeway {
+    /// For each of the two, the part of it that a packet is and that a byte is.
+    parts: [[f32; 2]; 2],
+}
+
+impl Leeway {
+    const NONE: Self = Self { parts: [[1.0; 2]; 2] };
+
+    /// A row of one host gains nothing by waiting: its entries cannot be added to a neighbour's.
+    fn of(row: &Row, collectors: u64) -> Self {
+        if row.prefix.prefix_len() == row.prefix.max_prefix_len() {
+            return Self::NONE;
+        }
+        let share = |limit: Limit, parts: u64| {
+            let parts = parts.saturating_mul(LIMIT_SHARE * collectors.max(1));
+            Volume { packets: limit.pps / parts, bytes: limit.bps / 8 / parts }
+        };
+        let subnet_bits = row.target(Level::Subnet, row.prefix.addr()).prefix_len() - row.prefix.prefix_len();
+        let subnet = share(row.limits.subnet, 1).zip(share(row.limits.prefix, 1 << subnet_bits), u64::min);
+        let host = share(row.limits.tightest_for_host(), 1).zip(subnet, u64::min);
+        let parts = |volume: Volume| [volume.packets, volume.bytes].map(|amount| 1.0 / amount.max(1) as f32);
+        Self { parts: [host, subnet].map(parts) }
+    }
+
+    /// How much of the host's and of the subnet's some packets and bytes are. Even nothing counts as a packet.
+    #[inline]
+    pub(crate) fn parts(&self, [packets, bytes]: [f32; 2]) -> [f32; 2] {
+        let larger = |a: f32, b: f32| if a > b { a } else { b };
+        self.parts.map(|[packet, byte]| larger(larger(packets, 1.0) * packet, bytes * byte))
+    }
+}
+
 pub(crate) struct Routes {
-    routes: Ranges<Route>,
+    shards: Ranges<ShardId>,
     /// Of each range.
     owners: Vec<Owner>,
+    /// The least part of any host's leeway that a packet is.
+    lightest_packet: f32,
 }
 
 impl Routes {
     pub(crate) fn of(plan: &Plan) -> Self {
         let collectors = plan.with_role(Role::Collector).count() as u64;
-        let by_row: Vec<_> = (0..)
-            .zip(plan.customers.rows())
-            .map(|(id, row)| {
-                let leeway = Leeway::of(row, collectors);
-                let many_hosts = row.prefix.prefix_len() < row.prefix.max_prefix_len();
-                let light_packets = leeway.host().packets / if many_hosts { 1 } else { WORTH_HOLDING };
-                (Route::new(plan.shard_of(row), light_packets), Owner { row: id, many_hosts, leeway })
-            })
-            .collect();
+        let rows = plan.customers.rows().iter();
+        let by_row: Vec<_> = rows.map(|row| (plan.shard_of(row), Leeway::of(row, collectors))).collect();
         let mut owners = Vec::new();
-        let routes = plan.customers.owners().map(|row| {
-            let (route, owner) =
-                by_row.get(row as usize).copied().unwrap_or((Route::NO_CUSTOMER, Owner::default()));
-            owners.push(owner);
-            route
+        let shards = plan.customers.owners().map(|row| {
+            let (shard, leeway) = if row == NO_ROW { (NO_SHARD, Leeway::NONE) } else { by_row[row as usize] };
+            owners.push(Owner { row, leeway });
+            shard
         });
         owners.shrink_to_fit();
-        Self { routes, owners }
+        let lightest_packet = by_row.iter().map(|(_, leeway)| leeway.parts[0][0]).fold(1.0, f32::min);
+        Self { shards, owners, lightest_packet }
     }
 
-    /// Replaces `found` with each entry's route and the number of its range.
+    /// Whether any row lets a sample at this rate wait.
+    pub(crate) fn may_hold(&self, rate: u32) -> bool {
+        rate as f32 * self.lightest_packet < 1.0
+    }
+
+    /// Replaces `found` with each item's shard and the number of its range. They must be of one family.
     #[inline]
-    pub(crate) fn find(&self, entries: &[Entry], found: &mut Vec<(Route, u32)>) {
-        self.routes.find(entries, |entry| entry.address, found);
+    pub(crate) fn find<T>(
+        &self,
+        items: &[T],
+        address: impl Fn(&T) -> IpAddr,
+        found: &mut Vec<(ShardId, u32)>,
+    ) {
+        self.shards.find(items, address, found);
     }
 
     /// The first address of a host's /48, if that is in the same range. It is the shortest to write.
     pub(crate) fn start_of_subnet(&self, host: IpAddr, range: u32) -> Option<IpAddr> {
-        let first = subnet_of(host).addr();
-        (host.is_ipv6() && self.routes.start(range) <= first).then_some(first)
+        let start = self.shards.v6_start(range)?;
+        Some(subnet_of(host).addr()).filter(|first| IpAddr::V6(start) <= *first)
     }
 
     #[inline]
-    pub(crate) fn owner(&self, range: u32) -> Owner {
-        self.owners[range as usize]
+    pub(crate) fn prefetch_owner(&self, range: u32) {
+        prefetch_index(&self.owners, range as usize);
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn a_route_never_calls_heavy_what_is_within_its_leeway(packets: u32) {
-            prop_assert!(Route::new(0, packets.into()).may_be_light(packets.into()));
-        }
+    #[inline]
+    pub(crate) fn owner(&self, range: u32) -> &Owner {
+        &self.owners[range as usize]
     }
 }

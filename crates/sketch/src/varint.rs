@@ -11,9 +11,29 @@ pub(crate) fn put(out: &mut Vec<u8>, value: u64) {
         out.push(0);
         return out.extend_from_slice(&value.to_le_bytes());
     }
-    let extra = (value | 1).ilog2() as usize / 7;
-    let end = out.len() + extra + 1;
-    out.extend_from_slice(&((value << 1 | 1) << extra).to_le_bytes());
+    put_word(out, spell(value));
+}
+
+/// The counterpart of [`take_or`].
+#[inline]
+pub(crate) fn put_if(out: &mut Vec<u8>, is_wanted: bool, value: u64) {
+    let before = out.len();
+    put(out, value);
+    out.truncate(select_unpredictable(is_wanted, usize::MAX, before));
+}
+
+/// A value under 2^56 as a little-endian word, and how many of that word's bytes it takes.
+#[inline]
+pub(crate) fn spell(value: u64) -> (u64, u32) {
+    // For a length of up to 63 bits this divides by seven.
+    let extra = (value | 1).ilog2() * 37 / 256;
+    ((value << 1 | 1) << extra, extra + 1)
+}
+
+#[inline]
+pub(crate) fn put_word(out: &mut Vec<u8>, (word, length): (u64, u32)) {
+    let end = out.len() + length as usize;
+    out.extend_from_slice(&word.to_le_bytes());
     out.truncate(end);
 }
 
