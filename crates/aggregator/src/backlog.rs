@@ -29,8 +29,9 @@ use crate::Now;
 const STALE_MS: i64 = 300;
 /// The stretch that is merged whole holds any one-second span and a tick at each end.
 const STRETCH_MS: i64 = 1200;
-/// The time from one replica's stretch to the next replica's.
-const TURN_MS: i64 = 3000;
+/// The time from one replica's stretch to the next replica's. Any two seconds then have 600 ms in one stretch, which
+/// proves a flood at twice the limit.
+const TURN_MS: i64 = 2000;
 const ROUND_MS: i64 = 3 * TURN_MS;
 /// A late delta is dropped when it has waited this long. One that is older than this on arrival is a resend.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -63,6 +64,11 @@ pub(crate) struct Backlog {
     resends_until: Option<Instant>,
 }
 
+pub(crate) enum Shed {
+    Dropped,
+    MergeNow(NodeName, Box<Delta>),
+}
+
 fn cost(delta: &Delta) -> usize {
     DELTA_OVERHEAD_BYTES + delta.all_blocks().map(|block| block.entries.len()).sum::<usize>()
 }
@@ -77,8 +83,12 @@ impl Backlog {
         let age_ms = now.time.ms_since(delta.read_at);
         let is_overloaded =
             self.dropped_at.is_some_and(|at| (now.instant - at).as_millis() < ROUND_MS as u128);
-        let is_in_stretch = delta.read_at.plus_ms(-self.turn * TURN_MS).0.rem_euclid(ROUND_MS) < STRETCH_MS;
-        age_ms > STALE_MS && !(is_overloaded && is_in_stretch && age_ms < ROUND_MS - STRETCH_MS)
+        age_ms > STALE_MS && !(is_overloaded && self.is_in_stretch(delta, now))
+    }
+
+    fn is_in_stretch(&self, delta: &Delta, now: Now) -> bool {
+        delta.read_at.plus_ms(-self.turn * TURN_MS).0.rem_euclid(ROUND_MS) < STRETCH_MS
+            && now.time.ms_since(delta.read_at) < ROUND_MS - STRETCH_MS
     }
 
     pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Now) {
@@ -102,16 +112,20 @@ impl Backlog {
         Some((from, delta))
     }
 
-    /// Drops deltas until the bounds hold, and returns how many those were.
-    pub(crate) fn shed(&mut self, now: Instant) -> u64 {
-        let mut dropped = 0;
-        while self.bytes > MAX_BYTES || self.longest_wait(now) > LONGEST_WAIT {
-            self.pop();
-            self.dropped_at = Some(now);
-            self.resends_until = Some(now + RESEND_PAUSE);
-            dropped += 1;
+    /// Gives up a delta if the bounds do not hold. One of a stretch is not dropped: it came before the overload was
+    /// known.
+    pub(crate) fn shed(&mut self, now: Now) -> Option<Shed> {
+        if self.bytes <= MAX_BYTES && self.longest_wait(now.instant) <= LONGEST_WAIT {
+            return None;
         }
-        dropped
+        let (from, delta) = self.pop()?;
+        self.dropped_at = Some(now.instant);
+        self.resends_until = Some(now.instant + RESEND_PAUSE);
+        Some(if self.is_in_stretch(&delta, now) {
+            Shed::MergeNow(from, Box::new(delta))
+        } else {
+            Shed::Dropped
+        })
     }
 
     pub(crate) fn is_empty(&self) -> bool {

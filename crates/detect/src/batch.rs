@@ -18,7 +18,10 @@ pub(crate) struct Batch {
 impl Batch {
     pub(crate) fn decode(&mut self, block: &Block, origin: Origin) -> Result<(), MalformedBlock> {
         self.clear();
-        block.decode(#[inline(always)] |entry| self.push(&entry, origin))
+        block.decode(
+            #[inline(always)]
+            |entry| self.push(&entry, origin),
+        )
     }
 
     pub(crate) fn fill(&mut self, entries: &[Entry], origin: Origin) {

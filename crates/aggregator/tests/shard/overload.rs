@@ -27,6 +27,8 @@ struct Rig {
     delay_ms: i64,
     /// Packets to the victim in each delta.
     packets: u64,
+    /// When the victim gets another number of packets in each delta, and that number.
+    flood: Option<(std::ops::Range<i64>, u64)>,
     sent: Vec<Delta>,
     inbox: VecDeque<Delta>,
     ack: Option<Ack>,
@@ -47,17 +49,22 @@ fn at(ms: i64) -> Now {
 
 impl Rig {
     fn new(merge_ms: i64, delay_ms: i64) -> Self {
+        Self::of_replica("a", &["a", "b", "x"], merge_ms, delay_ms)
+    }
+
+    fn of_replica(me: &str, members: &[&str], merge_ms: i64, delay_ms: i64) -> Self {
         let mut plan = plan();
-        plan.members.retain(|member| ["a", "b", "x"].contains(&&*member.name));
+        plan.members.retain(|member| members.contains(&&*member.name));
         let (plans, metrics) = (Plans::new(plan.into()), Metrics::default());
         Self {
-            replica: Replica::new("a".into(), 0, plans.clone(), metrics.clone(), at(0)),
+            replica: Replica::new(me.into(), 0, plans.clone(), metrics.clone(), at(0)),
             metrics,
             sketcher: Sketcher::new(plans),
             ms: 0,
             merge_ms,
             delay_ms,
             packets: 1,
+            flood: None,
             sent: Vec::new(),
             inbox: VecDeque::new(),
             ack: None,
@@ -77,7 +84,9 @@ impl Rig {
     }
 
     fn send(&mut self, time: Time) {
-        let (dst, class, packets) = (victim().addr(), Class::Udp, self.packets);
+        let flood = self.flood.as_ref().filter(|(during, _)| during.contains(&time.ms_since(at(0).time)));
+        let (dst, class, packets) =
+            (victim().addr(), Class::Udp, flood.map_or(self.packets, |flood| flood.1));
         let (start, end, bytes) = (time, time, 100 * packets);
         self.sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate: 1 });
         let epoch = time.epoch() - 2;
@@ -178,7 +187,7 @@ fn a_replica_with_half_the_time_it_needs_proves_a_flood_promptly_and_recovers() 
     rig.packets = 5 * HOST_PPS / 20;
     rig.run_to(31_500);
     assert!(rig.crossed_at.is_some_and(|ms| (30_000..31_000).contains(&ms)), "{:?}", rig.crossed_at);
-    let (stretches, rest): (Vec<_>, Vec<_>) = (START + 5..START + 28).partition(|epoch| epoch % 9 == 0);
+    let (stretches, rest): (Vec<_>, Vec<_>) = (START + 5..START + 28).partition(|epoch| epoch % 6 == 0);
     assert!(stretches.into_iter().all(|epoch| rig.standing(epoch).total == rig.total_sent(epoch)));
     assert!(rest.into_iter().all(|epoch| !rig.is_whole(epoch)));
     assert!(
@@ -200,6 +209,25 @@ fn a_replica_that_stays_overloaded_still_proves_a_flood_that_is_little_over_its_
         rig.packets = 13 * HOST_PPS / 200;
         rig.run_to(36_000);
         assert!(rig.crossed_at.is_some(), "with a part in {slowness} of the time that it needs");
+    }
+}
+
+#[test]
+fn two_seconds_at_twice_the_limit_are_proved_by_one_of_three_starved_replicas_whenever_they_come() {
+    // The first onsets come before anything has been dropped.
+    for (slowness, onset) in
+        [3, 4].into_iter().flat_map(|slowness| (0..16_000).step_by(350).map(move |onset| (slowness, onset)))
+    {
+        let proves = |me| {
+            let mut rig = Rig::of_replica(me, &["a", "b", "c", "x"], slowness * PERIOD_MS, 0);
+            rig.flood = Some((onset..onset + 2000, (2 * HOST_PPS * PERIOD_MS as u64).div_ceil(1000)));
+            rig.run_to(onset + 10_000);
+            rig.crossed_at.is_some()
+        };
+        assert!(
+            ["a", "b", "c"].into_iter().any(proves),
+            "from {onset} ms, with a part in {slowness} of the time"
+        );
     }
 }
 
