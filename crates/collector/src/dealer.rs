@@ -316,7 +316,8 @@ mod tests {
             workers.push(counters.len());
         }
         workers.dedup();
-        assert_eq!((workers, owed.len(), most_owed), (vec![0, 3, 0, 3, 0], 0, LEEWAY));
+        // The gate rounds up, so the packet that would just fill a leeway goes on.
+        assert_eq!((workers, owed.len(), most_owed), (vec![0, 3, 0, 3, 0], 0, LEEWAY - 1));
     }
 
     #[test]

@@ -18,6 +18,10 @@ use prefetch_index::prefetch_index;
 use crate::packed::Packed;
 
 const SHELF_CELLS: usize = 256;
+/// A run is sealed at this length. Pieces of one size are what the allocator can use again at once.
+const RUN_SLOTS: usize = 2048;
+/// A search finds this many entries before it reads them, so that their cache misses overlap.
+const AHEAD: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Log {
@@ -28,7 +32,7 @@ pub(crate) struct Log {
 
 #[derive(Clone, Default)]
 struct Shelf {
-    /// What has been shared with another thread, and never changes again.
+    /// These never change again, so another thread can read them.
     sealed: Vec<Arc<Run>>,
     open: Run,
 }
@@ -40,30 +44,19 @@ struct Run {
     slots: Vec<Packed>,
 }
 
-impl Run {
-    fn with_room_for(slots: usize) -> Self {
-        Self { cells: Vec::with_capacity(slots), slots: Vec::with_capacity(slots) }
-    }
-}
-
 impl Shelf {
     fn runs(&self) -> impl Iterator<Item = &Run> + Clone {
         self.sealed.iter().map(Arc::deref).chain([&self.open])
     }
 
-    fn len(&self) -> usize {
-        self.runs().map(|run| run.slots.len()).sum()
+    #[cold]
+    fn seal(&mut self) {
+        let next = Run { cells: Vec::with_capacity(RUN_SLOTS), slots: Vec::with_capacity(RUN_SLOTS) };
+        self.sealed.push(Arc::new(std::mem::replace(&mut self.open, next)));
     }
 }
 
 impl Log {
-    /// An empty log, with room for a little more than this one has.
-    pub(crate) fn successor(&self) -> Self {
-        let room = |shelf: &Shelf| Run::with_room_for(shelf.len() + shelf.len() / 4);
-        let shelves = self.shelves.iter().map(|shelf| Shelf { sealed: Vec::new(), open: room(shelf) });
-        Self { shelves: shelves.collect(), large: Vec::new() }
-    }
-
     /// Gives a new cell its place.
     pub(crate) fn admit(&mut self, cell: u32) {
         self.shelves.resize_with(self.shelves.len().max(cell as usize / SHELF_CELLS + 1), Shelf::default);
@@ -71,14 +64,18 @@ impl Log {
 
     /// How many slots it has. An entry takes one, and another for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
-        self.shelves.iter().map(Shelf::len).sum()
+        self.shelves.iter().flat_map(Shelf::runs).map(|run| run.slots.len()).sum()
     }
 
     /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
     #[inline(always)]
     pub(crate) fn push(&mut self, cell: u32, entry: Packed, large: &[Tally], address: Option<Ipv6Addr>) {
         let entry = entry.moved(large, &mut self.large);
-        let Run { cells, slots } = &mut self.shelves[cell as usize / SHELF_CELLS].open;
+        let shelf = &mut self.shelves[cell as usize / SHELF_CELLS];
+        if shelf.open.slots.len() + 2 > RUN_SLOTS {
+            shelf.seal();
+        }
+        let Run { cells, slots } = &mut shelf.open;
         if let Some(address) = address {
             slots.extend(entry.with_address(address));
             cells.extend([cell as u8; 2]);
@@ -89,13 +86,13 @@ impl Log {
         prefetch_index(&*slots, slots.len() + 16);
     }
 
-    /// The same entries, without copying them.
+    /// The same entries. Only those that are in no sealed run yet are copied.
     pub(crate) fn share(&mut self) -> Self {
-        for Shelf { sealed, open } in self.shelves.iter_mut().filter(|shelf| !shelf.open.slots.is_empty()) {
-            let mut run = std::mem::take(open);
-            run.cells.shrink_to_fit();
-            run.slots.shrink_to_fit();
-            sealed.push(Arc::new(run));
+        for shelf in self.shelves.iter_mut().filter(|shelf| !shelf.open.slots.is_empty()) {
+            // A copy has no spare room.
+            shelf.sealed.push(Arc::new(shelf.open.clone()));
+            shelf.open.cells.clear();
+            shelf.open.slots.clear();
         }
         self.clone()
     }
@@ -164,13 +161,20 @@ impl<'a> Trail<'a> {
     #[inline]
     pub(crate) fn for_each(&self, mut each: impl FnMut(Logged<'a>)) {
         let (large, neighbour) = (&self.log.large[..], self.target.addr());
-        for run in self.runs() {
-            let mut places = memchr_iter(self.cell as u8, &run.cells);
-            while let Some(at) = places.next() {
-                if run.slots[at].has_address() {
-                    places.next();
+        let mut found =
+            self.runs().flat_map(|run| memchr_iter(self.cell as u8, &run.cells).map(|at| &run.slots[at..]));
+        let (mut batch, mut len, mut is_address) = ([&[][..]; AHEAD], AHEAD, false);
+        while len == AHEAD {
+            len = 0;
+            for (place, slots) in batch.iter_mut().zip(&mut found) {
+                prefetch_index(slots, 0);
+                (*place, len) = (slots, len + 1);
+            }
+            for &slots in &batch[..len] {
+                if !is_address {
+                    each(Logged { slots, large, neighbour });
                 }
-                each(Logged { slots: &run.slots[at..], large, neighbour });
+                is_address = !is_address && slots[0].has_address();
             }
         }
     }

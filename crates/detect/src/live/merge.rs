@@ -71,9 +71,14 @@ impl Live {
     /// The first cell with the right tag is nearly always the right one. It is checked once it is at hand.
     #[inline(never)]
     fn guess_cells(&self, entries: &[(impl Copy + Into<IpAddr>, Packed)], places: &mut [(RowId, u32)]) {
-        for ((row, place), (address, _)) in places.iter_mut().zip(entries) {
-            let guess = self.cell_places.find(hash(*row, subnet_key((*address).into())), |_| true);
-            *place = guess.map_or(NOWHERE, |place| *place);
+        let mut guesses = [&NOWHERE; CHUNK];
+        for (((row, _), (address, _)), guess) in places.iter().zip(entries).zip(&mut guesses) {
+            *guess =
+                self.cell_places.find(hash(*row, subnet_key((*address).into())), |_| true).unwrap_or(guess);
+            prefetch_index(std::slice::from_ref(*guess), 0);
+        }
+        for ((_, place), guess) in places.iter_mut().zip(guesses) {
+            *place = *guess;
             prefetch_index(&self.cells, *place as usize);
         }
     }

@@ -123,7 +123,6 @@ impl Live {
         self.cells.reserve(expected);
         self.targets.reserve(expected);
         self.cell_places = HashTable::with_capacity(expected);
-        self.log = earlier.log.successor();
         self.has_class_limits = earlier.has_class_limits;
         let after = |watch: &Watch| Watch::new(watch.scale, Room::above(watch.quarters.load()));
         for (target, place) in used {
