@@ -6,7 +6,7 @@
 //! It was never acknowledged, so its windows stay partial and its collector sends it again when there is room.
 //!
 //! A part of every second proves only the large floods. So while a replica is dropping deltas, it merges all those
-//! of one short stretch in every few seconds, however far behind that puts it. The three take turns at this, so
+//! of one short stretch in every few seconds, and all others wait for those. The three take turns at this, so
 //! that the other two stay with the present.
 //!
 //! Age alone drops nothing: an idle replica merges the deltas of a distant or late collector at once.
@@ -49,6 +49,8 @@ const RESEND_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
+    /// Those of a stretch that is to be merged whole.
+    stretch: VecDeque<(NodeName, Delta)>,
     /// With when each came.
     late: VecDeque<(Instant, NodeName, Delta)>,
     /// By their time, and then by `arrivals`.
@@ -64,11 +66,6 @@ pub(crate) struct Backlog {
     resends_until: Option<Instant>,
 }
 
-pub(crate) enum Shed {
-    Dropped,
-    MergeNow(NodeName, Box<Delta>),
-}
-
 fn cost(delta: &Delta) -> usize {
     DELTA_OVERHEAD_BYTES + delta.all_blocks().map(|block| block.entries.len()).sum::<usize>()
 }
@@ -78,23 +75,24 @@ impl Backlog {
         self.turn = replica as i64;
     }
 
-    /// Whether a delta gives way to fresher ones. A stretch is given up when the next one begins.
+    /// Whether a delta gives way to fresher ones, or to a stretch.
     pub(crate) fn must_wait(&self, delta: &Delta, now: Now) -> bool {
-        let age_ms = now.time.ms_since(delta.read_at);
-        let is_overloaded =
-            self.dropped_at.is_some_and(|at| (now.instant - at).as_millis() < ROUND_MS as u128);
-        age_ms > STALE_MS && !(is_overloaded && self.is_in_stretch(delta, now))
+        now.time.ms_since(delta.read_at) > STALE_MS || !self.stretch.is_empty()
     }
 
+    /// A stretch is given up when the next one begins.
     fn is_in_stretch(&self, delta: &Delta, now: Now) -> bool {
-        delta.read_at.plus_ms(-self.turn * TURN_MS).0.rem_euclid(ROUND_MS) < STRETCH_MS
+        self.dropped_at.is_some_and(|at| (now.instant - at).as_millis() < ROUND_MS as u128)
+            && delta.read_at.plus_ms(-self.turn * TURN_MS).0.rem_euclid(ROUND_MS) < STRETCH_MS
             && now.time.ms_since(delta.read_at) < ROUND_MS - STRETCH_MS
     }
 
     pub(crate) fn push(&mut self, from: NodeName, delta: Delta, now: Now) {
         self.bytes += cost(&delta);
         self.resending.insert(from.clone(), now.instant);
-        if now.instant - now.instant_of(delta.read_at) > LONGEST_WAIT {
+        if self.is_in_stretch(&delta, now) {
+            self.stretch.push_back((from, delta));
+        } else if now.instant - now.instant_of(delta.read_at) > LONGEST_WAIT {
             self.resends_until = Some(now.instant + RESEND_PAUSE);
             self.arrivals += 1;
             self.resent.insert((delta.read_at, self.arrivals), (from, delta));
@@ -103,38 +101,56 @@ impl Backlog {
         }
     }
 
-    /// The late delta that has waited longest, or else the oldest resend.
+    /// The next delta of a stretch, or else the late one that has waited longest, or else the oldest resend.
     pub(crate) fn pop(&mut self) -> Option<(NodeName, Delta)> {
-        let late = self.late.pop_front().map(|(_, from, delta)| (from, delta));
-        let (from, delta) = late.or_else(|| Some(self.resent.pop_first()?.1))?;
-        self.bytes -= cost(&delta);
-        self.drained += cost(&delta);
+        let (from, delta) = self.stretch.pop_front().or_else(|| self.pop_other())?;
+        self.note_gone(&delta);
         Some((from, delta))
     }
 
-    /// Gives up a delta if the bounds do not hold. One of a stretch is not dropped: it came before the overload was
-    /// known.
-    pub(crate) fn shed(&mut self, now: Now) -> Option<Shed> {
-        if self.bytes <= MAX_BYTES && self.longest_wait(now.instant) <= LONGEST_WAIT {
-            return None;
+    fn pop_other(&mut self) -> Option<(NodeName, Delta)> {
+        let late = self.late.pop_front().map(|(_, from, delta)| (from, delta));
+        late.or_else(|| Some(self.resent.pop_first()?.1))
+    }
+
+    fn note_gone(&mut self, delta: &Delta) {
+        self.bytes -= cost(delta);
+        self.drained += cost(delta);
+    }
+
+    /// Drops deltas until the bounds hold, and returns how many those were.
+    pub(crate) fn shed(&mut self, now: Now) -> u64 {
+        let mut dropped = 0;
+        loop {
+            let is_given_up = self.stretch.front().is_some_and(|(_, delta)| !self.is_in_stretch(delta, now));
+            let is_over = self.bytes > MAX_BYTES || self.longest_wait(now.instant) > LONGEST_WAIT;
+            if !is_given_up && !is_over {
+                return dropped;
+            }
+            self.dropped_at = Some(now.instant);
+            self.resends_until = Some(now.instant + RESEND_PAUSE);
+            match if is_given_up { None } else { self.pop_other() } {
+                // It came before the overload was known.
+                Some((from, delta)) if self.is_in_stretch(&delta, now) => {
+                    self.stretch.push_back((from, delta));
+                    continue;
+                }
+                Some((_, delta)) => self.note_gone(&delta),
+                None => drop(self.pop()),
+            }
+            dropped += 1;
         }
-        let (from, delta) = self.pop()?;
-        self.dropped_at = Some(now.instant);
-        self.resends_until = Some(now.instant + RESEND_PAUSE);
-        Some(if self.is_in_stretch(&delta, now) {
-            Shed::MergeNow(from, Box::new(delta))
-        } else {
-            Shed::Dropped
-        })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.late.is_empty() && self.resent.is_empty()
+        self.stretch.is_empty() && self.late.is_empty() && self.resent.is_empty()
     }
 
     /// Whether work that can wait should.
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
-        self.longest_wait(now) > PROMPT || self.dropped_at.is_some_and(|at| now - at < CALM)
+        !self.stretch.is_empty()
+            || self.longest_wait(now) > PROMPT
+            || self.dropped_at.is_some_and(|at| now - at < CALM)
     }
 
     /// Whether deltas that this replica lacks may still come, or wait here.

@@ -6,7 +6,6 @@ use floodwall_wire::delta::Delta;
 use floodwall_wire::evidence::Evidence;
 
 use super::{Output, Replica};
-use crate::backlog::Shed;
 use crate::dual::{Delivery, Ruling};
 use crate::streams::SILENCE;
 use crate::windows::{Merged, Origin};
@@ -18,12 +17,7 @@ impl Replica {
         if self.backlog.must_wait(&delta, now) {
             self.backlog.push(from.clone(), delta, now);
             // Once nothing more has to wait, the shortage is over, and what waits will have its turn.
-            while let Some(shed) = self.backlog.shed(now) {
-                match shed {
-                    Shed::Dropped => _ = self.metrics.shed_deltas.inc(),
-                    Shed::MergeNow(from, delta) => self.merge(&from, *delta, now),
-                }
-            }
+            self.metrics.shed_deltas.inc_by(self.backlog.shed(now));
         } else {
             self.merge(from, delta, now);
         }
