@@ -118,7 +118,8 @@ impl Sink {
             self.examine_due(arrived);
             self.sightings.begin(flow.stream.source.ip(), arrived, end.epoch());
         }
-        let trusted = self.trusted.contains(record.src);
+        // What is no evidence goes the way of trusted traffic, which is counted and crosses no limit.
+        let trusted = !flow.is_evidence || self.trusted.contains(record.src);
         let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
         let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
         let sample = Sample { dst, class, trusted, start, end, packets, bytes, rate };

@@ -15,8 +15,9 @@ use floodwall_flow::Record;
 
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
-/// A second then holds at most 1.091 seconds' traffic, and 0.9 times a limit stays under it.
-const RATIO: Ms = 12;
+/// A second then holds at most 1.067 seconds' traffic. Of the 1.11 that 0.9 times a limit allows, the rest is for
+/// traffic that comes in lumps.
+const RATIO: Ms = 16;
 /// A smaller change of the estimate is not followed.
 const JITTER: Ms = 2;
 /// A cut that closely follows another is this much longer. A sliver between them may hold a whole record.
@@ -35,6 +36,10 @@ pub(crate) struct Place {
 impl Place {
     pub(crate) const fn whole(span: Span) -> Self {
         Self { span, kept: 1.0 }
+    }
+
+    pub(crate) const fn nowhere(near: Span) -> Self {
+        Self { span: near, kept: 0.0 }
     }
 }
 
@@ -196,7 +201,7 @@ mod tests {
             }
             assert!(placed.iter().all(|(stamp, moment)| chart.at(*stamp) == *moment), "run {run}");
             assert!(placed.is_sorted_by_key(|(_, moment)| moment), "run {run}");
-            assert!(placed.windows(1_093).all(|run| run[1_092].1 - run[0].1 >= 1_000), "run {run}");
+            assert!(placed.windows(1_069).all(|run| run[1_068].1 - run[0].1 >= 1_000), "run {run}");
         }
     }
 }

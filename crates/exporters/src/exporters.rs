@@ -37,6 +37,8 @@ pub struct Flow<'a> {
     pub start: Time,
     pub end: Time,
     pub rate: u32,
+    /// If not, it may belong at another time. It is counted, but must cross no limit.
+    pub is_evidence: bool,
 }
 
 /// What another collector would also know of a record's datagram, if the router sent it there too.

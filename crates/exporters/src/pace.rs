@@ -60,6 +60,7 @@ pub(crate) struct Pace {
     round_pause: Ms,
     pauses: VecDeque<Ms>,
     usual_pause: Ms,
+    median_pause: Ms,
     last_round: Tally,
 }
 
@@ -76,6 +77,7 @@ impl Pace {
             round_pause: 0,
             pauses: VecDeque::new(),
             usual_pause: SECOND,
+            median_pause: SECOND,
             last_round: Tally::default(),
         }
     }
@@ -105,6 +107,7 @@ impl Pace {
         let mut sorted = Vec::from(self.pauses.clone());
         sorted.sort_unstable();
         self.usual_pause = sorted[(sorted.len() - 1) * 2 / 3];
+        self.median_pause = sorted[(sorted.len() - 1) / 2];
     }
 
     pub(crate) fn observe_lag(&mut self, lag: Ms, now: Ms) {
@@ -120,6 +123,11 @@ impl Pace {
 
     pub(crate) fn usual_pause(&self) -> Ms {
         self.usual_pause
+    }
+
+    /// The longest pause of a middling second. It takes more outages to lengthen than the usual one.
+    pub(crate) fn median_pause(&self) -> Ms {
+        self.median_pause
     }
 
     /// Whether a pause of this length is well past its usual one.

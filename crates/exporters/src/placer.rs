@@ -1,7 +1,8 @@
 //! Gives each record of a datagram the stretch of time in which its traffic passed. This runs for every record.
 
-use floodwall_flow::FlowTimes;
+use floodwall_flow::{FlowTimes, Record};
 
+use crate::backlog::Stall;
 use crate::chart::Place;
 use crate::span::{Ms, SECOND, Span};
 use crate::step::{BELIEVABLE, Charts, Stamped};
@@ -27,18 +28,29 @@ pub(crate) struct Placer<'a> {
     pub(crate) arrived: Ms,
     /// How much later than the estimate says its records may be placed.
     pub(crate) slew: Ms,
-    /// Where a record with no time of its own goes.
-    pub(crate) untimed: Place,
+    /// The stamps whose samples it carries, if its records have none and its header's are fine.
+    pub(crate) turn: Option<Span>,
+    /// A stall that may move its samples, and its own time as that knows it.
+    pub(crate) backlog: Option<(&'a mut Stall, Ms)>,
+    pub(crate) has_moved: bool,
     pub(crate) longest_span: Ms,
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
     pub(crate) fine_stamps: bool,
 }
 
+pub(crate) struct Placed {
+    pub(crate) place: Place,
+    /// The record had believable times.
+    pub(crate) is_timed: bool,
+    pub(crate) is_evidence: bool,
+}
+
 impl Placer<'_> {
-    /// When a record's traffic passed, and whether the record said so believably.
+    /// When a record's traffic passed.
     #[inline(always)]
-    pub(crate) fn place(&mut self, times: FlowTimes) -> (Place, bool) {
+    pub(crate) fn place(&mut self, record: &Record) -> Placed {
+        let times = record.times;
         let stamped = match times {
             FlowTimes::Uptime { start_ms, end_ms } => (self.uptime.as_mut().or(self.wall.as_mut()))
                 .zip(self.header_uptime.map(|header| uptimes(start_ms, end_ms, header))),
@@ -49,7 +61,7 @@ impl Placer<'_> {
             _ => None,
         };
         let Some((scale, Span { from, to })) = stamped else {
-            return (self.ending_now(self.length_of(times)), times == FlowTimes::AtExport);
+            return self.ending_now(record, self.length_of(times));
         };
         let length = (to - from).clamp(0, self.longest_span);
         let place = if let Some(charts) = &mut scale.charts {
@@ -67,12 +79,14 @@ impl Placer<'_> {
                 longest: self.longest_span,
                 sent: self.sent,
                 arrived: self.arrived,
+                is_fresh: false,
             })
         } else {
             let end = self.sent.to + to;
             BELIEVABLE.contains(to).then_some(Place::whole(Span { from: end - length, to: end }))
         };
-        place.map_or_else(|| (self.ending_now(length), false), |place| (place, true))
+        let timed = |place| Placed { place, is_timed: true, is_evidence: true };
+        place.map_or_else(|| self.ending_now(record, length), timed)
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
@@ -87,12 +101,32 @@ impl Placer<'_> {
     }
 
     #[inline(always)]
-    fn ending_now(&self, length: Ms) -> Place {
-        let Span { from, to } = self.untimed.span;
-        Place {
-            span: Span { from: (from - length).max(to - self.longest_span).min(from), to },
-            ..self.untimed
+    fn ending_now(&mut self, record: &Record, length: Ms) -> Placed {
+        let (mut ago, mut is_evidence) = (None, true);
+        if let Some((stall, now)) = &mut self.backlog {
+            let judged = stall.judge(record);
+            ago = judged.moved.map(|span| Span { from: span.from - *now, to: span.to - *now });
+            (is_evidence, self.has_moved) = (judged.is_evidence, self.has_moved || ago.is_some());
         }
+        let Place { span: Span { from, to }, kept } = self.place_by_header(ago);
+        let span = Span { from: (from - length).max(to - self.longest_span).min(from), to };
+        Placed { place: Place { span, kept }, is_timed: record.times == FlowTimes::AtExport, is_evidence }
+    }
+
+    /// Places a sample at its header, or at some time relative to that.
+    #[inline(always)]
+    fn place_by_header(&mut self, relative: Option<Span>) -> Place {
+        let (sent, arrived) = (self.sent, self.arrived);
+        let about = |moment: Ms, span: Span| Span { from: moment + span.from, to: moment + span.to };
+        let charts = self.uptime.as_mut().or(self.wall.as_mut()).and_then(|scale| scale.charts.as_mut());
+        let charted = charts.zip(self.turn).and_then(|(charts, turn)| {
+            let stamps = relative.map_or(turn, |span| about(turn.to, span));
+            let longest = stamps.to - stamps.from;
+            let place =
+                charts.place(&Stamped { stamps, rounding: 0, longest, sent, arrived, is_fresh: true })?;
+            Some(if relative.is_some() { place } else { Place { span: Span::at(place.span.to), ..place } })
+        });
+        charted.unwrap_or_else(|| Place::whole(relative.map_or(sent, |span| about(sent.to, span))))
     }
 }
 

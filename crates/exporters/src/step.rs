@@ -15,6 +15,8 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
 /// What the errors of two offsets may amount to.
 const TOLERANCE: Ms = 40;
+/// Misreading a step of this size cannot lift traffic at 0.9 times a limit over it.
+const SLIGHT: Ms = 100;
 /// Records stamped before a step can be exported this long after it.
 pub(crate) const STEP_MEMORY: Ms = 180 * SECOND;
 
@@ -68,6 +70,8 @@ pub(crate) struct Stamped {
     pub(crate) longest: Ms,
     pub(crate) sent: Span,
     pub(crate) arrived: Ms,
+    /// They are the header's own, which no cache has held.
+    pub(crate) is_fresh: bool,
 }
 
 impl Stamped {
@@ -91,8 +95,8 @@ pub(crate) struct Charts {
     /// Steps that no record has been placed by yet: the first era that they ended, and whether any was back.
     stepped: Option<(Era, bool)>,
     leap: Option<Leap>,
-    /// How exact the estimate was when it was last followed.
-    precision: Ms,
+    /// How coarse the estimate was when it was last followed.
+    coarseness: Ms,
     /// The last step, and for how long after it flows' ages say nothing of their exporter's habits.
     shaken_until: Ms,
 }
@@ -104,13 +108,17 @@ impl Charts {
             former: None,
             stepped: None,
             leap: None,
-            precision: 0,
+            coarseness: 0,
             shaken_until: LONG_AGO,
         }
     }
 
     pub(crate) fn lateness(&self) -> Ms {
         self.present.lateness()
+    }
+
+    pub(crate) fn has_stepped_back(&self) -> bool {
+        self.stepped.is_some_and(|(_, was_back)| was_back)
     }
 
     /// Whether flows sent then may have stamps that a step has used twice.
@@ -124,30 +132,31 @@ impl Charts {
         let back = clock.offset() - era.offset;
         self.shaken_until = era.ended.to + SECOND + back.clamp(0, 60 * SECOND);
         let (first, was_back) = self.stepped.unwrap_or((era, false));
-        let ended = if back > 0 { first.ended.cover(era.ended) } else { first.ended };
-        self.stepped = Some((Era { ended, ..first }, was_back || back > 0));
+        let ended = if era.was_set_back { first.ended.cover(era.ended) } else { first.ended };
+        self.stepped = Some((Era { ended, ..first }, was_back || era.was_set_back));
     }
 
     /// Follows the clock's estimate less `lean`, before a datagram is placed. `lag` is the longest that is usual.
     pub(crate) fn follow(&mut self, clock: &Clock, lean: Ms, now: Ms, lag: Ms) {
         self.former.take_if(|former| now - former.ended.to >= STEP_MEMORY);
         let offset = clock.offset() - lean;
+        // A coarse estimate was bound to fall, and nothing is left out for that.
+        let tolerated = (self.coarseness + EXACT + lean).min(SECOND);
         if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
             if was_back {
                 let chart = std::mem::replace(&mut self.present, Chart::new(offset));
                 let lags = era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag });
                 self.former = Some(Box::new(Former { chart, ended: era.ended, lags, succeeded_at: Ms::MAX }));
                 self.leap = None;
-            } else {
+            } else if era.offset - offset > tolerated {
                 self.leap.get_or_insert(Leap { offset, latest: era.ended.to - era.offset });
             }
         }
         match &mut self.leap {
             Some(leap) => leap.offset = offset,
-            // A coarse estimate was bound to fall, and nothing is left out for that.
-            None => self.present.steer(offset, (self.precision + EXACT + lean).min(SECOND)),
+            None => self.present.steer(offset, tolerated),
         }
-        self.precision = clock.precision();
+        self.coarseness = clock.coarseness();
     }
 
     /// Returns `None` if the flow's times are not believable.
@@ -163,10 +172,10 @@ impl Charts {
             Some(former) => former.place(&mut self.present, flow, is_believable.then_some(end)),
         }?;
         let to = place.span.to.min(flow.arrived + BELIEVABLE.to);
-        Some(Place {
-            span: Span { from: place.span.from.clamp(to - flow.longest - flow.rounding, to), to },
-            ..place
-        })
+        let from = place.span.from.clamp(to - flow.longest - flow.rounding, to);
+        // Held back from the future, flows would pile up.
+        let kept = if place.span.to - flow.rounding > to { 0.0 } else { place.kept };
+        Some(Place { span: Span { from, to }, kept })
     }
 
     /// Makes the cut for a step ahead, if this flow ends beyond it.
@@ -188,14 +197,24 @@ impl Former {
     #[cold]
     fn place(&mut self, present: &mut Chart, flow: &Stamped, new_end: Option<Ms>) -> Option<Place> {
         let Stamped { stamps, sent, .. } = *flow;
-        let old_end = self.read(stamps.to).filter(|end| flow.can_end(*end));
+        let old_end = self.read(stamps.to).filter(|end| flow.can_end(*end) && !flow.is_fresh);
         let misfit = |end: Option<Ms>| end.map(|end| self.lags.misfit(end, sent));
         let is_clear = |best: Ms, other: Option<Ms>| other.is_none_or(|other| other > 2 * best + TOLERANCE);
         match (misfit(old_end), misfit(new_end)) {
+            // A clock before the former may have stamped it.
+            (None, None) if sent.to - self.ended.to <= self.lags.longest_start + SECOND => {
+                Some(Place::nowhere(sent))
+            }
             (None, None) => None,
             (Some(old), new) if is_clear(old, new) => Some(self.place_old(flow)),
             (old, Some(new)) if is_clear(new, old) => Some(self.place_new(present, flow)),
-            _ => Some(Place { span: sent, kept: 0.0 }),
+            _ if old_end
+                .zip(new_end)
+                .is_some_and(|(old, new)| (TOLERANCE..=SLIGHT).contains(&(new - old))) =>
+            {
+                Some(self.place_old(flow))
+            }
+            _ => Some(Place::nowhere(sent)),
         }
     }
 
@@ -208,7 +227,7 @@ impl Former {
     fn place_old(&mut self, flow: &Stamped) -> Place {
         let stamps = flow.covered();
         if self.chart.at(stamps.to) >= self.succeeded_at {
-            return Place { span: flow.sent, kept: 0.0 };
+            return Place::nowhere(flow.sent);
         }
         self.chart.place(stamps)
     }
@@ -223,7 +242,7 @@ impl Former {
         let from = if is_inverted && old_start.is_some() { filled + 1 } else { span.from.max(filled + 1) };
         // Nothing says that a flow stamped in whole seconds was spread evenly over its second.
         if from > span.to || (from > span.from && flow.rounding > 0) {
-            return Place { span, kept: 0.0 };
+            return Place::nowhere(span);
         }
         self.succeeded_at = self.succeeded_at.min(from);
         let start = old_start.map_or(span.from, |start| start.min(from));

@@ -5,15 +5,16 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Header, Record};
 
-use crate::chart::Place;
 use crate::clock::{Clock, EXACT, Reading, Stamps};
 use crate::placer::{Placer, Scale, TOLERANCE, unix_times, uptimes};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::step::{BELIEVABLE, Charts, Stamped};
+use crate::step::{BELIEVABLE, Charts};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
+/// A clock that gains this much on the time of sending is not taken to have stepped: a delay may have ended.
+const UNSTEPPED: Span = Span { from: -80, to: 5 * SECOND };
 /// The cap on a flow's span when no active timeout is known.
 const DEFAULT_SPAN: Ms = 120 * SECOND;
 
@@ -31,6 +32,15 @@ pub(crate) struct Timeline {
     wall_charts: Charts,
     /// The last two readings of the main clock that records were placed by.
     turn: Span,
+    own: Own,
+}
+
+/// The last datagram, for [`Timeline::own_time`].
+#[derive(Clone, Copy, Default)]
+struct Own {
+    time: Ms,
+    sent: Ms,
+    reading: Option<i64>,
 }
 
 impl Timeline {
@@ -46,6 +56,7 @@ impl Timeline {
             uptime_charts: Charts::new(),
             wall_charts: Charts::new(),
             turn: Span::at(LONG_AGO),
+            own: Own::default(),
         }
     }
 
@@ -113,6 +124,11 @@ impl Timeline {
     /// How much later than the estimate says records are being placed.
     fn lateness(&self) -> Ms {
         self.uptime_charts.lateness().max(self.wall_charts.lateness())
+    }
+
+    /// Whether a clock has been set back since records were last placed.
+    pub(crate) fn has_stepped_back(&self) -> bool {
+        self.uptime_charts.has_stepped_back() || self.wall_charts.has_stepped_back()
     }
 
     /// Whether flows sent then may have stamps that a step has used twice.
@@ -217,6 +233,23 @@ impl Timeline {
         }
     }
 
+    /// When a datagram was sent, by a time that runs as its router's does, whatever becomes of the offset, and
+    /// that never steps. Datagrams must be given in the order of their arrival.
+    pub(crate) fn own_time(&mut self, header: &Header, arrived: Ms) -> Span {
+        let sent = self.sent(header, arrived);
+        // A datagram from before a step back, if it was overtaken, would seem far ahead.
+        let is_fine = |(clock, reading): &(&Clock, i64)| {
+            clock.runs() && clock.grain() == 0 && clock.offset_for(*reading, arrived) >= clock.offset()
+        };
+        let reading = self.main_reading(header).filter(is_fine).map(|(_, reading)| reading);
+        let (last, elapsed) = (self.own, sent.to - self.own.sent);
+        let stride = reading.zip(last.reading).map(|(reading, last)| reading - last);
+        let time =
+            last.time + stride.filter(|stride| UNSTEPPED.contains(stride - elapsed)).unwrap_or(elapsed);
+        self.own = Own { time, sent: sent.to, reading };
+        Span { from: time - (sent.to - sent.from), to: time }
+    }
+
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
     pub(crate) fn placer(
         &mut self,
@@ -241,31 +274,34 @@ impl Timeline {
             charts.iter_mut().for_each(|charts| charts.follow(clock, lean, arrived, lag));
             Scale { header, charts }
         };
-        let mut uptime = (self.uptime.as_ref().zip(header.uptime_ms))
+        let uptime = (self.uptime.as_ref().zip(header.uptime_ms))
             .map(|(clock, uptime)| scale(clock, clock.unwrap(uptime), uses_uptime, &mut self.uptime_charts));
-        let mut wall = (self.wall.as_ref().zip(header.unix_ms))
+        let wall = (self.wall.as_ref().zip(header.unix_ms))
             .map(|(clock, unix)| scale(clock, unix, uses_wall, &mut self.wall_charts));
 
-        let main = if uses_uptime { &mut uptime } else { &mut wall };
-        let untimed = main.as_mut().and_then(|scale| {
-            let turn = Stamped { stamps: turn?, rounding: 0, longest: DEFAULT_SPAN, sent, arrived };
-            scale.charts.as_mut()?.place(&turn).map(|place| Place { span: Span::at(place.span.to), ..place })
-        });
         let since_boot = || Some(uptime_at(header.unix_ms?, datagram.boot_unix_ms?));
         let charts = [&uptime, &wall].into_iter().flatten().filter_map(|scale| scale.charts.as_ref());
         let slew = charts.map(|charts| charts.lateness()).max().unwrap_or(0);
         Placer {
             slew,
+            backlog: None,
+            has_moved: false,
             uptime,
             wall,
             header_uptime: header.uptime_ms.or_else(since_boot),
             sent,
             arrived,
-            untimed: untimed.unwrap_or(Place::whole(sent)),
+            turn,
             longest_span: timeout.unwrap_or(DEFAULT_SPAN),
             unknown_span: timeout.unwrap_or(0),
             fine_stamps: self.fine_stamps,
         }
+    }
+
+    /// Takes a span of [`Self::own_time`] to monotonic time.
+    pub(crate) fn of_own(&self, span: Span) -> Span {
+        let shift = self.own.sent - self.own.time;
+        Span { from: span.from + shift, to: span.to + shift }
     }
 
     /// The stamps whose samples a datagram carries: those since the reading before its own.

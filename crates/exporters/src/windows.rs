@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 
-use floodwall_flow::{Record, StreamId};
 use floodwall_model::{Epoch, Time};
 use floodwall_wire::delta::Gap;
 
+use crate::Flow;
 use crate::gaps::{Lack, Reason};
 use crate::span::{Ms, SECOND, Span};
-use crate::{Flow, Sending};
 
 /// No window closes sooner after its end: an exporter not yet heard from may be a second behind.
 pub(crate) const SHORTEST_WAIT: Ms = 2 * SECOND;
@@ -163,19 +162,8 @@ pub(crate) struct Outlet<'a, F> {
 impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
     /// Returns whether the record is late for a window that closed as complete.
     #[inline(always)]
-    pub(crate) fn emit(
-        &mut self,
-        stream: &StreamId,
-        sending: &Sending,
-        first: bool,
-        record: &Record,
-        span: Span,
-        rate: u32,
-    ) -> bool {
-        let windows = &mut *self.windows;
-        let (start, end) = (Time(span.from + windows.shift), Time(span.to + windows.shift));
-
-        (self.count)(&Flow { stream, sending, first, record, start, end, rate });
-        start.0 < windows.next * SECOND && windows.reopen(start, end)
+    pub(crate) fn emit(&mut self, flow: &Flow<'_>) -> bool {
+        (self.count)(flow);
+        flow.start.0 < self.windows.next * SECOND && self.windows.reopen(flow.start, flow.end)
     }
 }

@@ -17,12 +17,16 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::step::Lags;
 
 const LEEWAY: Ms = 80;
+/// Datagrams that are further apart are not of one burst.
+pub(super) const BURST: Ms = 10;
 /// The usual distance and rate are those of this many seconds.
 const RECENT: usize = 3;
 /// The range of lags is that of this many.
 const REMEMBERED: usize = 8;
 /// A surplus is beyond chance at this many standard deviations.
-const SIGNIFICANT: f32 = 2.0;
+const SIGNIFICANT: f32 = 1.5;
+/// So is being this many times as far behind as it has lately been.
+const PLAIN: Ms = 3;
 
 /// The flow times of one datagram, by the router's clock.
 #[derive(Clone, Copy)]
@@ -40,6 +44,8 @@ struct Second {
     records: usize,
     /// Where the front stood before it.
     from: i64,
+    /// The furthest that it was behind at the end of a burst.
+    most_behind: Ms,
 }
 
 /// The front when it was last in its usual place.
@@ -92,8 +98,11 @@ impl Front {
             longest_start: arrived - stamps.oldest.from,
         };
         let from = if self.end == LONG_AGO { stamps.oldest.to } else { self.end };
-        let second = self.second.get_or_insert(Second { lags, records: 0, from });
+        let second = self.second.get_or_insert(Second { lags, records: 0, from, most_behind: 0 });
         (second.lags, second.records) = (second.lags.cover(lags), second.records + stamps.records);
+        if arrived - self.arrived > BURST {
+            second.most_behind = second.most_behind.max(self.behind);
+        }
         if stamps.latest_end > self.end {
             (self.end, self.moved_at) = (stamps.latest_end, arrived);
         }
@@ -117,6 +126,12 @@ impl Front {
 
     pub(super) fn is_behind(&self) -> bool {
         self.behind > LEEWAY
+    }
+
+    /// Whether it is behind by far more than it has lately been by chance.
+    pub(super) fn is_plainly_behind(&self) -> bool {
+        let usual = self.seconds.iter().map(|second| second.most_behind).max();
+        self.seconds.len() > RECENT && usual.is_some_and(|usual| self.behind > PLAIN * usual)
     }
 
     /// How much later than usual the last datagram with flows may have come.
@@ -145,17 +160,23 @@ impl Front {
 
     /// Whether a step back of at most `step` explains it better than delay or lag. Unless a late tick bears
     /// that out, traffic must have been steady and the surplus plain.
-    pub(super) fn shows_step_back(&self, step: Ms, tick_is_late: bool) -> bool {
+    pub(super) fn shows_step_back(&self, step: Ms, tick_is_late: bool, was_held_up: bool) -> bool {
         let Some(sure) = self.sure.filter(|_| self.records_per_ms > 0.0) else { return false };
         let records = sure.records_since as f32;
         let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
         let surplus = records / self.records_per_ms - moved as f32;
+        // A flood that comes with a delay leaves more than a step can.
+        if was_held_up && surplus > 1.5 * self.behind as f32 {
+            return false;
+        }
         if tick_is_late {
             // The part of the step that the leeway hid is not in the surplus.
             return surplus >= (step.min(self.behind) - sure.behind.max(0)).max(LEEWAY / 2) as f32 / 3.0;
         }
         let chance = SIGNIFICANT * (records.sqrt() / self.records_per_ms).min(self.unevenness());
-        (0.5..=1.5).contains(&(surplus / self.behind as f32))
+        // The last flows of a lone burst also straggle out behind the front.
+        (0.5..=1.5).contains(&(surplus / (self.behind - sure.behind.max(0)) as f32))
+            && self.seconds.len() > RECENT
             && surplus > chance
             && self.behind <= step + LEEWAY
     }
@@ -166,7 +187,7 @@ impl Front {
         let surplus = |(second, next): (&Second, &Second)| {
             (second.records as f32 / self.records_per_ms - (next.from - second.from) as f32).abs()
         };
-        pairs.map(surplus).reduce(f32::max).filter(|_| self.seconds.len() > RECENT).unwrap_or(f32::INFINITY)
+        pairs.map(surplus).reduce(f32::max).unwrap_or(f32::INFINITY)
     }
 
     /// Up to when the clock is known to have run with this offset.

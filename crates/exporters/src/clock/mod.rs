@@ -25,8 +25,8 @@ mod settling;
 
 use self::dial::{Dial, Residual};
 use self::floor::Floor;
-use self::front::Front;
 pub(crate) use self::front::Stamps;
+use self::front::{BURST, Front};
 use self::rounds::{Rise, Rounds};
 use self::settling::Settling;
 use crate::sequence::Order;
@@ -44,6 +44,9 @@ const CREEP: Ms = 30;
 const CALM: Ms = 200;
 /// A whole-second clock ticks within this time, or is not going to.
 const LONGEST_TICK: Ms = 1_200;
+/// Delayed bursts make an estimate seem more precise than it is, by up to this much. More would take over five
+/// seconds to make up, if it turned out to be a step.
+const OVERSTATED: Ms = 250;
 /// Records wait no longer than this for a tick, or for the estimate to settle.
 const LONGEST_WAIT: Ms = 2_000;
 /// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
@@ -62,8 +65,12 @@ pub(crate) struct Reading {
 #[derive(Clone, Copy)]
 struct Trial {
     at: Ms,
+    /// It is decided then, unless the case is plain.
+    until: Ms,
     /// The least residual since.
     low: Residual,
+    /// A step back of this much may leave a coarse estimate standing.
+    depth: Ms,
 }
 
 /// The offset that held until a step.
@@ -76,6 +83,7 @@ pub(crate) struct Era {
     pub(crate) lags: Option<Lags>,
     /// It ended in a restart, which no flow outlives.
     pub(crate) restarted: bool,
+    pub(crate) was_set_back: bool,
 }
 
 pub(crate) struct Clock {
@@ -91,6 +99,7 @@ pub(crate) struct Clock {
     /// Since when records have waited for the front to return, or for a tick.
     unsure_since: Option<Ms>,
     trial: Option<Trial>,
+    burst_began: Ms,
 }
 
 impl Clock {
@@ -108,6 +117,7 @@ impl Clock {
             floor: Floor::new(),
             unsure_since: None,
             trial: None,
+            burst_began: arrived,
         }
     }
 
@@ -143,6 +153,11 @@ impl Clock {
     /// By how much the offset may be wrong, the path's own delay aside.
     pub(crate) fn precision(&self) -> Ms {
         if self.grain() > 0 { self.floor.depth(self.offset) } else { 0 }
+    }
+
+    /// By how much the offset may fall for no other reason than that its headers have whole seconds.
+    pub(crate) fn coarseness(&self) -> Ms {
+        if self.grain() > 0 { self.precision().max(self.rounds.longest_pause().min(OVERSTATED)) } else { 0 }
     }
 
     /// How far below its estimate the offset may plausibly be. `right` is the offset of a clock with no error.
@@ -186,7 +201,10 @@ impl Clock {
             Order::Unknown => self.age(header) > LONGEST_REORDERING,
             Order::Late => false,
         };
-        self.dial.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
+        // A delay that ended at the same time may leave the residual as it was.
+        let behind =
+            (arrived - header - self.offset).max(if order == Order::Next { self.age(header) } else { 0 });
+        self.dial.runs && ran_back && behind > self.grain() + STEP
     }
 
     /// The offset that held for a datagram that was observed earlier.
@@ -199,6 +217,7 @@ impl Clock {
             // Sent before a step, and overtaken.
             Some(era)
                 if arrived - era.ended.to < LONGEST_REORDERING
+                    && header + era.offset <= era.ended.to + STEP
                     && (-STEP..=self.grain() + LONGEST_REORDERING).contains(&(residual - era.offset))
                     && !(-STEP..=self.grain() + STEP).contains(&(residual - self.offset))
                     && (residual - era.offset).abs() < (residual - self.offset).abs() =>
@@ -220,6 +239,9 @@ impl Clock {
         if let Some(settling) = self.settling.as_mut().filter(|_| header != self.dial.newest) {
             settling.handle_tick(arrived, pause > STEP && !self.has_seen_flows);
         }
+        if pause > STEP {
+            self.burst_began = arrived;
+        }
         self.dial.advance(header, arrived);
         let stamps =
             reading.stamps.filter(|stamps| !stepped_back && !self.may_be_old(stamps.latest_end, arrived));
@@ -228,7 +250,7 @@ impl Clock {
         let stepped = stepped_back || (residual.value < self.offset && self.fall(residual, arrived));
         let step = stepped.then(|| Span::between(arrived - pause - self.grain(), arrived));
         if let Some(when) = step {
-            self.begin_era(residual, when, stepped_back && order == Order::Restart);
+            self.begin_era(residual, when, stepped_back, stepped_back && order == Order::Restart);
             self.settling = Some(Settling::new(arrived, self.offset));
         }
         self.watch_front(stamps, ticks, residual, arrived);
@@ -269,7 +291,7 @@ impl Clock {
     /// Follows a residual below the offset, unless it shows a step ahead. Returns whether it does.
     fn fall(&mut self, residual: Residual, arrived: Ms) -> bool {
         let fall = self.offset - residual.value;
-        if let Some(settling) = &mut self.settling {
+        if let Some(settling) = self.settling.as_mut().filter(|_| fall <= LONGEST_REORDERING) {
             settling.handle_fall(residual.value, arrived);
         } else if fall > STEP.max(CREEP + self.slack) && self.dial.runs {
             return true;
@@ -285,7 +307,7 @@ impl Clock {
                 None
             }
             Rise::Step { to, when } => {
-                self.begin_era(to, when, false);
+                self.begin_era(to, when, true, false);
                 Some(when)
             }
         }
@@ -305,11 +327,15 @@ impl Clock {
             return self.acquit();
         }
         if ticks && !too_soon && self.trial.is_none() {
-            self.trial = Some(Trial { at: arrived, low: residual });
+            // Flows in no order can leave the front behind by chance, but hardly for a second on end.
+            let latest = self.unsure_since.unwrap_or(arrived) + LONGEST_WAIT;
+            let until = (arrived + LONGEST_TICK).min(latest).max(arrived + CALM);
+            let depth = (self.precision() - EXACT).max(0);
+            self.trial = Some(Trial { at: arrived, until, low: residual, depth });
         }
         let Some(trial) = &mut self.trial else { return };
         trial.low = trial.low.lower(residual);
-        if !self.front.is_behind() || trial.low.value - self.offset <= EXACT {
+        if !self.front.is_behind() || trial.low.value - self.offset + trial.depth <= EXACT {
             self.acquit();
         }
     }
@@ -321,26 +347,38 @@ impl Clock {
 
     /// Decides whether the clock was set back, once the datagrams after a tick have had time to come.
     fn end_trial(&mut self, now: Ms) -> Option<Span> {
-        let trial = self.trial.take_if(|trial| now - trial.at >= CALM)?;
+        // In the middle of a burst, the front is behind by the flows that are still to come.
+        let trial = self.trial.filter(|_| now - self.burst_began > BURST)?;
         let step = trial.low.value - self.offset;
         let is_late = step - trial.low.slack > CREEP;
-        if !self.front.shows_step_back(step, is_late) {
+        let is_plain = is_late || self.front.is_plainly_behind();
+        self.trial.take_if(|trial| now >= if is_plain { trial.at + CALM } else { trial.until })?;
+        let was_held_up = self.rounds.explains(step);
+        // A longer step would have turned the header back.
+        if (was_held_up && step > SECOND)
+            || !self.front.shows_step_back(step + trial.depth, is_late, was_held_up)
+        {
             self.acquit();
             return None;
         }
         let when =
             self.front.stopped(self.offset, if trial.low.slack <= STEP { trial.at - step } else { trial.at });
-        self.begin_era(trial.low, when, false);
+        self.begin_era(trial.low, when, true, false);
         Some(Span { to: now, ..when })
     }
 
-    fn begin_era(&mut self, to: Residual, when: Span, restarted: bool) {
+    fn begin_era(&mut self, to: Residual, when: Span, was_set_back: bool, restarted: bool) {
         let sure = self.front.sure_until(self.offset);
         let from = sure.map_or(when.from, |sure| sure.clamp(when.from, when.to));
         let from = self.previous.map_or(from, |era| from.max(era.ended.from));
         let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
-        self.previous =
-            Some(Era { offset: self.offset, ended: Span { from, to: when.to.max(from) }, lags, restarted });
+        self.previous = Some(Era {
+            offset: self.offset,
+            ended: Span { from, to: when.to.max(from) },
+            lags,
+            restarted,
+            was_set_back,
+        });
         (self.offset, self.slack) = (to.value, to.slack);
         (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
         (self.unsure_since, self.trial) = (None, None);

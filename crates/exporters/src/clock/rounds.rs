@@ -83,6 +83,17 @@ impl Rounds {
         self.current.longest_pause.max(self.ended.back().map_or(0, |round| round.longest_pause))
     }
 
+    /// Whether datagrams that are this much later than they were are known to have been held up.
+    pub(super) fn explains(&self, lateness: Ms) -> bool {
+        let pauses = || self.ended.iter().chain([&self.current]).map(|round| round.longest_pause);
+        let usual = self.ended.iter().map(|round| round.longest_pause).min();
+        let has_paused = pauses()
+            .max()
+            .zip(usual)
+            .is_some_and(|(longest, usual)| longest - usual >= STEP.max(lateness / 2));
+        has_paused || self.doubt.as_ref().is_some_and(|doubt| doubt.is_like_delay)
+    }
+
     pub(super) fn observe(&mut self, residual: Residual, pause: Ms, offset: Ms) {
         if residual.least() - offset <= STEP {
             self.doubt = None;

@@ -5,6 +5,7 @@ mod cards;
 mod clocks;
 mod lag;
 mod loss;
+mod mixes;
 mod rates;
 mod records;
 mod rig;

@@ -50,6 +50,8 @@ pub(crate) struct Router {
     pub(crate) egress: bool,
     /// Gives the sequence number to send, from the right one and the number of records.
     pub(crate) renumber: Box<dyn FnMut(u32, u32) -> u32>,
+    /// The number of each record that it has sent, and when.
+    pub(crate) exported: Vec<(u32, i64)>,
     cache: Vec<(i64, Item)>,
     stamps: BTreeMap<i64, i64>,
 }
@@ -79,6 +81,7 @@ impl Router {
             input: 1,
             egress: false,
             renumber: Box::new(|sequence, _| sequence),
+            exported: Vec::new(),
             cache: Vec::new(),
             stamps: BTreeMap::new(),
         }
@@ -108,6 +111,7 @@ impl Router {
     fn export(&mut self, now: i64) -> Vec<Vec<u8>> {
         let due = self.cache.extract_if(.., |(ready, _)| *ready + self.lag <= now);
         let mut items: Vec<_> = due.take(self.most_at_once).map(|(_, item)| item).collect();
+        self.exported.extend(items.iter().map(|item| (item.number, now)));
         let (wall, uptime) = self.clocks(now);
         if self.half_are_prompt {
             items.reverse();
@@ -141,6 +145,7 @@ pub(crate) struct Counted {
     pub(crate) rate: u32,
     pub(crate) at: i64,
     pub(crate) is_for_victim: bool,
+    pub(crate) is_evidence: bool,
 }
 
 pub(crate) struct Rig {
@@ -254,6 +259,7 @@ impl Rig {
                 end,
                 rate: flow.rate,
                 at: now,
+                is_evidence: flow.is_evidence,
                 is_for_victim: flow.record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
             });
         };
@@ -370,10 +376,10 @@ impl Rig {
         assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {at}", self.routers[0].format);
     }
 
-    /// The most that a one-second span holds, as a multiple of the steady rate, and when it starts.
+    /// The most evidence that a one-second span holds, as a multiple of the steady rate, and when it starts.
     pub(crate) fn fullest_span(&self) -> (f64, i64) {
         let mut slices: BTreeMap<i64, f64> = BTreeMap::new();
-        for counted in &self.counted {
+        for counted in self.counted.iter().filter(|counted| counted.is_evidence) {
             let length = (counted.end - counted.start + 1) as f64;
             for slice in counted.start.div_euclid(50)..=counted.end.div_euclid(50) {
                 let inside = counted.end.min(slice * 50 + 49) - counted.start.max(slice * 50) + 1;

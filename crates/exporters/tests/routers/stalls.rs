@@ -17,8 +17,12 @@ fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
 
 /// The most samples that one second holds, of those placed at a single moment from `from` on.
 fn most_in_a_second(rig: &Rig, from: i64) -> usize {
-    let moments: Vec<_> =
-        rig.counted.iter().filter(|flow| flow.start == flow.end).map(|flow| flow.end).collect();
+    let moments: Vec<_> = rig
+        .counted
+        .iter()
+        .filter(|flow| flow.is_evidence && flow.start == flow.end)
+        .map(|flow| flow.end)
+        .collect();
     let within = |start: &i64| moments.iter().filter(|end| (*start..start + 1_000).contains(end)).count();
     moments.iter().filter(|start| **start >= from).map(within).max().unwrap()
 }

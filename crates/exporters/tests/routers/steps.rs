@@ -128,3 +128,17 @@ fn flows_that_leave_out_of_order_are_not_taken_for_a_step_and_are_hardly_delayed
         assert!(held * 50 < rig.counted.len(), "{held} records were held, with disorder {disorder}");
     }
 }
+
+#[test]
+fn a_step_ahead_in_a_router_on_a_slow_timer_is_followed_at_once_if_its_clock_was_pinned() {
+    for at in (40_000..41_000).step_by(100) {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.period = 970);
+        rig.run_to(at).router().wall += 1_000;
+        rig.run_to(55_000).assert_sound();
+        let latest = rig.counted.iter().filter(|flow| flow.at > 44_000);
+        assert!(
+            latest.into_iter().all(|flow| (flow.end - rig.truth[flow.number]).abs() <= 50),
+            "step at {at}"
+        );
+    }
+}

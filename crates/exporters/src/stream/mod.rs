@@ -1,15 +1,17 @@
 //! One sequence of datagrams from an exporter: a line card, a process or an sFlow sub-agent.
 
+mod outflow;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
-use floodwall_model::{ExporterCounters, Time};
+use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::backlog::{Backlog, FIRST_LOOK};
-use crate::chart::{Place, Thinner};
+use crate::Flow;
+use crate::backlog::Backlog;
+use crate::chart::Thinner;
 use crate::gaps::{Lack, Marks, Reason};
-use crate::margin::Margin;
 use crate::pace::{LONGEST_LAG, Pace};
 use crate::rate_changes::RateChanges;
 use crate::sequence::{Numbers, Order, Sequence};
@@ -17,7 +19,6 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Tenure;
 use crate::timeline::Timeline;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
-use crate::{Flow, Sending};
 use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
 
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
@@ -29,17 +30,6 @@ const SLACK: Ms = SECOND;
 const PATIENCE: Ms = 3_500;
 /// How far a record may be placed from its true time.
 const MARGIN: Ms = 50;
-/// From this many datagrams a second, a complete window is exact even if headers have whole seconds.
-const BUSY: f32 = 45.0;
-/// One wait for a clock can follow another, but a flood must still be blocked within three seconds.
-const LONGEST_HOLD: Ms = 2_200;
-/// A stall up to this long may be no more than a busy agent's scheduling.
-const HICCUP: Ms = 250;
-/// This much of one window's traffic, left in the next, cannot lift 0.9 times a limit over it.
-const HARMLESS: Ms = 105;
-/// Records that a collector holds while clocks settle, about 45 MiB: over a second of a carrier's collector.
-/// Beyond that they are placed as they come.
-const MAX_HELD_RECORDS: usize = 500_000;
 /// sFlow data sources whose drop counters are watched, in one stream.
 const MAX_SAMPLE_SOURCES: usize = 1_024;
 
@@ -63,7 +53,7 @@ pub(crate) struct Stream {
     pub(crate) tenure: Tenure,
     /// Some of its records have had no sampling rate of their own.
     pub(crate) needs_options: bool,
-    /// See [`Sending::source`].
+    /// See [`crate::Sending::source`].
     source: u32,
     timeouts: Timeouts,
     /// Everything sent before this has arrived or left a hole.
@@ -74,8 +64,8 @@ pub(crate) struct Stream {
     thinner: Thinner,
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
-    /// The first datagrams after a silence.
-    awaiting_look: Vec<(Datagram, Ms)>,
+    /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
+    awaiting_look: Vec<(Datagram, Ms, Span)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
 }
 
@@ -136,13 +126,18 @@ impl Stream {
     {
         let numbers = self.numbers(datagram);
         let order = self.sequence.order(&numbers, arrived);
-        if !self.awaiting_clock.is_empty() && self.timeline.steps_back(&datagram.header, arrived, order) {
-            self.release(cx);
+        if self.timeline.steps_back(&datagram.header, arrived, order) {
+            self.release_looked_at(cx);
+            self.abandon_held(arrived, cx);
         }
+        let had_stepped_back = self.timeline.has_stepped_back();
         if let Some(affected) = self.timeline.observe(datagram, arrived, order)
             && order != Order::Restart
         {
             self.note_step(affected, arrived, cx.counters);
+            if had_stepped_back {
+                self.abandon_held(arrived, cx);
+            }
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
@@ -190,169 +185,6 @@ impl Stream {
             } else if room {
                 self.agent_drops.insert(source.id, (source.drops, sent.from));
             }
-        }
-    }
-
-    /// Passes on a datagram's records, or holds them until the clock has settled.
-    pub(crate) fn pass_on<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
-    where
-        F: FnMut(&Flow<'_>),
-    {
-        if datagram.records.is_empty() {
-            // Interface counters show that an agent with no samples has not stalled.
-            if !self.timeline.is_settling() {
-                self.watch_backlog(datagram, arrived, cx);
-            }
-        } else if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
-            *cx.outlet.held_records += datagram.records.len();
-            self.awaiting_clock.push_back((datagram.clone(), arrived));
-        } else {
-            if self.timeline.is_settling() {
-                self.timeline.stop_settling();
-            }
-            self.release_settled(cx);
-            self.look_and_place(datagram, arrived, cx);
-        }
-    }
-
-    pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
-        if let Some(affected) = self.timeline.handle_time(now) {
-            self.note_step(affected, now, cx.counters);
-        }
-        let overdue = self.awaiting_clock.front().is_some_and(|(_, arrived)| now - arrived >= LONGEST_HOLD);
-        if overdue || !self.timeline.is_settling() {
-            self.release_settled(cx);
-        }
-        if self.awaiting_look.first().is_some_and(|(_, arrived)| now - arrived >= FIRST_LOOK) {
-            self.release_looked_at(cx);
-        }
-    }
-
-    pub(crate) fn release<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
-        self.release_settled(cx);
-        self.release_looked_at(cx);
-    }
-
-    fn release_settled<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
-        if self.awaiting_clock.is_empty() {
-            return;
-        }
-        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
-            *cx.outlet.held_records -= datagram.records.len();
-            self.look_and_place(&datagram, arrived, cx);
-        }
-    }
-
-    fn release_looked_at<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
-        for (datagram, arrived) in std::mem::take(&mut self.awaiting_look) {
-            *cx.outlet.held_records -= datagram.records.len();
-            self.place(&datagram, arrived, cx);
-        }
-    }
-
-    /// Returns whether a datagram must wait to be judged with the others that end a silence.
-    fn watch_backlog<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> bool
-    where
-        F: FnMut(&Flow<'_>),
-    {
-        if self.timeline.has_stamps() {
-            return false;
-        }
-        let sent = self.timeline.sent(&datagram.header, arrived);
-        let has_room = *cx.outlet.held_records < MAX_HELD_RECORDS;
-        if !(has_room && self.backlog.is_first_look(sent)) {
-            self.release_looked_at(cx);
-        }
-        self.backlog.observe(datagram, sent, self.pace.usual_pause());
-        has_room && self.backlog.is_first_look(sent)
-    }
-
-    fn look_and_place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
-    where
-        F: FnMut(&Flow<'_>),
-    {
-        if self.watch_backlog(datagram, arrived, cx) {
-            *cx.outlet.held_records += datagram.records.len();
-            self.awaiting_look.push((datagram.clone(), arrived));
-        } else {
-            self.place(datagram, arrived, cx);
-        }
-    }
-
-    /// The stall in which a datagram's samples were taken, if they are a backlog with no times of its own.
-    /// `shift` is true time less monotonic time.
-    fn stall_of(&mut self, datagram: &Datagram, sent: Span, shift: Ms) -> Option<Span> {
-        if self.timeline.has_stamps() {
-            return None;
-        }
-        let stall = self.backlog.place(&datagram.records, sent)?;
-        let silence = self.backlog.silence()?;
-        let edge = Time::start_of(Time(sent.to + shift).epoch()).0 - shift;
-        if silence.to - silence.from <= HICCUP && edge - silence.from <= HARMLESS {
-            // It stays in the window of its stamp, so no count is in doubt.
-            return Some(Span { from: stall.from.max(edge), to: stall.to.max(edge) });
-        }
-        self.marks.add(Reason::Stall, silence.cover(sent), 0.0);
-        Some(stall)
-    }
-
-    fn place<F: FnMut(&Flow<'_>)>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) {
-        let (timeout, lag) = (self.active_timeout(cx.router), self.lag(cx.router));
-        let sent = self.timeline.sent(&datagram.header, arrived);
-        let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
-        let sending = Sending {
-            source: self.source,
-            sequence: datagram.header.sequence,
-            earliest: Time(sent.from + shift - precision),
-            latest: Time(sent.to + shift),
-        };
-        let stall = self.stall_of(datagram, sent, shift);
-        let play = self.timeline.play(self.pace.per_second().datagrams >= BUSY, shift);
-        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
-        let margin = Margin::new(play, placer.slew);
-        placer.untimed = stall.map_or(placer.untimed, Place::whole);
-        let (mut earliest, mut placed, mut untimed, mut late) = (sent.to, 0, 0, 0);
-        let (mut first_end, mut is_loose) = (sent.to, false);
-        let may_have_changed =
-            datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        for record in &datagram.records {
-            let Some(mut rate) = record.sampling_rate else { continue };
-            let (Place { span, kept }, timed) = placer.place(record.times);
-            let part;
-            let record = if kept < 1.0 {
-                self.marks.add(Reason::ClockStep, sent, 1.0);
-                part = self.thinner.thin(record, kept);
-                cx.counters.unusable += u64::from(part.is_none());
-                let Some(part) = &part else { continue };
-                part
-            } else {
-                record
-            };
-            is_loose |= margin.is_overstepped(span, shift);
-            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
-                self.marks.add(Reason::RateChange, span, 1.0);
-                rate = lowest;
-            }
-            (earliest, first_end) = (earliest.min(span.from), first_end.min(span.to));
-            untimed += u64::from(!timed);
-            let (stream, first) = (&datagram.header.stream, placed == 0);
-            late += u64::from(cx.outlet.emit(stream, &sending, first, record, span, rate.get()));
-            placed += 1;
-        }
-        if is_loose {
-            let sent = Span { from: sent.from - margin.late(), ..sent };
-            self.marks.add(Reason::LooseClock, sent, 0.0);
-        }
-        cx.counters.records += placed;
-        cx.counters.untimed_records += untimed;
-        cx.counters.late_records += late;
-        // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
-        let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
-        let lag = if unforeseen { arrived - earliest } else { sent.to - earliest };
-        // What a backlog or a step makes of flows' ages is no reason to wait longer for minutes afterwards.
-        if stall.is_none() && !self.timeline.follows_a_step(sent) {
-            self.pace.observe_lag(lag, arrived);
-            self.pace.delay.observe(sent.to - first_end, arrived);
         }
     }
 
@@ -406,7 +238,7 @@ impl Stream {
             .timeline
             .doubted_since()
             .into_iter()
-            .chain(self.backlog.silence().map(|silence| silence.from));
+            .chain(self.backlog.silence().map(|silence| self.timeline.of_own(silence).from));
         let through = doubts.fold(self.sent_through, Ms::min);
         let carrying = self.carrying(window, router);
         through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
@@ -441,8 +273,9 @@ impl Stream {
 
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
     pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
-        let held = self.awaiting_look.first().or(self.awaiting_clock.front());
-        let through = held.map_or(self.sent_through, |(_, arrived)| *arrived);
+        let looked_at = self.awaiting_look.first().map(|(_, arrived, _)| *arrived);
+        let held = looked_at.or(self.awaiting_clock.front().map(|(_, arrived)| *arrived));
+        let through = held.unwrap_or(self.sent_through);
         (self.carries_flows && !self.is_silent(now)).then(|| through - self.pace.present_lag.get())
     }
 }
