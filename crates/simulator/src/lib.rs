@@ -32,13 +32,10 @@ use self::cluster::Cluster;
 use self::nemesis::Nemesis;
 use self::record::Record;
 use self::routers::Routers;
-use self::script::Script;
+use self::script::{Climate, Script};
 
 /// How often routers export and faults may begin or end. The nodes' own timers fire in between.
 const STEP_MS: i64 = 10;
-
-/// Seeds from here on always draw the most faults. One in six of the others does, and those find most bugs.
-const FIRST_STORM: u64 = 1_000_000_000;
 
 /// What one seed showed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,7 +49,7 @@ pub struct Outcome {
 /// Plays one seed and judges it. A panic in any node is passed on.
 pub fn run(seed: u64) -> Outcome {
     let mut rng = StdRng::seed_from_u64(seed);
-    let script = Script { is_storm: seed >= FIRST_STORM, ..Script::draw(&mut rng) };
+    let script = Script::draw(Climate::of(seed), &mut rng);
     let mut runtime = seeded_runtime(seed);
     #[cfg(tokio_unstable)]
     runtime.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);

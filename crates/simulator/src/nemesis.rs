@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use crate::cluster::Cluster;
 use crate::fault::{DatagramFaults, Disk, Fault};
 use crate::record::Span;
-use crate::script::{Script, pick, replicas};
+use crate::script::{Climate, Script, pick, replicas};
 
 /// How long a group must have been whole since it lost a disk, before it may lose another.
 const REPAIR_MS: i64 = 8000;
@@ -45,6 +45,7 @@ enum Kind {
 
 pub(crate) struct Nemesis {
     rng: StdRng,
+    climate: Climate,
     kinds: Vec<Kind>,
     /// When faults begin, the next one last.
     moments: Vec<Time>,
@@ -80,6 +81,7 @@ impl Nemesis {
         let nemesis = Self {
             moments: moments(script, &mut rng),
             rng,
+            climate: script.climate,
             kinds,
             calm: script.calm,
             network: script.network,
@@ -160,11 +162,15 @@ impl Nemesis {
         pick(&mut self.rng, &cluster.names(|member| member.role == role))
     }
 
-    /// Any node, and often the leader.
+    /// Any node, and often the leader or a collector.
     fn victim(&mut self, cluster: &Cluster) -> Member {
-        let leader = cluster.leader().filter(|_| self.rng.random_bool(0.2));
-        let leader = cluster.members.iter().find(|member| Some(&member.name) == leader.as_ref());
-        leader.cloned().unwrap_or_else(|| pick(&mut self.rng, &cluster.members))
+        let aim = if self.climate == Climate::RoughExport && self.rng.random_bool(0.6) {
+            Some(self.any(cluster, Role::Collector))
+        } else {
+            cluster.leader().filter(|_| self.rng.random_bool(0.2))
+        };
+        let aim = cluster.members.iter().find(|member| Some(&member.name) == aim.as_ref());
+        aim.cloned().unwrap_or_else(|| pick(&mut self.rng, &cluster.members))
     }
 
     fn draw(&mut self, cluster: &Cluster) -> Fault {
@@ -299,7 +305,7 @@ impl Nemesis {
 /// When faults begin, the last one first.
 fn moments(script: &Script, rng: &mut StdRng) -> Vec<Time> {
     let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-LAST_FAULT_MS).0;
-    let count = if script.is_storm { 24 } else { pick(rng, &[0, 1, 3, 6, 12, 24]) };
+    let count = if script.climate == Climate::Mixed { pick(rng, &[0, 1, 3, 6, 12, 24]) } else { 24 };
     let mut moments: Vec<_> = (0..count).map(|_| Time(rng.random_range(stormy.clone()))).collect();
     for (_, flood) in script.attacks() {
         if rng.random_bool(0.3) {

@@ -27,7 +27,7 @@ use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Api, Cluster};
-use crate::script::{Script, replicas};
+use crate::script::{Climate, Script, replicas};
 
 const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders");
 const START: Epoch = World::START.epoch();
@@ -62,7 +62,11 @@ fn plan() -> Plan {
 }
 
 fn stopped_cluster() -> Cluster {
-    let script = Script { plan: plan(), boot: World::START, ..Script::draw(&mut StdRng::seed_from_u64(0)) };
+    let script = Script {
+        plan: plan(),
+        boot: World::START,
+        ..Script::draw(Climate::Mixed, &mut StdRng::seed_from_u64(0))
+    };
     Cluster::new(World::new(0, Vec::new()), &script)
 }
 

@@ -24,6 +24,26 @@ const EXPORT_SECONDS: u32 = 1000;
 /// Traffic that must never be blocked, as a multiple of its limit.
 const INNOCENT: f64 = 0.8;
 
+/// Where a seed's troubles lie. Each has a range of seeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Climate {
+    Mixed,
+    /// Always the most faults. One in six of the mixed seeds has as many, and those find most bugs.
+    Storm,
+    /// A storm aimed at the collectors, whose routers stall often, and often export twice or in long records.
+    RoughExport,
+}
+
+impl Climate {
+    pub(crate) fn of(seed: u64) -> Self {
+        match seed / 1_000_000_000 {
+            0 => Self::Mixed,
+            1 => Self::Storm,
+            _ => Self::RoughExport,
+        }
+    }
+}
+
 pub(crate) struct Script {
     pub(crate) plan: Plan,
     /// The network between faults.
@@ -33,11 +53,11 @@ pub(crate) struct Script {
     pub(crate) routers_start: Time,
     /// Every flood is over by then, and every fault healed.
     pub(crate) calm: Time,
-    pub(crate) is_storm: bool,
+    pub(crate) climate: Climate,
 }
 
 impl Script {
-    pub(crate) fn draw(rng: &mut StdRng) -> Self {
+    pub(crate) fn draw(climate: Climate, rng: &mut StdRng) -> Self {
         let (shards, collectors) = (pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 2, 3]));
         let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
         let members = named(Role::Controller, pick(rng, &[3, 3, 3, 3, 3, 3, 3, 5]))
@@ -46,7 +66,7 @@ impl Script {
             .chain(named(Role::Enforcer, pick(rng, &[1, 2])))
             .collect();
         let stormy_seconds = rng.random_range(45..100);
-        let scenario = scenario(rng, collectors, f64::from(stormy_seconds));
+        let scenario = scenario(rng, climate, collectors, f64::from(stormy_seconds));
         let traffic = Arc::new(World::new(scenario).expect("every drawn scenario is valid"));
         let (customers, policy) = (traffic.customers().clone(), policy(&traffic));
         let (delay, jitter, loss) = pick(rng, &[(0, 0, 0.0), (1, 2, 0.0), (1, 2, 0.0), (40, 10, 0.001)]);
@@ -60,7 +80,7 @@ impl Script {
             boot,
             routers_start,
             calm: routers_start.plus_ms(i64::from(stormy_seconds) * 1000),
-            is_storm: false,
+            climate,
         }
     }
 
@@ -125,7 +145,9 @@ fn policy(traffic: &World) -> Policy {
     policy
 }
 
-fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario {
+fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds: f64) -> Scenario {
+    let is_rough = climate == Climate::RoughExport;
+    let rarely = if is_rough { 0.3 } else { 0.1 };
     // The first router carries anything, so that every flood has one.
     let mut formats = vec![Format::Ipfix, Format::V9, Format::Sflow, Format::V5];
     formats[..2].shuffle(rng);
@@ -138,14 +160,14 @@ fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario 
         clock_error_ms: pick(rng, &[0, 300, 300, 3_600_000]),
         export_lag_ms: pick(rng, &[0, 0, 700]),
         loss_share: pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.001]),
-        dual_export: rng.random_bool(0.1),
+        dual_export: rng.random_bool(rarely),
         export_dropped: rng.random_bool(0.3),
         ..RouterSpec::default()
     };
     let start = rng.random_range(10.0..stormy_seconds - 5.0);
     let stall = Stall { start, seconds: 3.0, routers: rng.random_range(1..=count) };
     let mut floods: Vec<_> = (0..rng.random_range(3..9)).map(|_| flood(rng, stormy_seconds)).collect();
-    if rng.random_bool(0.1) {
+    if rng.random_bool(rarely) {
         let flow_seconds = pick(rng, &[3, 10]);
         floods.extend([INNOCENT, 2.0].map(|times_limit| FloodSpec {
             times_limit,
@@ -162,8 +184,21 @@ fn scenario(rng: &mut StdRng, collectors: u32, stormy_seconds: f64) -> Scenario 
         network: NetworkSpec { customers: 12, addresses: 600, ..NetworkSpec::default() },
         routers,
         floods,
-        stalls: rng.random_bool(0.2).then_some(stall).into_iter().collect(),
+        stalls: match is_rough {
+            true => many_stalls(rng, count, stormy_seconds),
+            false => rng.random_bool(0.2).then_some(stall).into_iter().collect(),
+        },
     }
+}
+
+/// At most one in every ten seconds.
+fn many_stalls(rng: &mut StdRng, routers: u32, stormy_seconds: f64) -> Vec<Stall> {
+    let stall = |nth: u32| {
+        let (start, seconds) =
+            (f64::from(nth * 10) + rng.random_range(0.0..4.0), pick(rng, &[0.2, 0.5, 1.0, 3.0]));
+        rng.random_bool(0.6).then(|| Stall { start, seconds, routers: rng.random_range(1..=routers) })
+    };
+    (1..stormy_seconds as u32 / 10).filter_map(stall).collect()
 }
 
 fn flood(rng: &mut StdRng, stormy_seconds: f64) -> FloodSpec {
