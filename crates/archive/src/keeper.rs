@@ -347,7 +347,8 @@ impl Keeper {
         let heard = self.repair.inventories().count();
         let heard_enough =
             heard + 1 >= self.replicas.len() || (heard > 0 && now - self.started >= START_WAIT);
-        if heard_enough && !self.caught_up {
+        // Until it is dated it fetches nothing, so that having nothing to fetch says nothing.
+        if heard_enough && !self.caught_up && self.started_at.is_some() {
             let floor = expiry(&self.inventory.saved, self.retention_days, time);
             let is_safe =
                 self.repair.is_idle() || self.repair.both_have_the_rest(&self.inventory.saved, floor, now);

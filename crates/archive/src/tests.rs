@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Instant, NodeName, Time, Volume};
 use floodwall_sketch::Snapshot;
-use floodwall_wire::minutes::{Ballot, Exchange, Step};
+use floodwall_wire::minutes::{Ballot, Exchange, Inventory, Step};
 use floodwall_wire::query::{Backing, Peak, Standing, Status, Subject};
 use floodwall_wire::routing::{Routing, Versions};
 
@@ -212,4 +212,22 @@ fn a_file_that_proves_corrupt_in_use_is_given_up_and_one_on_a_full_disk_is_not()
         keeper.fail(&error.into());
         assert_eq!((keeper.needs_store(), keeper.take_corruption().is_some()), (true, given_up));
     }
+}
+
+#[test]
+fn an_empty_replica_has_caught_up_only_once_what_it_lacks_is_on_both_siblings() {
+    let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
+    let mut keeper = undated_keeper(folder.path(), "a");
+    let is_caught_up = |keeper: &mut Keeper, ends: [Epoch; 2]| {
+        for (name, end) in ["b", "c"].into_iter().zip(ends) {
+            let inventory = Inventory { saved: std::iter::once(0..end).collect(), ..Inventory::default() };
+            keeper.handle(Input::Sibling(name.into(), Exchange::Inventory(inventory)), Instant(0));
+        }
+        keeper.handle_tick(Instant(0), time);
+        keeper.view(time).caught_up
+    };
+    assert!(!is_caught_up(&mut keeper, [60, 120]), "before it has true time");
+    keeper.date_start(time);
+    assert!(!is_caught_up(&mut keeper, [60, 120]));
+    assert!(is_caught_up(&mut keeper, [120, 120]));
 }
