@@ -42,12 +42,8 @@ fn main() {
         silent: Vec::new(),
         windows: vec![(block.epoch, None)],
     };
-    let copy = WindowCopy {
-        complete: true,
-        revised: false,
-        streams: Vec::new(),
-        sources: Default::default(),
-    };
+    let copy =
+        WindowCopy { complete: true, revised: false, streams: Vec::new(), sources: Default::default() };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
         Message::Replica(Exchange::Window(block.epoch, Some((copy, summary)))),

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use floodwall_exporters::{Exporters, Flow, Settings};
+use floodwall_exporters::{Exporters, Flows, Settings};
 use floodwall_flow::Decoder;
 use floodwall_fuzz::{START, plans, steps};
 use floodwall_model::{Class, Epoch, Instant};
@@ -15,11 +15,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
     let mut sketcher = Sketcher::new(plans());
     let mut count = |flow: &Flow| {
-        let Flow { record, start, end, rate, .. } = *flow;
-        assert!(start <= end && rate > 0);
-        let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
-        let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-        sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate });
+        let Flows { records, start, end, rate, .. } = *flow;
+        assert!(start <= end && rate > 0 && !records.is_empty());
+        for record in records {
+            let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
+            let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
+            sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate });
+        }
     };
     let mut now = 0;
     for (control, payload) in steps(input).take(40).chain([(0xc0, &[][..]); 2]) {

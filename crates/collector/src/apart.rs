@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_exporters::{Flow, Sending};
+use floodwall_exporters::{Flows, Sending};
 use floodwall_flow::{FlowTimes, Record};
 use floodwall_model::{Epoch, Instant, Time};
 use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
@@ -42,8 +42,8 @@ struct Tracked {
 
 impl Tracked {
     #[inline(never)]
-    fn keep_print(&mut self, record: &Record, sequence: u32) {
-        keep_least(&mut self.prints, print(record, sequence));
+    fn keep_prints(&mut self, records: &[Record], sequence: u32) {
+        records.iter().for_each(|record| keep_least(&mut self.prints, print(record, sequence)));
     }
 }
 
@@ -71,12 +71,12 @@ impl Apart {
         }
     }
 
-    /// Notes a record, and says where it goes if its source is kept apart. Otherwise it belongs in the common
+    /// Notes some records, and says where they go if their source is kept apart. Otherwise they belong in the common
     /// sketch.
     #[inline(always)]
-    pub(crate) fn place(&mut self, flow: &Flow) -> Option<Place> {
+    pub(crate) fn place(&mut self, flows: &Flows) -> Option<Place> {
         let place = self.current?;
-        self.sources[place].1.keep_print(flow.record, flow.sending.sequence);
+        self.sources[place].1.keep_prints(flows.records, flows.sending.sequence);
         Some(place as Place)
     }
 

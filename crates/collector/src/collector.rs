@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_exporters::{Exporters, Flow, Refusal, Verdict};
-use floodwall_flow::Decoder;
+use floodwall_exporters::{Exporters, Flows, Refusal, Verdict};
+use floodwall_flow::{Decoder, Record};
 use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, Role, ShardId, Time};
 use floodwall_sketch::Sample;
 use floodwall_wire::delta::{Delta, Incarnation, Sighting};
@@ -111,22 +111,26 @@ struct Sink {
 
 impl Sink {
     #[inline(always)]
-    fn count(&mut self, flow: &Flow, arrived: Instant) {
-        let (record, start, end, rate) = (flow.record, flow.start, flow.end, flow.rate);
-        if flow.first {
-            self.apart.begin(flow.stream.source.ip(), flow.sending);
+    fn count(&mut self, flows: &Flows, arrived: Instant) {
+        let (records, start, end, rate) = (flows.records, flows.start, flows.end, flows.rate);
+        if flows.first {
+            self.apart.begin(flows.stream.source.ip(), flows.sending);
             self.examine_due(arrived);
-            self.sightings.begin(flow.stream.source.ip(), arrived, end.epoch());
+            self.sightings.begin(flows.stream.source.ip(), arrived, end.epoch());
         }
         // What is no evidence goes the way of trusted traffic, which is counted and crosses no limit.
-        let trusted = !flow.is_evidence || self.trusted.contains(record.src);
-        let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
-        let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-        let sample = Sample { dst, class, trusted, start, end, packets, bytes, rate };
-        self.dealer.add(self.apart.place(flow), &sample);
-        if !trusted {
-            self.sightings.add(record, start, end, rate);
-        }
+        let is_trusted = |record: &Record| !flows.is_evidence || self.trusted.contains(record.src);
+        let samples = records.iter().map(
+            #[inline(always)]
+            |record| {
+                let class =
+                    Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
+                let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
+                Sample { dst, class, trusted: is_trusted(record), start, end, packets, bytes, rate }
+            },
+        );
+        self.dealer.add(self.apart.place(flows), samples);
+        self.sightings.add(records.iter().filter(|record| !is_trusted(record)), start, end, rate);
     }
 
     #[inline(never)]
@@ -235,7 +239,7 @@ impl Collector {
         self.sink.dealer.handle_datagram(payload.len(), arrived);
         self.absent.handle_datagram(source.ip(), self.now.time_at(arrived));
         self.exporters
-            .handle_datagram(source, payload, arrived, &mut |flow: &Flow| self.sink.count(flow, arrived))
+            .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.count(flows, arrived))
     }
 
     /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that
@@ -265,7 +269,7 @@ impl Collector {
     fn tick(&mut self, is_at_step: bool) {
         let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
         self.ticked_through = through;
-        self.exporters.handle_tick(through, read_at, &mut |flow: &Flow| self.sink.count(flow, through));
+        self.exporters.handle_tick(through, read_at, &mut |flows: &Flows| self.sink.count(flows, through));
 
         self.released_through = self.released_through.max(read_at.plus_ms(-self.held_ms).epoch() - 1);
         let (mut verdicts, mut parcels, mut sightings) = (Vec::new(), Vec::new(), Vec::new());

@@ -51,10 +51,13 @@ impl Counter {
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, place: Option<Place>, sample: &Sample) {
+    pub(crate) fn add(&mut self, place: Option<Place>, samples: impl IntoIterator<Item = Sample>) {
         match place {
-            None => self.common.add(sample),
-            Some(place) => self.keep_apart(place as usize, *sample),
+            None => samples.into_iter().for_each(
+                #[inline(always)]
+                |sample| self.common.add(&sample),
+            ),
+            Some(place) => samples.into_iter().for_each(|sample| self.keep_apart(place as usize, sample)),
         }
     }
 

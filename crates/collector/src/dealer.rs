@@ -62,7 +62,7 @@ impl Task {
     pub(crate) fn run(self, counter: &mut Counter) -> Option<Report> {
         match self {
             Self::Count(mut batch) => {
-                batch.iter().for_each(|(place, sample)| counter.add(*place, sample));
+                batch.iter().for_each(|(place, sample)| counter.add(*place, [*sample]));
                 batch.clear();
                 Some(Report::Counted(batch))
             }
@@ -157,17 +157,22 @@ impl Dealer {
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, place: Option<Place>, sample: &Sample) {
-        self.newest = self.newest.max(sample.end);
-        if !self.to_workers {
-            return self.own.add(place, sample);
+    pub(crate) fn add(&mut self, place: Option<Place>, samples: impl IntoIterator<Item = Sample>) {
+        let mut newest = self.newest;
+        let samples = samples.into_iter().inspect(|sample| newest = newest.max(sample.end));
+        if self.to_workers {
+            samples.for_each(|sample| {
+                let hash = subnet_key(sample.dst).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+                let worker = ((hash * self.crew as u64) >> 32) as usize;
+                self.batches[worker].push((place, sample));
+                if self.batches[worker].len() == BATCH {
+                    self.give_batch(worker);
+                }
+            });
+        } else {
+            self.own.add(place, samples);
         }
-        let hash = subnet_key(sample.dst).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let worker = ((hash * self.crew as u64) >> 32) as usize;
-        self.batches[worker].push((place, *sample));
-        if self.batches[worker].len() == BATCH {
-            self.give_batch(worker);
-        }
+        self.newest = newest;
     }
 
     #[inline(never)]
@@ -294,7 +299,7 @@ mod tests {
                 }
                 let (dst, class) = (IpAddr::from([10, 0, subnet, tick as u8 % 4]), Class::Udp);
                 let (start, end, trusted) = (time, time, false);
-                dealer.add(None, &Sample { dst, class, trusted, start, end, packets: 1, bytes: 1, rate: 1 });
+                dealer.add(None, [Sample { dst, class, trusted, start, end, packets: 1, bytes: 1, rate: 1 }]);
                 *owed.entry((time.epoch(), subnet_key(dst))).or_insert(0) += 1;
             }
             let release_through = time.plus_ms(-100).epoch() - 1;

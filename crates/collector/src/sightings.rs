@@ -114,30 +114,33 @@ impl Sightings {
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, record: &Record, start: Time, end: Time, rate: u32) {
-        let Some(run) = self.open.runs.last_mut() else { return };
+    pub(crate) fn add<'a>(
+        &mut self,
+        records: impl Iterator<Item = &'a Record>,
+        start: Time,
+        end: Time,
+        rate: u32,
+    ) {
+        let Page { runs, v4, v6, .. } = &mut self.open;
+        let Some(run) = runs.last_mut() else { return };
         let span_ms = end.ms_since(start);
         let scale = if span_ms > 1000 { rate as f32 * 1000.0 / span_ms as f32 } else { rate as f32 };
-        let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
-        let rest = Rest {
-            ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)),
-            epoch_offset: (end.epoch() - run.epoch) as i16,
-            packets: record.packets as f32 * scale,
-            bytes: record.bytes as f32 * scale,
-        };
-        let family = match (record.dst, record.src) {
-            (IpAddr::V4(dst), IpAddr::V4(src)) => {
-                self.open.v4.push(dst.to_bits(), &src.octets(), rest);
-                0
+        let (epoch_offset, before) = ((end.epoch() - run.epoch) as i16, [v4.rests.len(), v6.rests.len()]);
+        let scaled = |amount: u64| amount.min(i64::MAX as u64) as i64 as f32 * scale;
+        records.for_each(|record| {
+            let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
+            let ports = [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports));
+            let rest =
+                Rest { ports, epoch_offset, packets: scaled(record.packets), bytes: scaled(record.bytes) };
+            match (record.dst, record.src) {
+                (IpAddr::V4(dst), IpAddr::V4(src)) => v4.push(dst.to_bits(), &src.octets(), rest),
+                (IpAddr::V6(dst), IpAddr::V6(src)) => v6.push(dst.to_bits(), &src.octets(), rest),
+                // No format pairs addresses of different families.
+                _ => {}
             }
-            (IpAddr::V6(dst), IpAddr::V6(src)) => {
-                self.open.v6.push(dst.to_bits(), &src.octets(), rest);
-                1
-            }
-            // No format pairs addresses of different families.
-            _ => return,
-        };
-        run.lens[family] += 1;
+        });
+        run.lens[0] += (v4.rests.len() - before[0]) as u16;
+        run.lens[1] += (v6.rests.len() - before[1]) as u16;
     }
 
     fn turn_page(&mut self) {

@@ -6,7 +6,7 @@ mod wire;
 use std::hint::black_box;
 use std::net::SocketAddr;
 
-use floodwall_exporters::{Exporters, Flow, Settings};
+use floodwall_exporters::{Exporters, Flows, Settings};
 use floodwall_flow::{Datagram, Decoder, Format};
 use floodwall_model::{Instant, Time};
 use wire::{Head, Item, encode};
@@ -49,7 +49,7 @@ fn main() {
                     black_box(&decoded);
                 }
                 let between = std::time::Instant::now();
-                let mut count = |flow: &Flow<'_>| _ = black_box(flow);
+                let mut count = |flows: &Flows<'_>| _ = black_box(flows);
                 for (source, micros, payload) in &datagrams {
                     exporters.handle_datagram(*source, payload, Instant(*micros), &mut count).unwrap();
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodwall_flow::{Datagram, Decoder, Format, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 
-use crate::Flow;
+use crate::Flows;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::held::{Held, Unfinished};
 use crate::pace::LONGEST_LAG;
@@ -85,7 +85,7 @@ impl Exporter {
     /// Makes sure that a datagram has a stream.
     pub(crate) fn open_stream<F>(&mut self, datagram: &Datagram, arrived: Ms, outlet: &mut Outlet<'_, F>)
     where
-        F: FnMut(&Flow<'_>),
+        F: FnMut(&Flows<'_>),
     {
         let id = datagram.header.stream;
         // NAT can move a stream to another port.
@@ -115,7 +115,7 @@ impl Exporter {
     }
 
     /// Takes in a datagram whose stream is open.
-    pub(crate) fn handle_datagram<F: FnMut(&Flow<'_>)>(
+    pub(crate) fn handle_datagram<F: FnMut(&Flows<'_>)>(
         &mut self,
         datagram: &mut Datagram,
         payload: &[u8],
@@ -189,7 +189,7 @@ impl Exporter {
     }
 
     /// Passes on whatever held records can now be counted. `scratch` is only a buffer.
-    pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(
+    pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(
         &mut self,
         now: Ms,
         decoder: &mut Decoder,
@@ -215,7 +215,7 @@ impl Exporter {
         self.streams.values_mut().for_each(|stream| stream.handle_time(now, &mut cx));
     }
 
-    fn retry<F: FnMut(&Flow<'_>)>(
+    fn retry<F: FnMut(&Flows<'_>)>(
         &mut self,
         mut unfinished: Unfinished,
         decoder: &mut Decoder,
@@ -260,7 +260,7 @@ impl Exporter {
     }
 
     /// Lets go of everything held, before this exporter is forgotten.
-    pub(crate) fn dismiss<F: FnMut(&Flow<'_>)>(mut self, outlet: &mut Outlet<'_, F>) {
+    pub(crate) fn dismiss<F: FnMut(&Flows<'_>)>(mut self, outlet: &mut Outlet<'_, F>) {
         while self.held.pop(outlet.held_bytes).is_some() {}
         let mut cx = Context {
             router: &self.router,

@@ -25,19 +25,19 @@ const TEMPLATES_LAST: Ms = 3_600 * SECOND;
 /// [`Exporters::seen_through`] waits no longer than this for a slow exporter.
 const FURTHEST_BEHIND: Ms = 2 * SECOND;
 
-/// A record that counts.
+/// Records that count, and that passed at the same time. There is at least one.
 #[derive(Clone, Copy, Debug)]
-pub struct Flow<'a> {
+pub struct Flows<'a> {
     pub stream: &'a StreamId,
     pub sending: &'a Sending,
-    /// It is the first of some records that come in a row, with the same `stream` and `sending`.
+    /// These are the first of some that come in a row, with the same `stream` and `sending`.
     pub first: bool,
-    pub record: &'a Record,
+    pub records: &'a [Record],
     /// In true time, and no further before `end` than the exporter's active timeout.
     pub start: Time,
     pub end: Time,
     pub rate: u32,
-    /// If not, it may belong at another time. It is counted, but must cross no limit.
+    /// If not, they may belong at another time. They are counted, but must cross no limit.
     pub is_evidence: bool,
 }
 
@@ -173,7 +173,7 @@ impl Exporters {
         source: SocketAddr,
         payload: &[u8],
         arrived: Instant,
-        count: &mut impl FnMut(&Flow<'_>),
+        count: &mut impl FnMut(&Flows<'_>),
     ) -> Result<(), Refusal> {
         let (address, arrived) = (source.ip().to_canonical(), ms(arrived));
         let source = SocketAddr::new(address, source.port());
@@ -242,7 +242,7 @@ impl Exporters {
     }
 
     /// Every datagram that arrived up to `read_through`, which is `time` in true time, has been handled.
-    pub fn handle_tick(&mut self, read_through: Instant, time: Time, count: &mut impl FnMut(&Flow<'_>)) {
+    pub fn handle_tick(&mut self, read_through: Instant, time: Time, count: &mut impl FnMut(&Flows<'_>)) {
         self.windows.handle_time(ms(read_through), time);
         self.now = self.now.max(ms(read_through));
         let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);

@@ -26,6 +26,6 @@ mod succession;
 mod timeline;
 mod windows;
 
-pub use exporters::{Exporters, Flow, Refusal, Sending};
+pub use exporters::{Exporters, Flows, Refusal, Sending};
 pub use floodwall_model::routers::{Router, Settings};
 pub use windows::Verdict;

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use floodwall_model::{Epoch, Time};
 use floodwall_wire::delta::Gap;
 
-use crate::Flow;
+use crate::Flows;
 use crate::gaps::{Lack, Reason};
 use crate::span::{Ms, SECOND, Span};
 
@@ -159,11 +159,11 @@ pub(crate) struct Outlet<'a, F> {
     pub(crate) count: &'a mut F,
 }
 
-impl<F: FnMut(&Flow<'_>)> Outlet<'_, F> {
+impl<F: FnMut(&Flows<'_>)> Outlet<'_, F> {
     /// Returns whether the record is late for a window that closed as complete.
     #[inline(always)]
-    pub(crate) fn emit(&mut self, flow: &Flow<'_>) -> bool {
-        (self.count)(flow);
-        flow.start.0 < self.windows.next * SECOND && self.windows.reopen(flow.start, flow.end)
+    pub(crate) fn emit(&mut self, flows: &Flows<'_>) -> bool {
+        (self.count)(flows);
+        flows.start.0 < self.windows.next * SECOND && self.windows.reopen(flows.start, flows.end)
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct Amounts {
 }
 
 impl Amounts {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn small(&mut self, kind: Kind, sample: &Sample) -> Option<Piece> {
         if sample.packets >> PACKET_BITS | sample.bytes >> BYTE_BITS != 0 || sample.rate == 0 {
             return None;

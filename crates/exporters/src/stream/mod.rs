@@ -8,7 +8,7 @@ use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Flow;
+use crate::Flows;
 use crate::backlog::Backlog;
 use crate::chart::Thinner;
 use crate::gaps::{Lack, Marks, Reason};
@@ -122,7 +122,7 @@ impl Stream {
     /// Takes in a datagram's header and counters, and returns when it was sent.
     pub(crate) fn observe<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Span
     where
-        F: FnMut(&Flow<'_>),
+        F: FnMut(&Flows<'_>),
     {
         let numbers = self.numbers(datagram);
         let order = self.sequence.order(&numbers, arrived);

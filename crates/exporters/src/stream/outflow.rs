@@ -1,6 +1,6 @@
 //! The way of a stream's records from their datagram to the count: held while they cannot be placed, and then placed.
 
-use floodwall_flow::Datagram;
+use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::{Context, Stream};
@@ -10,7 +10,7 @@ use crate::gaps::{Marks, Reason};
 use crate::margin::Margin;
 use crate::placer::{Placed, Placer};
 use crate::span::{Ms, SECOND, Span};
-use crate::{Flow, Sending};
+use crate::{Flows, Sending};
 
 /// From this many datagrams a second, a complete window is exact even if headers have whole seconds.
 const BUSY: f32 = 45.0;
@@ -24,7 +24,7 @@ impl Stream {
     /// Passes on a datagram's records, or holds them until the clock has settled.
     pub(crate) fn pass_on<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
-        F: FnMut(&Flow<'_>),
+        F: FnMut(&Flows<'_>),
     {
         if datagram.records.is_empty() {
             // Interface counters show that an agent with no samples has not stalled.
@@ -43,7 +43,7 @@ impl Stream {
         }
     }
 
-    pub(crate) fn handle_time<F: FnMut(&Flow<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
+    pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         if let Some(affected) = self.timeline.handle_time(now) {
             self.note_step(affected, now, cx.counters);
         }
@@ -56,12 +56,12 @@ impl Stream {
         }
     }
 
-    pub(crate) fn release<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+    pub(crate) fn release<F: FnMut(&Flows<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         self.release_settled(cx);
         self.release_looked_at(cx);
     }
 
-    fn release_settled<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+    fn release_settled<F: FnMut(&Flows<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         if self.awaiting_clock.is_empty() {
             return;
         }
@@ -80,7 +80,7 @@ impl Stream {
         }
     }
 
-    pub(super) fn release_looked_at<F: FnMut(&Flow<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
+    pub(super) fn release_looked_at<F: FnMut(&Flows<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         for (datagram, arrived, own) in std::mem::take(&mut self.awaiting_look) {
             *cx.outlet.held_records -= datagram.records.len();
             self.place(&datagram, arrived, Some(own), cx);
@@ -95,7 +95,7 @@ impl Stream {
         cx: &mut Context<'_, '_, F>,
     ) -> Option<Span>
     where
-        F: FnMut(&Flow<'_>),
+        F: FnMut(&Flows<'_>),
     {
         if self.timeline.has_stamps() {
             return None;
@@ -110,7 +110,7 @@ impl Stream {
 
     fn look_and_place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
-        F: FnMut(&Flow<'_>),
+        F: FnMut(&Flows<'_>),
     {
         let Some(own) = self.watch_backlog(datagram, arrived, cx) else {
             return self.place(datagram, arrived, None, cx);
@@ -122,7 +122,7 @@ impl Stream {
         }
     }
 
-    fn place<F: FnMut(&Flow<'_>)>(
+    fn place<F: FnMut(&Flows<'_>)>(
         &mut self,
         datagram: &Datagram,
         arrived: Ms,
@@ -178,7 +178,7 @@ struct Oldest {
 }
 
 impl Batch<'_> {
-    fn emit<F: FnMut(&Flow<'_>)>(self, placer: &mut Placer<'_>, cx: &mut Context<'_, '_, F>) -> Oldest {
+    fn emit<F: FnMut(&Flows<'_>)>(self, placer: &mut Placer<'_>, cx: &mut Context<'_, '_, F>) -> Oldest {
         let Self { datagram, sending, margin, marks, thinner } = self;
         let (stream, sending, sent, shift) =
             (&datagram.header.stream, &sending, placer.sent, cx.outlet.windows.shift());
@@ -186,18 +186,23 @@ impl Batch<'_> {
         let (mut placed, mut untimed, mut late) = (0, 0, 0);
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        for record in &datagram.records {
-            let Some(mut rate) = record.sampling_rate else { continue };
-            let Placed { place: Place { span, kept }, is_timed, is_evidence } = placer.place(record);
-            let part;
-            let record = if kept < 1.0 {
+        // Records with the same times have the same place, unless they are a backlog, which is judged by address.
+        let is_backlog = placer.backlog.is_some();
+        let are_alike = |a: &Record, b: &Record| a.times == b.times && a.sampling_rate == b.sampling_rate;
+        for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
+            let Some(mut rate) = records[0].sampling_rate else { continue };
+            let Placed { place: Place { span, kept }, is_timed, is_evidence } = placer.place(&records[0]);
+            let parts: Vec<_>;
+            let records = if kept < 1.0 {
                 marks.add(Reason::ClockStep, sent, 1.0);
-                part = thinner.thin(record, kept);
-                cx.counters.unusable += u64::from(part.is_none());
-                let Some(part) = &part else { continue };
-                part
+                parts = records.iter().filter_map(|record| thinner.thin(record, kept)).collect();
+                cx.counters.unusable += (records.len() - parts.len()) as u64;
+                if parts.is_empty() {
+                    continue;
+                }
+                &parts
             } else {
-                record
+                records
             };
             is_loose |= margin.is_overstepped(span, shift);
             if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
@@ -205,11 +210,12 @@ impl Batch<'_> {
                 rate = lowest;
             }
             oldest = Span { from: oldest.from.min(span.from), to: oldest.to.min(span.to) };
-            untimed += u64::from(!is_timed);
             let (start, end, first) = (Time(span.from + shift), Time(span.to + shift), placed == 0);
-            let flow = Flow { stream, sending, first, record, start, end, rate: rate.get(), is_evidence };
-            late += u64::from(cx.outlet.emit(&flow));
-            placed += 1;
+            let flows = Flows { stream, sending, first, records, start, end, rate: rate.get(), is_evidence };
+            let count = records.len() as u64;
+            untimed += count * u64::from(!is_timed);
+            late += count * u64::from(cx.outlet.emit(&flows));
+            placed += count;
         }
         if is_loose {
             marks.add(Reason::LooseClock, Span { from: sent.from - margin.late(), ..sent }, 0.0);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-use floodwall_exporters::{Exporters, Flow, Router as RouterSettings, Settings};
+use floodwall_exporters::{Exporters, Flows, Router as RouterSettings, Settings};
 use floodwall_flow::{Decoder, Format};
 use floodwall_model::{ExporterHealth, Instant, Time};
 use floodwall_wire::delta::Gap;
@@ -250,18 +250,20 @@ impl Rig {
 
     fn collect(&mut self) {
         let now = self.now;
-        let mut count = |flow: &Flow<'_>| {
-            let IpAddr::V4(number) = flow.record.src else { panic!("the rig sends only IPv4") };
-            let (start, end) = (flow.start.0 - START, flow.end.0 - START);
-            self.counted.push(Counted {
-                number: number.to_bits() as usize,
-                start,
-                end,
-                rate: flow.rate,
-                at: now,
-                is_evidence: flow.is_evidence,
-                is_for_victim: flow.record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
-            });
+        let mut count = |flows: &Flows<'_>| {
+            for record in flows.records {
+                let IpAddr::V4(number) = record.src else { panic!("the rig sends only IPv4") };
+                let (start, end) = (flows.start.0 - START, flows.end.0 - START);
+                self.counted.push(Counted {
+                    number: number.to_bits() as usize,
+                    start,
+                    end,
+                    rate: flows.rate,
+                    at: now,
+                    is_evidence: flows.is_evidence,
+                    is_for_victim: record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
+                });
+            }
         };
         for (source, payload) in self.in_flight.remove(&now).unwrap_or_default() {
             // Refusals have a test of their own.
