@@ -12,6 +12,7 @@
 mod likeness;
 mod receivers;
 mod salvage;
+mod streak;
 #[cfg(test)]
 mod tests;
 
@@ -23,9 +24,10 @@ use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::{Gap, Incarnation};
 use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
 
-use self::receivers::{Decision, Receivers, Strays, widen};
+use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
 use self::salvage::Salvage;
 pub(crate) use self::salvage::Salvaged;
+use self::streak::Streak;
 use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
@@ -64,6 +66,10 @@ pub(crate) enum Ruling {
 #[derive(Default)]
 pub(crate) struct Arbiter {
     sources: BTreeMap<Source, Receivers>,
+    /// Those that have more than one receiver.
+    shared: BTreeSet<Source>,
+    /// What `sources` has yet to be told. No source of a streak is shared.
+    streaks: BTreeMap<CollectorId, Streak>,
     salvage: BTreeMap<Source, Salvage>,
     progress: Progress,
     /// Each collector's newest window, and whether its blocks for that are strays.
@@ -91,20 +97,62 @@ impl Arbiter {
         folded: &Folded,
         now: Instant,
     ) -> bool {
+        if self.streaks.get_mut(&id).is_some_and(|streak| streak.extend(folded, now)) {
+            return true;
+        }
+        self.end_streak(id);
+        folded.sources.iter().for_each(|source| self.end_streak_of(*source));
         let clear = !folded.sources.iter().any(|source| {
             let mut rivals = self.sources.get(source).into_iter().flat_map(|receivers| receivers.rivals(id));
             rivals.any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
                 || self.may_have_shown(*source, id, folded.sent)
         });
+        self.note_folded(id, name, folded, clear, now);
+        if folded.sources.is_disjoint(&self.shared) && clear {
+            self.streaks.insert(id, Streak::new(name, folded, now));
+        }
+        clear
+    }
+
+    fn note_folded(
+        &mut self,
+        id: CollectorId,
+        name: &NodeName,
+        folded: &Folded,
+        counted: bool,
+        now: Instant,
+    ) {
         for source in &folded.sources {
-            let receiver = self.sources.entry(*source).or_default().hear(id, name, now);
+            let receiver = self.hear(*source, id, name, now);
             receiver.prints.add_folded(folded.sent);
-            if clear {
+            if counted {
                 receiver.counted.insert(widen(folded.sent, GUARD_MS / 2));
                 self.salvage.entry(*source).or_default().add_unkept(folded.sent);
             }
         }
-        clear
+    }
+
+    fn hear(&mut self, source: Source, id: CollectorId, name: &NodeName, now: Instant) -> &mut Receiver {
+        let receivers = self.sources.entry(source).or_default();
+        if receivers.0.keys().any(|other| *other != id) {
+            self.shared.insert(source);
+        }
+        receivers.hear(id, name, now)
+    }
+
+    fn end_streak(&mut self, id: CollectorId) {
+        if let Some(Streak { name, folded, heard_at, .. }) = self.streaks.remove(&id) {
+            self.note_folded(id, &name, &folded, true, heard_at);
+        }
+    }
+
+    /// Brings a source up to date, before anything is decided about it.
+    fn end_streak_of(&mut self, source: Source) {
+        let receiver = self.sources.get(&source).and_then(|receivers| receivers.0.keys().next().copied());
+        let has_it = |streak: &Streak| streak.folded.sources.contains(&source);
+        if let Some(id) = receiver.filter(|id| self.streaks.get(id).is_some_and(has_it)) {
+            self.end_streak(id);
+        }
     }
 
     fn may_have_shown(&self, source: Source, id: CollectorId, sent: Stretch) -> bool {
@@ -121,7 +169,8 @@ impl Arbiter {
 
     pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
         let parcel = &delivery.parcel;
-        let receiver = self.sources.entry(parcel.source).or_default().hear(delivery.stream.0, name, now);
+        self.end_streak_of(parcel.source);
+        let receiver = self.hear(parcel.source, delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
         self.exporters.insert((delivery.stream.0, parcel.exporter, parcel.source));
@@ -138,15 +187,15 @@ impl Arbiter {
             return;
         }
         self.next_review = now + Duration::from_millis(20);
-        for receivers in self.sources.values_mut().filter(|receivers| receivers.0.len() > 1) {
-            receivers.compare(&self.progress, now);
+        for source in &self.shared {
+            self.sources.entry(*source).or_default().compare(&self.progress, now);
         }
         for (arrived, delivery) in std::mem::take(&mut self.waiting) {
             self.consider(arrived, delivery, now);
         }
-        for (source, receivers) in self.sources.iter().filter(|(_, receivers)| receivers.0.len() > 1) {
+        for source in &self.shared {
             let salvage = self.salvage.entry(*source).or_default();
-            for (id, receiver) in &receivers.0 {
+            for (id, receiver) in &self.sources[source].0 {
                 let took_over = |sent| receiver.has_counted_near(sent, 2 * GUARD_MS);
                 self.rulings.extend(salvage.poll(*id, &self.progress, took_over).map(Ruling::Show));
             }
@@ -215,9 +264,12 @@ impl Arbiter {
     /// Each source that may have been counted in a window, with the collector whose copy that is.
     pub(crate) fn counted_in(&self, epoch: Epoch) -> impl Iterator<Item = (Source, CollectorId)> {
         let since = Time::start_of(epoch.saturating_sub(2)).0..i64::MAX;
+        let streaks = self.streaks.iter().map(|(id, streak)| (*id, &streak.folded));
+        let streaks = streaks.filter(move |(_, folded)| widen(folded.sent, GUARD_MS / 2).end > since.start);
         let all = self.sources.iter().flat_map(|(source, each)| each.0.iter().map(move |one| (source, one)));
         all.filter(move |(_, (_, receiver))| receiver.counted.overlaps(&since))
             .map(|(source, (id, _))| (*source, *id))
+            .chain(streaks.flat_map(|(id, folded)| folded.sources.iter().map(move |source| (*source, id))))
     }
 
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
@@ -227,14 +279,16 @@ impl Arbiter {
     /// The sources that each collector must keep apart, because another has them too.
     pub(crate) fn shared(&self) -> BTreeMap<CollectorId, Vec<Source>> {
         let mut shared: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (source, receivers) in self.sources.iter().filter(|(_, receivers)| receivers.0.len() > 1) {
-            receivers.0.keys().for_each(|id| shared.entry(*id).or_default().push(*source));
+        for source in &self.shared {
+            self.sources[source].0.keys().for_each(|id| shared.entry(*id).or_default().push(*source));
         }
         shared
     }
 
     /// Forgets what no collector can still resend. Call it about once a second.
     pub(crate) fn tidy(&mut self, time: Time, now: Instant) {
+        let over = self.streaks.iter().filter(|(_, streak)| streak.is_over(now)).map(|(id, _)| *id);
+        over.collect::<Vec<_>>().into_iter().for_each(|id| self.end_streak(id));
         let forgotten = i64::MIN..time.plus_ms(-(MEMORY.as_millis() as i64)).0;
         self.sources.retain(|source, receivers| {
             let waits = |id| self.waiting.iter().any(|(_, d)| (d.parcel.source, d.stream.0) == (*source, id));
@@ -245,6 +299,7 @@ impl Arbiter {
             });
             !receivers.0.is_empty()
         });
+        self.shared.retain(|source| self.sources.get(source).is_some_and(|receivers| receivers.0.len() > 1));
         self.salvage.retain(|source, salvage| {
             salvage.tidy(forgotten.clone(), now);
             self.sources.contains_key(source)

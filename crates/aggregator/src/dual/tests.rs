@@ -312,3 +312,34 @@ proptest! {
         prop_assert!(!play(&paths).counted.is_empty());
     }
 }
+
+/// Ten seconds of a collector's folded deltas, a tick apart, but for a pause from second 4 to second 6.
+fn steady_arbiter() -> Arbiter {
+    let mut arbiter = Arbiter::default();
+    for ms in (0..4_000).chain(6_000..10_000).step_by(100) {
+        assert!(offer(&mut arbiter, 0, ms..ms + 99));
+    }
+    arbiter
+}
+
+fn offer(arbiter: &mut Arbiter, id: CollectorId, sent: Range<i64>) -> bool {
+    let folded =
+        Folded { sources: [7, 8].into(), sent: Stretch { from: Time(sent.start), to: Time(sent.end) } };
+    arbiter.handle_folded(id, &format!("collector-{id}").into(), &folded, Instant(sent.end * 1000))
+}
+
+#[test]
+fn steady_folded_deltas_are_not_noted_source_by_source_and_yet_are_known_to_be_counted() {
+    let arbiter = steady_arbiter();
+    assert_eq!(arbiter.sources[&7].0[&0].heard_at, Instant(6_099_000));
+    assert_eq!(arbiter.counted_in(11).collect::<BTreeSet<_>>(), [(7, 0), (8, 0)].into());
+    assert_eq!(arbiter.counted_in(13).count(), 0);
+}
+
+#[test]
+fn a_rival_is_refused_for_all_of_a_streak_and_not_for_its_pause() {
+    assert!(!offer(&mut steady_arbiter(), 1, 9_900..9_999));
+    let mut arbiter = steady_arbiter();
+    assert!(offer(&mut arbiter, 1, 5_000..5_099));
+    assert!(!offer(&mut arbiter, 0, 5_000..6_099));
+}
