@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_archive::{Draft, Second};
-use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
+use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::delta::{Ack, Delta};
 use floodwall_wire::evidence::Evidence;
@@ -85,6 +85,8 @@ pub struct Replica {
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     late: BTreeSet<(Epoch, CollectorId, bool)>,
+    /// How far all collectors had seen at the last look, and when the next is due.
+    surveyed: (Time, Instant),
     started: Now,
     ticked: Now,
     attentive_from: Instant,
@@ -115,6 +117,7 @@ impl Replica {
             heard_epoch: None,
             drafted: BTreeMap::new(),
             late: BTreeSet::new(),
+            surveyed: (now.time, now.instant),
             started: now,
             ticked: now,
             attentive_from: now.instant + SILENCE,
