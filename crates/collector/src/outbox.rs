@@ -57,6 +57,8 @@ pub(crate) struct OutboxStats {
 #[derive(Default)]
 pub(crate) struct Outbox {
     replicas: BTreeMap<ShardId, Vec<NodeName>>,
+    /// The inverse of `replicas`.
+    shards: BTreeMap<NodeName, ShardId>,
     streams: BTreeMap<(ShardId, Incarnation), Stream>,
     /// How many more bytes each replica may be resent.
     helpings: BTreeMap<NodeName, usize>,
@@ -99,7 +101,10 @@ impl Outbox {
             let names = |shard| plan.replicas(shard).map(|member| member.name.clone()).collect();
             self.replicas.extend((0..plan.shards).map(|shard| (shard, names(shard))));
         }
-        self.helpings.retain(|name, _| self.replicas.values().any(|names| names.contains(name)));
+        let members =
+            self.replicas.iter().flat_map(|(shard, names)| names.iter().map(|name| (name.clone(), *shard)));
+        self.shards = members.collect();
+        self.helpings.retain(|name, _| self.shards.contains_key(name));
         for (&key, stream) in &mut self.streams {
             stream
                 .debts
@@ -150,8 +155,9 @@ impl Outbox {
 
     pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
         self.helpings.insert(replica.into(), ack.helping_bytes);
+        let Some(&shard) = self.shards.get(replica) else { return };
         // An earlier incarnation's stream is never acknowledged if the replica has dropped all of it.
-        for (&key, stream) in &mut self.streams {
+        for (&key, stream) in self.streams.range_mut((shard, Incarnation::MIN)..=(shard, Incarnation::MAX)) {
             let Some(debt) = stream.debts.get_mut(replica) else { continue };
             let paid: Vec<_> =
                 debt.owed.intersection(&ack.merged).filter(|_| key.1 == ack.incarnation).collect();
@@ -291,11 +297,12 @@ mod tests {
     const HELPING_BYTES: usize = 1 << 20;
 
     fn outbox() -> Outbox {
-        Outbox {
-            replicas: [(0, REPLICAS.map(NodeName::from).into()), (1, REPLICAS.map(NodeName::from).into())]
-                .into(),
-            ..Outbox::default()
+        let mut outbox = Outbox::default();
+        for (shard, names) in [(0, REPLICAS), (1, ["x", "y", "z"])] {
+            outbox.replicas.insert(shard, names.map(NodeName::from).into());
+            outbox.shards.extend(names.map(|name| (name.into(), shard)));
         }
+        outbox
     }
 
     fn at(seconds: u64) -> Instant {
@@ -408,7 +415,7 @@ mod tests {
         let mut outbox = outbox();
         (0..10).for_each(|sequence| keep(&mut outbox, 0, sequence, 1 << 20, at(0)));
         (0..30).for_each(|sequence| keep(&mut outbox, 1, sequence, 1 << 20, at(1)));
-        ["a", "b"].into_iter().for_each(|replica| ack(&mut outbox, replica, 1, 0..30, at(1)));
+        ["x", "y"].into_iter().for_each(|replica| ack(&mut outbox, replica, 1, 0..30, at(1)));
         outbox.enforce_bounds(at(1));
         assert!(outbox.stats().bytes <= MAX_BYTES && outbox.stats().abandoned == 0);
 
