@@ -2,7 +2,7 @@
 //!
 //! Entries come in runs that share slices and an address family, mostly in order of address. Each starts
 //! with a byte: a form in the high half and a class in the low half. The address follows as the gap from the
-//! last one (IPv6: from the last /48, then the next 16 bits and the low 64).
+//! last one (IPv6: from the last /48, then the next 16 bits and the low 64, unless those repeat).
 //! Most traffic is whole samples at one of a few sampling rates, so the short forms name a rate's
 //! slot and give the amounts before scaling.
 
@@ -31,6 +31,9 @@ const TRUSTED: u8 = 13;
 const RATE: u8 = 14;
 /// Not an entry: a run starts, IPv6 if the low half is 1. Its first and last slice follow.
 const RUN_HEAD: u8 = 15 << 4;
+
+/// In place of an IPv6 address's low 80 bits: they are those of the last entry in this run.
+const SAME_LOW_BITS: u64 = 1 << 16;
 
 /// What one collector adds to one window of one shard. Blocks add up in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +86,7 @@ impl Reader<'_> {
     /// Reads entries up to the next run.
     #[inline(always)]
     fn run<const IPV6: bool>(&mut self, slices: Slices, each: &mut impl FnMut(Entry)) -> Option<()> {
-        let (input, mut position) = (&mut self.input, 0u64);
+        let (input, mut position, mut low) = (&mut self.input, 0u64, 0);
         while let [head @ ..RUN_HEAD, ref rest @ ..] = **input {
             *input = rest;
             let (form, step) = (head >> 4, take(input)?);
@@ -94,7 +97,10 @@ impl Reader<'_> {
             }
             position = position.wrapping_add(step >> 1);
             let address = if IPV6 {
-                let low = u128::from(take(input)? as u16) << 64 | u128::from(take(input)?);
+                let network = take(input)?;
+                if network != SAME_LOW_BITS {
+                    low = u128::from(network as u16) << 64 | u128::from(take(input)?);
+                }
                 IpAddr::V6(Ipv6Addr::from_bits(u128::from(position) << 80 | low))
             } else {
                 IpAddr::V4(Ipv4Addr::from_bits(position as u32))
@@ -125,6 +131,7 @@ pub(crate) struct BlockWriter {
     rates: Vec<u64>,
     run: Option<(Slices, bool)>,
     position: u64,
+    low_bits: u128,
     /// Whether an unlisted entry was written.
     pub(crate) needs_floor: bool,
 }
@@ -139,7 +146,7 @@ impl BlockWriter {
         let run = (entry.slices, entry.address.is_ipv6());
         if self.run != Some(run) {
             self.bytes.extend([RUN_HEAD | u8::from(run.1), run.0.first, run.0.last]);
-            (self.run, self.position) = (Some(run), 0);
+            (self.run, self.position, self.low_bits) = (Some(run), 0, 0);
         }
         let (Tally { count, samples }, unlisted) = (entry.tally, u64::from(!entry.listed));
         self.total += count;
@@ -159,8 +166,14 @@ impl BlockWriter {
         let (step, length) = spell(gap << 1 | unlisted);
         put_word(&mut self.bytes, (step << 8 | head, length + 1));
         if let IpAddr::V6(address) = entry.address {
-            put(&mut self.bytes, address.segments()[3].into());
-            put(&mut self.bytes, address.to_bits() as u64);
+            let low = address.to_bits() % (1 << 80);
+            // Zeros are shorter in full.
+            if std::mem::replace(&mut self.low_bits, low) == low && low != 0 {
+                put(&mut self.bytes, SAME_LOW_BITS);
+            } else {
+                put(&mut self.bytes, (low >> 64) as u64);
+                put(&mut self.bytes, low as u64);
+            }
         }
         put_if(&mut self.bytes, form >= SAMPLES, count.records);
         if form >= FLOWS {
@@ -218,12 +231,15 @@ mod tests {
 
     fn entry() -> impl Strategy<Value = Entry> {
         let amount = || prop_oneof![0..3u64, (0..4u64).prop_map(|n| n * 1000), any::<u64>()];
+        let alike =
+            (0..2u16, 0..2u16).prop_map(|(site, host)| IpAddr::from([0x2001, 0, site, host, 0, 0, 0, host]));
+        let address = prop_oneof![any::<IpAddr>(), alike];
         let tally =
             (amount(), amount(), amount(), amount()).prop_map(|(records, packets, bytes, samples)| Tally {
                 count: Count { records, packets, bytes },
                 samples,
             });
-        (any::<IpAddr>(), any::<bool>(), 0..Kind::COUNT, 0..2u8, tally).prop_map(
+        (address, any::<bool>(), 0..Kind::COUNT, 0..2u8, tally).prop_map(
             |(address, listed, kind, first, tally)| Entry {
                 address,
                 listed,
