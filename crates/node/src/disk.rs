@@ -166,7 +166,9 @@ fn open_stamped(storage: &dyn Storage, name: &str, format: u32) -> Result<(Datab
     let found = match database.begin_read()?.open_table(FORMAT) {
         Ok(table) => redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value()),
         Err(TableError::TableDoesNotExist(_)) => None,
-        Err(error) => return Err(error.into()),
+        Err(TableError::Storage(error)) => return Err(error.into()),
+        // Every version has this table with these types.
+        Err(error) => return Err(redb::Error::Corrupted(error.to_string())),
     };
     if found.is_none() {
         let transaction = database.begin_write()?;

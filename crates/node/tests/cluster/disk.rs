@@ -40,3 +40,16 @@ async fn a_database_of_another_format_is_refused_and_left_whole() {
     assert!(matches!(refusal, Err(DiskError::Format { found: 1, expected: 2, .. })));
     assert_eq!(keys_after_restart(&world).await, [1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_whose_format_table_has_other_types_is_set_aside() {
+    let world = World::new(1, crate::members());
+    let disk = world.env("edge-1").disk;
+    let database = disk.open("test", 1).await.unwrap();
+    let (transaction, retyped) = (database.begin_write().unwrap(), TableDefinition::<(), i32>::new("format"));
+    transaction.delete_table(retyped).unwrap();
+    transaction.open_table(retyped).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    assert!(disk.load("test", 1, |_| Ok(())).await.is_ok());
+}
