@@ -18,6 +18,7 @@ the sketch. The files follow the data's path.
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)
 - [Serving windows without slowing detection](serving-windows.md)
+- [Answering while a replica is away, lags or comes back](answering.md)
 - [Taking the leader out of the time to block](failover.md)
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)

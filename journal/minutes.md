@@ -85,7 +85,8 @@ up sixty windows by itself, in one of the 16 places that all archive queries sha
 a resend, dozens of windows are uncompacted. Now a replica makes one such answer at a time for all who wait,
 summarises one window between two rounds of detection, and takes none of those places. A request that comes
 during the work waits for the next answer, since joining would let `open` be said after another replica had said
-`complete`. Minutes to be saved are also summarised one window a tick, starting as their windows settle.
+`complete`. Minutes to be saved are also summarised one window a tick, starting as their windows settle. Later, each
+replica came to keep [a running sum](answering.md#a-minute-is-added-up-as-it-goes).
 
 ## A restart beside a dead replica
 
@@ -104,6 +105,7 @@ the second run.
 | --- | --- |
 | Controllers as witnesses of each vote | Then nothing is saved while they are down. If they are optional, their silence proves nothing. |
 | A lease: B promises A not to vote without it for some seconds | It helps only a restart shorter than the lease, and the lease delays every save beside a dead replica. Safety would rest on clocks. |
+| Controllers as witnesses only of a vote by two | It moves the gap: nothing would be saved with one replica and two controllers down. |
 | Save only complete minutes this way | B and C may have saved a partial one. |
 
 None was built. The minute is served meanwhile with `"saved": false`, and the guarantee now states this assumption.

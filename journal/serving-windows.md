@@ -87,4 +87,5 @@ gave `partial`, except for the newest two seconds, which no controller can have 
 That left one case, found by reading. The second holder shows the window as complete only once it has the first one's beat,
 and the first may fail just before. So a replica now says when it has a window whole but unseconded. Unless all three have
 answered, the controller then asks again for up to 1.8 s, in which the third copies it. An immediate 503 would have struck
-often beside a dead replica, since the other two get a close a moment apart.
+often beside a dead replica, since the other two get a close a moment apart. That wait failed under load, and
+[was replaced](answering.md#any-two-replicas-answer).
