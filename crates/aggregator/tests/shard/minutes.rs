@@ -186,3 +186,27 @@ async fn a_replica_without_true_time_serves_its_saved_minutes_and_denies_none() 
     assert!(matches!(shard.ask("a", Minute(start + 60)).await, Reply::Unavailable(_)));
     assert!(!shard.monitor("a").is_ready());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_with_a_flipped_bit_in_its_databases_own_tables_goes_on_saving() {
+    // This is the type of redb's own tables, one of which it opens only to write.
+    const NAME: &[u8] = b"redb::PageList";
+    let mut shard = Shard::start().await;
+    let first = through_a_minute(&mut shard, 10).await;
+    let mut image = shard.world.disk_image("a");
+    let (_, sound) = image.files().find(|(name, _)| *name == "minutes").unwrap();
+    let places: Vec<_> = (0..sound.len()).filter(|at| sound[*at..].starts_with(NAME)).collect();
+    assert!(!places.is_empty());
+    for at in places {
+        let mut file = sound.clone();
+        file[at + 7] ^= 1;
+        image.insert("minutes", &file);
+        shard.world.restore_disk("a", image.clone());
+        shard.restart("a");
+        let next = shard.run_into_next_minute(15).await;
+        for start in [first, next - 60] {
+            assert_eq!(saved(&mut shard, "a", start).await, saved(&mut shard, "b", start).await);
+        }
+        assert!(shard.monitor("a").metrics().contains("archive_failing 0\n"), "after a flip at {at}");
+    }
+}
