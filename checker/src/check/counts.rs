@@ -129,8 +129,10 @@ fn times_are_wrong(plan: &Plan, seconds: Range<i64>) -> bool {
     let seconds = seconds.start as f64..seconds.end as f64;
     let held = plan.streams.iter().map(|stream| stream.held).max().unwrap_or(0) as f64 / TICKS as f64;
     plan.routers.iter().any(|router| {
+        // A backlog is stamped at the router's first turn after its stall.
+        let stall = router.stall.start..router.stall.end + (router.every - 1) as f64 / TICKS as f64;
         router.clock_step.is_some_and(|(at, _)| overlap(&seconds, &(at - held - 1.0..at + 5.0)))
-            || router.restamps && overlap(&seconds, &router.stall)
+            || router.restamps && overlap(&seconds, &stall)
     })
 }
 

@@ -79,6 +79,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("late-rates", sampling::late_rates),
     ("ending-delays", timing::ending_delays),
     ("wandering-delays", timing::wandering_delays),
+    ("floods-in-doubt", timing::floods_in_doubt),
     ("slow-backlogs", timing::slow_backlogs),
     ("rare-backlogs", timing::rare_backlogs),
     ("bursty-steps", timing::bursty_steps),

@@ -104,6 +104,40 @@ pub(super) fn bursty_steps(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
+/// Floods come through one router just as its backlog drains, its clock steps or its delay ends. Half of them are on
+/// targets that were busy already. Doubt about their times must not hide them.
+pub(super) fn floods_in_doubt(setting: &Setting) -> Result<Report> {
+    const SECONDS: f64 = 36.0;
+    let formats = [[Format::Sflow; 8], [Format::Ipfix; 8], [Format::Ipfix; 8]].concat();
+    let mut plan = with_innocents(setting.seed, SECONDS, &formats, 24_000.0);
+    for index in 0..formats.len() {
+        let (at, victim) = (plan.phase(18.0), plan.victim());
+        let (router, variant) = (&mut plan.routers[index], index / 2 % 4);
+        // How long its first records wait to be exported or delivered.
+        let mut held = 0.0;
+        match index / 8 {
+            0 => {
+                held = [0.3, 1.0, 1.0, 2.0][variant];
+                (router.stall, router.restamps) = (at - held..at, true);
+                router.most_at_once = [22, 22, 40, 1000][variant];
+            }
+            1 => router.clock_step = Some((at, [-3000, -800, -300, 800][variant])),
+            _ => {
+                held = [0.2, 0.35, 0.7, 1.0][variant];
+                (router.delay, router.queued) = (held, -9.0..at + 2.0 * held);
+            }
+        }
+        let usual = HOST_LIMIT * 0.5 * (index % 2) as f64;
+        plan.traffic(victim, UDP, usual, 0.0..SECONDS).routers = vec![index];
+        plan.flood(victim, HOST_LIMIT * 2.05 - usual, at..at + 6.0).due = Some(at + held + 3.0);
+        plan.last_stream().routers = vec![index];
+    }
+    (plan.margin, plan.slow_exporters) = (3 * TICKS + 5, true);
+    let mut run = Run::start(setting, plan)?;
+    run.record.disturbed.push(0.0..SECONDS);
+    run.finish()
+}
+
 /// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. No window is complete and wrong,
 /// and all are complete once sends on both sides of a tick have pinned each clock.
 ///
