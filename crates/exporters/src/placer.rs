@@ -30,8 +30,8 @@ pub(crate) struct Placer<'a> {
     pub(crate) slew: Ms,
     /// The stamps whose samples it carries, if its records have none and its header's are fine.
     pub(crate) turn: Option<Span>,
-    /// A stall that may move its samples, and its own time as that knows it.
-    pub(crate) backlog: Option<(&'a mut Stall, Ms)>,
+    /// A stall that may move its samples, its own time as that knows it, and how far true time is ahead.
+    pub(crate) backlog: Option<(&'a mut Stall, Ms, Ms)>,
     pub(crate) has_moved: bool,
     pub(crate) longest_span: Ms,
     /// What a flow with no times is taken to have lasted.
@@ -103,12 +103,19 @@ impl Placer<'_> {
     #[inline(always)]
     fn ending_now(&mut self, record: &Record, length: Ms) -> Placed {
         let (mut ago, mut is_evidence) = (None, true);
-        if let Some((stall, now)) = &mut self.backlog {
+        if let Some((stall, now, _)) = &mut self.backlog {
             let judged = stall.judge(record);
             ago = judged.moved.map(|span| Span { from: span.from - *now, to: span.to - *now });
             (is_evidence, self.has_moved) = (judged.is_evidence, self.has_moved || ago.is_some());
         }
-        let Place { span: Span { from, to }, kept } = self.place_by_header(ago);
+        let Place { span: Span { mut from, to }, kept } = self.place_by_header(ago);
+        // The stall knows its window's edge only by the estimate, from which the chart may differ a little.
+        if let Some((stall, _, shift)) = &self.backlog
+            && ago.is_some()
+            && stall.doubt().is_none()
+        {
+            from = from.max(to - (to + shift).rem_euclid(SECOND));
+        }
         let span = Span { from: (from - length).max(to - self.longest_span).min(from), to };
         Placed { place: Place { span, kept }, is_timed: record.times == FlowTimes::AtExport, is_evidence }
     }

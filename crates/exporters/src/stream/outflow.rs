@@ -139,7 +139,8 @@ impl Stream {
             latest: Time(sent.to + shift),
         };
         let into_window = (sent.to + shift).rem_euclid(SECOND);
-        let backlog = own.and_then(|own| Some((self.backlog.stall(own, own.to - into_window)?, own.to)));
+        let backlog =
+            own.and_then(|own| Some((self.backlog.stall(own, own.to - into_window)?, own.to, shift)));
         let play = self.timeline.play(self.pace.per_second().datagrams >= BUSY, shift);
         let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
         let margin = Margin::new(play, placer.slew);
@@ -147,7 +148,7 @@ impl Stream {
         let batch = Batch { datagram, sending, margin, marks: &mut self.marks, thinner: &mut self.thinner };
         let Oldest { start, end, was_late } = batch.emit(&mut placer, cx);
         let was_moved = placer.has_moved;
-        if let Some(doubt) = placer.backlog.filter(|_| was_moved).and_then(|(stall, _)| stall.doubt()) {
+        if let Some(doubt) = placer.backlog.filter(|_| was_moved).and_then(|(stall, ..)| stall.doubt()) {
             self.marks.add(Reason::Stall, self.timeline.of_own(doubt), 0.0);
         }
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.

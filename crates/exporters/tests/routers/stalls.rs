@@ -220,3 +220,19 @@ fn a_datagram_that_was_sent_before_a_stall_and_overtaken_is_no_part_of_its_backl
     let before = rig.counted.iter().filter(|flow| rig.truth[flow.number] < 10_850 + 20);
     assert!(before.into_iter().all(|flow| flow.start == flow.end && flow.end <= 10_920));
 }
+
+#[test]
+fn samples_after_a_short_stall_around_a_windows_edge_stay_whole_in_their_window_while_the_clock_drifts() {
+    for drift_ppm in [-200, 200] {
+        let mut rig = Rig::with(Format::Sflow, |router| (router.drift_ppm, router.period) = (drift_ppm, 5));
+        for edge in (8_000..60_000).step_by(1_000) {
+            rig.run_to(edge - 45).router().sending = false;
+            rig.run_to(edge + 55).router().sending = true;
+        }
+        rig.run_to(65_000).assert_complete(5..60);
+        assert!(rig.counted.iter().any(|flow| flow.start < flow.end), "no pause was taken for a stall");
+        for flow in &rig.counted {
+            assert_eq!(flow.start.div_euclid(1000), flow.end.div_euclid(1000), "{drift_ppm} ppm");
+        }
+    }
+}
