@@ -352,13 +352,19 @@ impl Clock {
         let step = trial.low.value - self.offset;
         let is_late = step - trial.low.slack > CREEP;
         let is_plain = is_late || self.front.is_plainly_behind();
-        self.trial.take_if(|trial| now >= if is_plain { trial.at + CALM } else { trial.until })?;
+        if now < if is_plain { trial.at + CALM } else { trial.until } {
+            return None;
+        }
         let was_held_up = self.rounds.explains(step);
         // A longer step would have turned the header back.
         if (was_held_up && step > SECOND)
             || !self.front.shows_step_back(step + trial.depth, is_late, was_held_up)
         {
             self.acquit();
+            return None;
+        }
+        // A backlog of traffic that has risen leaves a surplus too. The tick that fell in its silence says nothing.
+        if was_held_up && !is_late && now < trial.until {
             return None;
         }
         let when =
