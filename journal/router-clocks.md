@@ -315,6 +315,10 @@ bound before and none after.
 | save each clock | It does nothing for an empty disk, and a saved clock is not proved until the same tick. |
 | leave out what cannot wait | At 4 M records a second that is most of a second, though a prompt router's could be placed exactly. |
 
+After a power cut of all 60 collectors, one router still began 0.4 s late, at a collector whose socket overflowed in its
+first second. Why was not traced. Taking that back left four partial windows 0.03% high. Cutting the 0.4 s out would have kept
+them under the truth, but could hide a one-second flood, so the time is still taken back.
+
 ## Timers again
 
 Two faults were left. A prompt router on a 340 ms timer was partial for 9 to 15 s, because a timer was known only by
