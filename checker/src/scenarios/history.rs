@@ -17,9 +17,17 @@ fn packets(count: &Value) -> u64 {
     count["packets"].as_u64().unwrap_or_default()
 }
 
+/// A series of minutes has its protocols in a fixed order.
 fn agrees(point: &Value, period: &Value) -> bool {
+    let rows = |of: &Value| {
+        let mut rows: Vec<String> =
+            of["rows"].as_array().into_iter().flatten().map(Value::to_string).collect();
+        rows.sort();
+        rows
+    };
     point["count"] == period["total"]
-        && ["epoch", "status", "rows"].iter().all(|key| point[key] == period[key])
+        && rows(point) == rows(period)
+        && ["epoch", "status"].iter().all(|key| point[key] == period[key])
 }
 
 /// Series, peaks, the history of rules and `export` agree with the windows and minutes, which are held to the truth.

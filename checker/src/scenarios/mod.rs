@@ -35,6 +35,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("retention", history::retention),
     ("one-node-cut", overload::one_node_cut),
     ("overload", overload::starved_replicas),
+    ("tight-recovery", overload::tight_recovery),
     ("nftables-edge", edges::nftables),
     ("retire", members::retire),
     ("long-flows", detection::long_flows),
