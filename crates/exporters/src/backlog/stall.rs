@@ -248,7 +248,9 @@ impl Stall {
     /// Divides what has been observed since the last call. `edge` is the start of its window.
     pub(super) fn prepare(&mut self, edge: Ms) {
         let Span { from, to } = self.silence;
-        self.is_hiccup = to - self.first.from <= HICCUP && edge - self.first.from <= HARMLESS;
+        // Earlier silences matter only as far as they had not been made up.
+        let owed_from = to - self.owed as Ms;
+        self.is_hiccup = to - owed_from <= HICCUP && edge - owed_from <= HARMLESS;
         let from = (from + (self.pause - SMOOTH).max(0)).min(to);
         let earliest = if self.is_hiccup { edge } else { from };
         self.spread_over = Span { from: from.max(earliest), to: to.max(earliest) };

@@ -236,3 +236,15 @@ fn samples_after_a_short_stall_around_a_windows_edge_stay_whole_in_their_window_
         }
     }
 }
+
+#[test]
+fn short_stalls_that_are_each_made_up_just_before_the_next_leave_windows_complete() {
+    let mut rig = Rig::with(Format::Sflow, |router| (router.packets, router.period) = (10, 10));
+    rig.router().most_at_once = 23;
+    for edge in (8_000..20_000).step_by(1_000) {
+        rig.run_to(edge - 40).router().sending = false;
+        rig.run_to(edge + 70).router().sending = true;
+    }
+    rig.run_to(25_000).assert_complete(5..20);
+    rig.assert_complete_windows_keep_the_bound();
+}
