@@ -124,4 +124,17 @@ checksums, but keys and page structure did not. So one bit was flipped at random
 
 Most flips failed a record's checksum or did no harm. But 30 made redb panic, which stops the replica and could recur at
 every start. Checking at every start would read 120 GB, so a panic now leaves a mark, and only
-a marked file is checked. Three flips in 1,500 still panic then, and need the file removed by hand.
+a marked file is checked. Three flips in 1,500 still panicked then, at every start.
+
+All such panics came while the file was being opened or checked, so a panic there now sets that file aside. Catching panics
+instead would need unwinding, and a trial of that aborted on a second panic in a destructor. A file that redb calls corrupt
+only at a write is set aside too. `experiments/flipped_bits.py` starts a real replica on a real file with one flipped bit:
+
+| outcome | 0.2.0, 600 flips | now, 1,500 flips |
+| --- | --- | --- |
+| has its minutes at the first start | 587 | 1,468 |
+| at the second | 8 | 28 |
+| crashes at every start | 3 | 0 |
+| runs, and alerts until the file is removed | 2 | 4 |
+
+Those four were all "previous I/O error", which a full or failing disk could also give, so the file is left alone.

@@ -73,6 +73,22 @@ A window that is not cached took 65 to 206 ms at this size, and a first series o
 (31 ms when asked again), because each point decodes a whole window. A request that lets a replica send only
 the cells of one customer or network would cure that. The controller held about 470 MB during these runs.
 
+## Loading the next window ahead
+
+A breakdown with every row had a 99th percentile of 101 to 130 ms at the carrier load, against a goal of 50. The slowest were
+likely each window's first request, which fetches and adds up every shard. A controller's profile was flat: nothing took over 7%,
+so no tuning would halve it. But a client that asks for each second in turn is as predictable as one that asks for `latest`, and
+now gets the same treatment. `experiments/breakdown_latency.py`, 40 windows, one run each, at a load average near 80:
+
+| request, in the order asked | p50 before | p90 before | p50 now | p90 now |
+| --- | --- | --- | --- | --- |
+| by protocol, which loads the window | 88 ms | 204 ms | 6 ms | 27 ms |
+| by customer, 1.6 MB | 73 ms | 125 ms | 5 ms | 10 ms |
+| by prefix, 3.3 MB | 114 ms | 175 ms | 12 ms | 27 ms |
+| by subnet, 3.6 MB | 92 ms | 132 ms | 10 ms | 33 ms |
+
+This hides the work and does not remove it. A window picked at random, and a follower's first two, cost what they did.
+
 ## One lagging replica took back "complete"
 
 On an overloaded cluster (`fleet`, seed 8001), a window that one controller had twice called complete was `partial` on the

@@ -105,6 +105,8 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
 
     /// When the cache is full, the quarter that was read longest ago goes, so eviction is cheap on average.
     fn slot(&self, key: &K) -> Arc<Mutex<Slot<V>>> {
+        // Freeing a large value takes a while, so these outlive the lock.
+        let mut evicted = Vec::new();
         let mut slots = self.slots.lock().unwrap();
         if let Some(slot) = slots.get(key) {
             return slot.clone();
@@ -113,7 +115,7 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
             let mut ages: Vec<_> =
                 slots.iter().map(|(key, slot)| (slot.lock().unwrap().read_at, key.clone())).collect();
             ages.sort();
-            ages.iter().take(self.capacity.div_ceil(4)).for_each(|(_, key)| _ = slots.remove(key));
+            evicted.extend(ages.iter().take(self.capacity.div_ceil(4)).map(|(_, key)| slots.remove(key)));
         }
         let slot = Slot { loaded: None, loading: None, loads: 0, read_at: Instant::now() };
         slots.entry(key.clone()).or_insert(Arc::new(Mutex::new(slot))).clone()

@@ -87,7 +87,7 @@ async fn named_window(api: &Api, epoch: &str) -> Result<Arc<View>, Error> {
     // Which shards a window needs is known only from the committed plan.
     api.plan()?;
     match epoch.parse() {
-        Ok(epoch) => api.traffic.view(Period::Window(epoch)).await,
+        Ok(epoch) => api.traffic.window(epoch).await,
         Err(_) if epoch == "latest" => api.traffic.latest().await,
         Err(_) => Err(Error::Invalid(format!("{epoch:?} is neither a Unix second nor `latest`"))),
     }

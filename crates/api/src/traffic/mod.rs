@@ -8,6 +8,7 @@
 //! never served from the cache without asking the replicas again, unless the period ended so recently that
 //! no controller would call it complete yet. That exception is what makes `latest` quick.
 
+mod ahead;
 mod history;
 mod latest;
 mod parts;
@@ -53,6 +54,7 @@ pub struct Traffic<A> {
     replicas: Replicas<A>,
     views: Cache<Period, Loaded>,
     latest: latest::Latest,
+    asked: ahead::Asked,
     points: Cache<(Breakdown, Epoch), Arc<Point>>,
     loads: Semaphore,
 }
@@ -63,6 +65,7 @@ impl<A: Aggregators> Traffic<A> {
             replicas: Replicas::new(aggregators),
             views: Cache::new(VIEWS),
             latest: latest::Latest::default(),
+            asked: ahead::Asked::default(),
             points: Cache::new(series::POINTS),
             loads: Semaphore::new(LOADS),
         })

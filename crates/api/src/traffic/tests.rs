@@ -571,3 +571,19 @@ async fn a_row_with_no_traffic_counts_nothing_of_the_busy_subnet_around_it() {
     let targets = ["10.0.0.128/28", "10.0.0.136/29", "10.0.0.0/28", "10.0.0.0/24"];
     assert_eq!(targets.map(packets), [Some(0), Some(0), None, Some(10)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_follows_the_windows_waits_for_no_summary_and_one_that_hurries_costs_no_more() {
+    for (pause_ms, waits) in [(1000, 2), (10, 20)] {
+        let (script, traffic) = healthy();
+        let mut waited = 0;
+        for epoch in 5980..6000 {
+            let asked = Instant::now();
+            traffic.window(epoch).await.unwrap();
+            waited += u32::from(asked.elapsed() >= Duration::from_millis(SUMMARY_MS));
+            sleep(Duration::from_millis(pause_ms)).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!((waited, script.summarised.lock().unwrap().len()), (waits, 2 * 21));
+    }
+}
