@@ -18,8 +18,11 @@ use prefetch_index::prefetch_index;
 use crate::packed::Packed;
 
 const SHELF_CELLS: usize = 256;
-/// A run is sealed at this length. Pieces of one size are what the allocator can use again at once.
+/// The room in the first run of a shelf, and in each later one.
+const FIRST_SLOTS: usize = 512;
 const RUN_SLOTS: usize = 2048;
+/// The most runs kept for later windows, which is 68 MiB.
+const SPARE_RUNS: usize = 2048;
 /// A search finds this many entries before it reads them, so that their cache misses overlap.
 const AHEAD: usize = 32;
 
@@ -44,15 +47,45 @@ struct Run {
     slots: Vec<Packed>,
 }
 
+/// The memory of full runs, on its way from one window to another. Left to the allocator, thousands of these among
+/// the deltas' buffers make every large allocation slow.
+#[derive(Default)]
+pub(crate) struct Spare(Vec<Run>);
+
+impl Spare {
+    fn take(&mut self) -> Run {
+        let new = || Run { cells: Vec::with_capacity(RUN_SLOTS), slots: Vec::with_capacity(RUN_SLOTS) };
+        self.0.pop().unwrap_or_else(new)
+    }
+
+    /// Keeps those of a log's runs that no snapshot still reads.
+    pub(crate) fn salvage(&mut self, log: Log) {
+        let runs = log
+            .shelves
+            .into_iter()
+            .flat_map(|shelf| shelf.sealed.into_iter().filter_map(Arc::into_inner).chain([shelf.open]));
+        for mut run in runs.filter(|run| run.slots.capacity() == RUN_SLOTS).take(SPARE_RUNS - self.0.len()) {
+            run.cells.clear();
+            run.slots.clear();
+            self.0.push(run);
+        }
+    }
+}
+
 impl Shelf {
     fn runs(&self) -> impl Iterator<Item = &Run> + Clone {
         self.sealed.iter().map(Arc::deref).chain([&self.open])
     }
 
+    /// Makes room for an entry. A shelf starts small, since most windows that are kept open by long flows stay so.
     #[cold]
-    fn seal(&mut self) {
-        let next = Run { cells: Vec::with_capacity(RUN_SLOTS), slots: Vec::with_capacity(RUN_SLOTS) };
-        self.sealed.push(Arc::new(std::mem::replace(&mut self.open, next)));
+    fn grow(&mut self, spare: &mut Spare) {
+        if self.open.slots.capacity() == 0 {
+            self.open =
+                Run { cells: Vec::with_capacity(FIRST_SLOTS), slots: Vec::with_capacity(FIRST_SLOTS) };
+        } else {
+            self.sealed.push(Arc::new(std::mem::replace(&mut self.open, spare.take())));
+        }
     }
 }
 
@@ -69,11 +102,18 @@ impl Log {
 
     /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
     #[inline(always)]
-    pub(crate) fn push(&mut self, cell: u32, entry: Packed, large: &[Tally], address: Option<Ipv6Addr>) {
+    pub(crate) fn push(
+        &mut self,
+        cell: u32,
+        entry: Packed,
+        large: &[Tally],
+        address: Option<Ipv6Addr>,
+        spare: &mut Spare,
+    ) {
         let entry = entry.moved(large, &mut self.large);
         let shelf = &mut self.shelves[cell as usize / SHELF_CELLS];
-        if shelf.open.slots.len() + 2 > RUN_SLOTS {
-            shelf.seal();
+        if shelf.open.slots.len() + 2 > shelf.open.slots.capacity() {
+            shelf.grow(spare);
         }
         let Run { cells, slots } = &mut shelf.open;
         if let Some(address) = address {
@@ -247,7 +287,12 @@ mod tests {
         // The last cell is rare, and has the first one's byte on another shelf.
         let (places, mut log, mut rng) = ([0, 1, 255, 512], Log::default(), SmallRng::seed_from_u64(1));
         places.into_iter().for_each(|place| log.admit(place));
-        let mut expected: [Vec<Line>; 4] = Default::default();
+        let (mut expected, mut spare): ([Vec<Line>; 4], Spare) = Default::default();
+        // Runs that have held other entries must come back empty.
+        let mut earlier = log.clone();
+        (0..3 * RUN_SLOTS).for_each(|_| earlier.push(0, Packed::default(), &[], None, &mut spare));
+        spare.salvage(earlier);
+        assert_eq!(spare.0.len(), 3);
         for packets in 0..20_000 {
             let cell = if rng.random_ratio(1, 1000) { 3 } else { rng.random_range(0..3) };
             let host = rng.random::<u8>();
@@ -266,7 +311,7 @@ mod tests {
             let (entry, mut large) =
                 (Entry { address, listed: true, kind, slices: Slices::WHOLE, tally }, Vec::new());
             let packed = Packed::new(&entry, Origin::new(0, 0, Time(0)), &mut large);
-            log.push(places[cell], packed, &large, stored);
+            log.push(places[cell], packed, &large, stored, &mut spare);
             if packets % 7000 == 6999 {
                 log.share();
             }

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use crate::batch::Batch;
 use crate::compact::summarise;
 use crate::judge::{Findings, Judge, Rules};
-use crate::live::{Earlier, Live, Unit};
+use crate::live::{Earlier, Live, Unit, Workspace};
 use crate::packed::Origin;
 use crate::profile::JUDGED;
 use crate::reading::{Seen, read};
@@ -81,6 +81,7 @@ pub struct Traffic {
     /// The windows that may have alarms.
     touched: BTreeSet<Epoch>,
     batch: Batch,
+    work: Workspace,
     /// What to judge again and when, and whether it waits for suspects.
     agenda: BTreeMap<(Epoch, Unit), (Time, bool)>,
     seen_through: Time,
@@ -95,6 +96,7 @@ impl Traffic {
             windows: BTreeMap::new(),
             touched: BTreeSet::new(),
             batch: Batch::default(),
+            work: Workspace::default(),
             agenda: BTreeMap::new(),
             seen_through: Time::default(),
             now: Time::default(),
@@ -138,7 +140,7 @@ impl Traffic {
         let live = self.windows.get_mut(&epoch).and_then(|window| window.live.take());
         let live = live.unwrap_or_else(|| self.begin(epoch));
         let window = self.windows.entry(epoch).or_default();
-        window.live.insert(live).add(&self.batch);
+        window.live.insert(live).add(&self.batch, &mut self.work);
         window.newest = window.newest.max(arrived_at);
         window.merged_at = self.now;
         (window.summary, window.handed_out) = (None, false);
@@ -146,7 +148,7 @@ impl Traffic {
         if let Some(next) = epoch.checked_add(1)
             && let Some(live) = self.windows.get_mut(&next).and_then(|window| window.live.as_mut())
         {
-            live.add_earlier(&self.batch);
+            live.add_earlier(&self.batch, &mut self.work);
             self.touched.insert(next);
         }
     }
@@ -354,7 +356,10 @@ impl Traffic {
     fn compact(&mut self, epoch: Epoch, summary: Snapshot) {
         let Some(window) = self.windows.get_mut(&epoch) else { return };
         summary.frozen();
-        (window.frozen, window.live, window.summary) = (Some(summary), None, None);
+        (window.frozen, window.summary) = (Some(summary), None);
+        if let Some(live) = window.live.take() {
+            live.retire(&mut self.work);
+        }
         self.agenda.retain(|(other, _), _| *other != epoch);
     }
 

@@ -13,6 +13,7 @@ use prefetch_index::prefetch_index;
 use super::{Live, NOWHERE, Unit, hash};
 use crate::batch::Batch;
 use crate::hosts::Berth;
+use crate::log::Spare;
 use crate::packed::Packed;
 use crate::room::Weight;
 use crate::watch::{Alarm, Quarters};
@@ -20,12 +21,13 @@ use crate::watch::{Alarm, Quarters};
 /// Few enough for what they touch to stay in the nearest cache.
 const CHUNK: usize = 128;
 
-/// What the steps hand on.
+/// What the steps hand on. One serves all windows.
 #[derive(Default)]
-pub(super) struct Chunk {
+pub(crate) struct Workspace {
     /// Each entry's row, and the cell that it most likely has.
     places: Vec<(RowId, u32)>,
     takes: Vec<Take>,
+    spare: Spare,
 }
 
 /// What an entry of a cell with several hosts takes beyond the cell's own room.
@@ -41,31 +43,35 @@ struct Take {
 }
 
 impl Live {
+    /// Leaves its memory to later windows.
+    pub(crate) fn retire(self, work: &mut Workspace) {
+        work.spare.salvage(self.log);
+    }
+
     /// Adds a block's entries to the log, and takes them off the rooms.
-    pub(crate) fn add(&mut self, batch: &Batch) {
-        self.add_family::<true>(&batch.v4, &batch.large);
-        self.add_family::<true>(&batch.v6, &batch.large);
+    pub(crate) fn add(&mut self, batch: &Batch, work: &mut Workspace) {
+        self.add_family::<true>(&batch.v4, &batch.large, work);
+        self.add_family::<true>(&batch.v6, &batch.large, work);
     }
 
     /// Takes a block of the second before off the rooms, since the spans that end in this one cover it too.
-    pub(crate) fn add_earlier(&mut self, batch: &Batch) {
-        self.add_family::<false>(&batch.v4, &batch.large);
-        self.add_family::<false>(&batch.v6, &batch.large);
+    pub(crate) fn add_earlier(&mut self, batch: &Batch, work: &mut Workspace) {
+        self.add_family::<false>(&batch.v4, &batch.large, work);
+        self.add_family::<false>(&batch.v6, &batch.large, work);
     }
 
     fn add_family<const OWN_SECOND: bool>(
         &mut self,
         entries: &[(impl Copy + Into<IpAddr>, Packed)],
         large: &[Tally],
+        work: &mut Workspace,
     ) {
-        let mut chunk = std::mem::take(&mut self.chunk);
         for entries in entries.chunks(CHUNK) {
-            self.plan.customers.owners().find(entries, |entry| entry.0.into(), &mut chunk.places);
-            self.guess_cells(entries, &mut chunk.places);
-            let takes = self.enter_cells::<OWN_SECOND>(entries, large, &mut chunk);
+            self.plan.customers.owners().find(entries, |entry| entry.0.into(), &mut work.places);
+            self.guess_cells(entries, &mut work.places);
+            let takes = self.enter_cells::<OWN_SECOND>(entries, large, work);
             self.take_beyond_cells(takes);
         }
-        self.chunk = chunk;
     }
 
     /// The first cell with the right tag is nearly always the right one. It is checked once it is at hand.
@@ -88,7 +94,7 @@ impl Live {
         &mut self,
         entries: &[(impl Copy + Into<IpAddr>, Packed)],
         large: &[Tally],
-        Chunk { places, takes }: &'a mut Chunk,
+        Workspace { places, takes, spare }: &'a mut Workspace,
     ) -> &'a [Take] {
         let (mut slices, mut shares, mut taken) = (None::<Slices>, Quarters::default(), 0);
         takes.resize(CHUNK, Take::default());
@@ -107,7 +113,7 @@ impl Live {
                     _ => None,
                 };
                 cell.is_used = true;
-                self.log.push(place, entry, large, address);
+                self.log.push(place, entry, large, address, spare);
                 if slices != Some(entry.slices()) {
                     (slices, shares) = (Some(entry.slices()), Quarters::shares(entry.slices()));
                 }

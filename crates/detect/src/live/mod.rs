@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use ipnet::IpNet;
 
-use self::merge::Chunk;
+pub(crate) use self::merge::Workspace;
 use crate::compact::Contents;
 use crate::hosts::{Berth, HostRooms, Judged};
 use crate::log::{Log, Trail};
@@ -81,7 +81,6 @@ pub(crate) struct Live {
     has_class_limits: bool,
     /// The room of a target that has had no traffic yet.
     fresh_room: Room,
-    chunk: Chunk,
 }
 
 #[inline]
@@ -108,7 +107,6 @@ impl Live {
             doubted_since: BTreeMap::new(),
             has_class_limits: false,
             fresh_room: if matches!(earlier, Earlier::Unknown) { Room::default() } else { Room::FULL },
-            chunk: Chunk::default(),
         };
         if let Earlier::Live(earlier) = earlier {
             live.inherit(earlier);
