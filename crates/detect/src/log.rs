@@ -2,8 +2,9 @@
 //!
 //! Each block sweeps the whole of a shard's address space. Appending each entry to a list of its cell's would miss
 //! the cache every time, and nearly all those lists would be read only once. So 256 neighbouring cells share a
-//! *shelf*, which gets a block's entries many at a time. Beside each entry it keeps a byte for the cell. A
-//! judgement searches those bytes, and a summary sorts one shelf at a time, which fits in the cache.
+//! *shelf*, which gets a block's entries many at a time, each with a byte for its cell. When it has a few for every
+//! cell, they are sorted by cell into a *run*, which never changes again and can be shared with another thread. Only
+//! the newest entries of a shelf have to be searched.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Deref;
@@ -18,13 +19,10 @@ use prefetch_index::prefetch_index;
 use crate::packed::Packed;
 
 const SHELF_CELLS: usize = 256;
-/// The room in the first run of a shelf, and in each later one.
-const FIRST_SLOTS: usize = 512;
+/// A run and the entries that it is made of fit in the second cache together.
 const RUN_SLOTS: usize = 2048;
-/// The most runs kept for later windows, which is 68 MiB.
+/// The most runs kept for later windows, which is 64 MiB.
 const SPARE_RUNS: usize = 2048;
-/// A search finds this many entries before it reads them, so that their cache misses overlap.
-const AHEAD: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Log {
@@ -35,57 +33,55 @@ pub(crate) struct Log {
 
 #[derive(Clone, Default)]
 struct Shelf {
-    /// These never change again, so another thread can read them.
-    sealed: Vec<Arc<Run>>,
-    open: Run,
+    runs: Vec<Arc<Run>>,
+    /// What is in no run yet, and the cell of each slot, counted from the shelf's first.
+    slots: Vec<Packed>,
+    cells: Vec<u8>,
 }
 
-#[derive(Clone, Default)]
 struct Run {
-    /// The cell of each slot, counted from the shelf's first.
-    cells: Vec<u8>,
+    /// Where each cell's slots start, and where the last one's end.
+    starts: [u16; SHELF_CELLS + 1],
     slots: Vec<Packed>,
+}
+
+impl Run {
+    #[inline]
+    fn of(&self, cell: u8) -> &[Packed] {
+        &self.slots[self.starts[usize::from(cell)].into()..self.starts[usize::from(cell) + 1].into()]
+    }
 }
 
 /// The memory of full runs, on its way from one window to another. Left to the allocator, thousands of these among
 /// the deltas' buffers make every large allocation slow.
 #[derive(Default)]
-pub(crate) struct Spare(Vec<Run>);
+pub(crate) struct Spare(Vec<Vec<Packed>>);
 
 impl Spare {
-    fn take(&mut self) -> Run {
-        let new = || Run { cells: Vec::with_capacity(RUN_SLOTS), slots: Vec::with_capacity(RUN_SLOTS) };
-        self.0.pop().unwrap_or_else(new)
-    }
-
     /// Keeps those of a log's runs that no snapshot still reads.
     pub(crate) fn salvage(&mut self, log: Log) {
-        let runs = log
-            .shelves
-            .into_iter()
-            .flat_map(|shelf| shelf.sealed.into_iter().filter_map(Arc::into_inner).chain([shelf.open]));
-        for mut run in runs.filter(|run| run.slots.capacity() == RUN_SLOTS).take(SPARE_RUNS - self.0.len()) {
-            run.cells.clear();
-            run.slots.clear();
-            self.0.push(run);
-        }
+        let runs = log.shelves.into_iter().flat_map(|shelf| shelf.runs).filter_map(Arc::into_inner);
+        let full = runs.map(|run| run.slots).filter(|slots| slots.capacity() == RUN_SLOTS);
+        self.0.extend(full.take(SPARE_RUNS - self.0.len()));
     }
 }
 
 impl Shelf {
-    fn runs(&self) -> impl Iterator<Item = &Run> + Clone {
-        self.sealed.iter().map(Arc::deref).chain([&self.open])
-    }
-
-    /// Makes room for an entry. A shelf starts small, since most windows that are kept open by long flows stay so.
-    #[cold]
-    fn grow(&mut self, spare: &mut Spare) {
-        if self.open.slots.capacity() == 0 {
-            self.open =
-                Run { cells: Vec::with_capacity(FIRST_SLOTS), slots: Vec::with_capacity(FIRST_SLOTS) };
-        } else {
-            self.sealed.push(Arc::new(std::mem::replace(&mut self.open, spare.take())));
+    /// Sorts the newest entries into a run. `slots` is only memory.
+    #[inline(never)]
+    fn seal(&mut self, mut slots: Vec<Packed>) {
+        slots.clear();
+        slots.resize(self.slots.len(), Packed::default());
+        // Until the slots have been dealt, each cell's start is kept in the next one's place.
+        let mut starts = [0; SHELF_CELLS + 1];
+        self.cells.iter().for_each(|cell| starts[usize::from(*cell) + 1] += 1);
+        starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+        for (cell, slot) in self.cells.drain(..).zip(self.slots.drain(..)) {
+            let next: &mut u16 = &mut starts[usize::from(cell) + 1];
+            slots[usize::from(*next)] = slot;
+            *next += 1;
         }
+        self.runs.push(Arc::new(Run { starts, slots }));
     }
 }
 
@@ -97,7 +93,8 @@ impl Log {
 
     /// How many slots it has. An entry takes one, and another for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
-        self.shelves.iter().flat_map(Shelf::runs).map(|run| run.slots.len()).sum()
+        let sorted = self.shelves.iter().flat_map(|shelf| &shelf.runs).map(|run| run.slots.len());
+        sorted.chain(self.shelves.iter().map(|shelf| shelf.slots.len())).sum()
     }
 
     /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
@@ -112,10 +109,10 @@ impl Log {
     ) {
         let entry = entry.moved(large, &mut self.large);
         let shelf = &mut self.shelves[cell as usize / SHELF_CELLS];
-        if shelf.open.slots.len() + 2 > shelf.open.slots.capacity() {
-            shelf.grow(spare);
+        if shelf.slots.len() + 2 > RUN_SLOTS {
+            shelf.seal(spare.0.pop().unwrap_or_else(|| Vec::with_capacity(RUN_SLOTS)));
         }
-        let Run { cells, slots } = &mut shelf.open;
+        let Shelf { cells, slots, .. } = shelf;
         if let Some(address) = address {
             slots.extend(entry.with_address(address));
             cells.extend([cell as u8; 2]);
@@ -126,39 +123,26 @@ impl Log {
         prefetch_index(&*slots, slots.len() + 16);
     }
 
-    /// The same entries. Only those that are in no sealed run yet are copied.
+    /// The same entries, all in runs.
     pub(crate) fn share(&mut self) -> Self {
-        for shelf in self.shelves.iter_mut().filter(|shelf| !shelf.open.slots.is_empty()) {
-            // A copy has no spare room.
-            shelf.sealed.push(Arc::new(shelf.open.clone()));
-            shelf.open.cells.clear();
-            shelf.open.slots.clear();
-        }
+        self.shelves
+            .iter_mut()
+            .filter(|shelf| !shelf.slots.is_empty())
+            .for_each(|shelf| shelf.seal(Vec::new()));
         self.clone()
     }
 
-    /// Calls `each` with every cell that has entries, in order.
+    /// Calls `each` with every cell that has entries in runs, in order.
     #[inline]
     pub(crate) fn for_each_cell(&self, mut each: impl FnMut(u32, Slots<'_>)) {
-        let mut sorted = Vec::new();
+        let mut slots = Vec::new();
         for (first, shelf) in (0..).step_by(SHELF_CELLS).zip(&self.shelves) {
-            let mut ends = [0u32; SHELF_CELLS];
-            shelf.runs().for_each(|run| run.cells.iter().for_each(|cell| ends[usize::from(*cell)] += 1));
-            let len = ends.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
-            sorted.resize(sorted.len().max(len as usize), Packed::default());
-            for run in shelf.runs() {
-                for (cell, slot) in run.cells.iter().zip(&run.slots) {
-                    let end = &mut ends[usize::from(*cell)];
-                    sorted[*end as usize] = *slot;
-                    *end += 1;
+            for cell in 0..=u8::MAX {
+                slots.clear();
+                shelf.runs.iter().for_each(|run| slots.extend_from_slice(run.of(cell)));
+                if !slots.is_empty() {
+                    each(first + u32::from(cell), Slots { slots: &slots, large: &self.large });
                 }
-            }
-            let mut start = 0;
-            for (cell, end) in (first..).zip(ends.map(|end| end as usize)) {
-                if end > start {
-                    each(cell, Slots { slots: &sorted[start..end], large: &self.large });
-                }
-                start = end;
             }
         }
     }
@@ -195,32 +179,29 @@ pub(crate) struct Trail<'a> {
 impl<'a> Trail<'a> {
     /// At least how many entries there are, and at most twice that.
     pub(crate) fn len(&self) -> usize {
-        self.runs().map(|run| memchr_iter(self.cell as u8, &run.cells).count()).sum()
+        let (shelf, cell) = self.place();
+        shelf.runs.iter().map(|run| run.of(cell).len()).sum::<usize>()
+            + memchr_iter(cell, &shelf.cells).count()
     }
 
     #[inline]
     pub(crate) fn for_each(&self, mut each: impl FnMut(Logged<'a>)) {
-        let (large, neighbour) = (&self.log.large[..], self.target.addr());
-        let mut found =
-            self.runs().flat_map(|run| memchr_iter(self.cell as u8, &run.cells).map(|at| &run.slots[at..]));
-        let (mut batch, mut len, mut is_address) = ([&[][..]; AHEAD], AHEAD, false);
-        while len == AHEAD {
-            len = 0;
-            for (place, slots) in batch.iter_mut().zip(&mut found) {
-                prefetch_index(slots, 0);
-                (*place, len) = (slots, len + 1);
+        let ((shelf, cell), large) = (self.place(), &self.log.large[..]);
+        shelf.runs.iter().for_each(|run| prefetch_index(run.of(cell), 0));
+        for run in &shelf.runs {
+            Slots { slots: run.of(cell), large }.entries(self.target).for_each(&mut each);
+        }
+        let mut places = memchr_iter(cell, &shelf.cells);
+        while let Some(at) = places.next() {
+            if shelf.slots[at].has_address() {
+                places.next();
             }
-            for &slots in &batch[..len] {
-                if !is_address {
-                    each(Logged { slots, large, neighbour });
-                }
-                is_address = !is_address && slots[0].has_address();
-            }
+            each(Logged { slots: &shelf.slots[at..], large, neighbour: self.target.addr() });
         }
     }
 
-    fn runs(&self) -> impl Iterator<Item = &'a Run> + use<'a> {
-        self.log.shelves[self.cell as usize / SHELF_CELLS].runs()
+    fn place(&self) -> (&'a Shelf, u8) {
+        (&self.log.shelves[self.cell as usize / SHELF_CELLS], self.cell as u8)
     }
 }
 
