@@ -1,5 +1,7 @@
 # Placing records when routers' clocks are wrong
 
+Slewing, shedding and the division of backlogs that are described here were later replaced by [one bound](squeezing.md).
+
 ## The problem
 
 Traffic at 0.9 times a limit must never be blocked, so placement may not squeeze any second by more than 11%.
