@@ -144,16 +144,6 @@ impl Mix {
         rig
     }
 
-    /// Whether a clock is set back during another fault, or within three seconds of one. That can be the very
-    /// datagrams of a flood, and is not promised: see "A clock that steps" in docs/routers.md.
-    fn hides_a_step_back(&self) -> bool {
-        let near = |moment: &i64| {
-            let reach = |(at, fault): &(i64, Fault)| at - 3_000..at + fault.length() + 3_000;
-            self.faults.iter().filter(|fault| reach(fault).contains(moment)).count()
-        };
-        self.faults.iter().any(|(at, fault)| matches!(fault, Fault::Step { by: ..0 }) && near(at) > 1)
-    }
-
     fn arrival(&self, sent: i64) -> i64 {
         let passed = self.faults.iter().fold(sent, |time, (at, fault)| fault.passes(*at, time));
         passed + 1 + noise(sent, self.jitter)
@@ -177,16 +167,6 @@ impl Mix {
 }
 
 impl Fault {
-    /// Until it has drained.
-    fn length(self) -> i64 {
-        match self {
-            Self::Step { .. } => 0,
-            Self::Queue { length, speed }
-            | Self::DelayEnds { delay: length, speed }
-            | Self::Stall { length, speed, .. } => length * speed / (speed - 100),
-        }
-    }
-
     /// When a datagram that reaches this fault at `time` has passed it.
     fn passes(self, at: i64, time: i64) -> i64 {
         let drained = |delay: i64, speed: i64| time.max(at + delay + (time - at) * 100 / speed);
@@ -215,9 +195,6 @@ fn no_mix_of_faults_lifts_steady_traffic_from_nine_tenths_of_a_limit_over_it() {
     for_each_seed(0..400, |dice| {
         let mut mix = Mix::draw(dice);
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
-        if mix.hides_a_step_back() {
-            return Ok(());
-        }
         let mut rig = mix.run(dice, |_| 1);
         rig.counted.retain(|flow| flow.is_for_victim);
         let (fullest, at) = rig.fullest_span();
@@ -241,8 +218,8 @@ fn a_burst_at_five_fourths_of_a_limit_shows_through_any_mix_of_delays() {
         let (from, usual) = (dice.roll(2_000..FAULTS.end), dice.pick(&[0, 1, 3]));
         let burst = from..from + 1_000;
         let mut rig = mix.run(dice, |now| if burst.contains(&now) { LIMIT * 5 / 4 } else { usual });
-        // Only a whole-second clock ever holds records, and any clock may seem one if it is read once a second.
-        let most = if mix.format == Format::Ipfix || mix.pauses.start == 1_000 { 2_500 } else { 100 };
+        // Only a whole-second clock ever holds records.
+        let most = if mix.format == Format::Ipfix { 2_500 } else { 100 };
         match mix.time_to_prove(&mut rig, burst) {
             Some(wait) if wait <= most => Ok(()),
             wait => Err(format!("{wait:?} ms for a burst at {from} over {usual}: {mix:?}")),
