@@ -4,11 +4,13 @@ use floodwall_flow::{FlowTimes, Record};
 
 use crate::backlog::Stall;
 use crate::chart::Place;
-use crate::span::{Ms, SECOND, Span};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::step::{BELIEVABLE, Charts, Stamped};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
+/// A longer record is evidence even where it may overlap another, since its flood would have to wait for the next.
+const LONG_FLOW: Ms = 2 * SECOND;
 
 /// One clock, as it stands for one datagram.
 pub(crate) struct Scale<'a> {
@@ -85,7 +87,12 @@ impl Placer<'_> {
             let end = self.sent.to + to;
             BELIEVABLE.contains(to).then_some(Place::whole(Span { from: end - length, to: end }))
         };
-        let timed = |place| Placed { place, is_timed: true, is_evidence: true };
+        let clear_from = scale.charts.as_ref().map_or(LONG_AGO, |charts| charts.overlaps_through());
+        let timed = |place: Place| Placed {
+            place,
+            is_timed: true,
+            is_evidence: place.span.from > clear_from || length > LONG_FLOW,
+        };
         place.map_or_else(|| self.ending_now(record, length), timed)
     }
 

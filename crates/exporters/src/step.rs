@@ -95,6 +95,8 @@ pub(crate) struct Charts {
     /// Steps that no record has been placed by yet: the first era that they ended, and whether any was back.
     stepped: Option<(Era, bool)>,
     leap: Option<Leap>,
+    /// The last stamp that was said to be in doubt, and the time that is.
+    overlap: (Option<i64>, Ms),
     /// How coarse the estimate was when it was last followed.
     coarseness: Ms,
     /// The last step, and for how long after it flows' ages say nothing of their exporter's habits.
@@ -108,6 +110,7 @@ impl Charts {
             former: None,
             stepped: None,
             leap: None,
+            overlap: (None, LONG_AGO),
             coarseness: 0,
             shaken_until: LONG_AGO,
         }
@@ -115,6 +118,11 @@ impl Charts {
 
     pub(crate) fn lateness(&self) -> Ms {
         self.present.lateness()
+    }
+
+    /// Flows that begin before this may land on others, and are no evidence.
+    pub(crate) fn overlaps_through(&self) -> Ms {
+        self.overlap.1
     }
 
     pub(crate) fn has_stepped_back(&self) -> bool {
@@ -144,6 +152,8 @@ impl Charts {
         let tolerated = (self.coarseness + EXACT + lean).min(SECOND);
         if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
             if was_back {
+                let ended = self.present.at(era.ended.to - era.offset).min(now).max(era.ended.to);
+                self.overlap.1 = self.overlap.1.max(ended);
                 let chart = std::mem::replace(&mut self.present, Chart::new(offset));
                 let lags = era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag });
                 self.former = Some(Box::new(Former { chart, ended: era.ended, lags, succeeded_at: Ms::MAX }));
@@ -155,6 +165,9 @@ impl Charts {
         match &mut self.leap {
             Some(leap) => leap.offset = offset,
             None => self.present.steer(offset, tolerated),
+        }
+        if let Some(stamp) = clock.overlap().filter(|stamp| self.overlap.0 != Some(*stamp)) {
+            self.overlap = (Some(stamp), self.overlap.1.max(self.present.at(stamp)));
         }
         self.coarseness = clock.coarseness();
     }

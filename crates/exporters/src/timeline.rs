@@ -13,8 +13,8 @@ use crate::step::{BELIEVABLE, Charts};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
-/// A clock that gains this much on the time of sending is not taken to have stepped: a delay may have ended.
-const UNSTEPPED: Span = Span { from: -80, to: 5 * SECOND };
+/// A shorter step ahead may be a stall in which a delay ended, and a shorter one back may be reordering.
+const LONGEST_SKIP: Ms = 5 * SECOND;
 /// The cap on a flow's span when no active timeout is known.
 const DEFAULT_SPAN: Ms = 120 * SECOND;
 
@@ -41,6 +41,8 @@ struct Own {
     time: Ms,
     sent: Ms,
     reading: Option<i64>,
+    /// When its clock was last set back.
+    set_back: Option<Span>,
 }
 
 impl Timeline {
@@ -241,12 +243,14 @@ impl Timeline {
         let is_fine = |(clock, reading): &(&Clock, i64)| {
             clock.runs() && clock.grain() == 0 && clock.offset_for(*reading, arrived) >= clock.offset()
         };
-        let reading = self.main_reading(header).filter(is_fine).map(|(_, reading)| reading);
+        let (clock, reading) = self.main_reading(header).filter(is_fine).unzip();
+        let set_back = clock.and_then(Clock::last_era).filter(|era| era.was_set_back).map(|era| era.ended);
         let (last, elapsed) = (self.own, sent.to - self.own.sent);
+        let least = if set_back.is_some() && set_back != last.set_back { 0 } else { -LONGEST_SKIP };
         let stride = reading.zip(last.reading).map(|(reading, last)| reading - last);
-        let time =
-            last.time + stride.filter(|stride| UNSTEPPED.contains(stride - elapsed)).unwrap_or(elapsed);
-        self.own = Own { time, sent: sent.to, reading };
+        let stride = stride.filter(|stride| (least..elapsed.max(0) + LONGEST_SKIP).contains(stride));
+        let time = last.time + stride.unwrap_or(elapsed);
+        self.own = Own { time, sent: sent.to, reading, set_back: set_back.or(last.set_back) };
         Span { from: time - (sent.to - sent.from), to: time }
     }
 
@@ -331,11 +335,13 @@ fn stamps(
     let sane = BELIEVABLE.from..SECOND;
     let mut flows = datagram.records.iter().filter_map(times).filter(|flow| sane.contains(&flow.to));
     let first = flows.next()?;
-    let (oldest, latest_end) = flows.fold((first, first.to), |(oldest, latest), flow| {
-        (Span { from: oldest.from.min(flow.from), to: oldest.to.min(flow.to) }, latest.max(flow.to))
-    });
+    let (mut oldest, mut latest_end, mut disorder) = (first, first.to, 0);
+    for flow in flows {
+        oldest = Span { from: oldest.from.min(flow.from), to: oldest.to.min(flow.to) };
+        (latest_end, disorder) = (latest_end.max(flow.to), disorder.max(latest_end - flow.to));
+    }
     let oldest = Span { from: header + oldest.from, to: header + oldest.to };
-    Some(Stamps { latest_end: header + latest_end, oldest, records: datagram.records.len() })
+    Some(Stamps { latest_end: header + latest_end, oldest, disorder, records: datagram.records.len() })
 }
 
 fn uptime_at(unix_ms: i64, boot_unix_ms: i64) -> u32 {

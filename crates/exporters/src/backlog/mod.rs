@@ -56,6 +56,10 @@ impl Backlog {
 
     pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, usual_pause: Ms) {
         let lost = self.lost_before(datagram);
+        // Time that ran back under the newest datagram would never end a stall.
+        if lost >= 0 && self.sent.take_if(|last| *last - sent.to > SHORTEST_STALL).is_some() {
+            self.stall = None;
+        }
         let last = self.sent.unwrap_or(sent.to);
         let now = last.max(sent.to);
         self.sent = Some(now);

@@ -9,6 +9,8 @@ pub(super) struct Dial {
     pub(super) newest_arrived: Ms,
     /// The last arrival with a reading below `newest`. The current whole second began after it.
     ticked_after: Ms,
+    /// The first arrival of `newest`.
+    ticked_at: Ms,
     /// It has been seen to advance. Some exporters send a constant.
     pub(super) runs: bool,
     pub(super) whole_seconds: bool,
@@ -40,6 +42,7 @@ impl Dial {
             newest: header,
             newest_arrived: arrived,
             ticked_after: arrived - SECOND,
+            ticked_at: arrived,
             runs: false,
             whole_seconds: header % SECOND == 0,
             odd_steps: 0,
@@ -60,9 +63,10 @@ impl Dial {
                 self.whole_seconds &= self.odd_steps < 2;
             } else {
                 self.odd_steps = 0;
-                self.whole_seconds |= step == SECOND && arrived - self.newest_arrived < SECOND / 2;
+                // A fine clock that is read once a second also steps by one, but never stands still.
+                self.whole_seconds |= step == SECOND && self.newest_arrived - self.ticked_at >= CALM;
             }
-            self.ticked_after = self.newest_arrived;
+            (self.ticked_after, self.ticked_at) = (self.newest_arrived, arrived);
         }
         (self.newest, self.newest_arrived) = (header, arrived);
         let advanced = header - self.first.0;

@@ -34,6 +34,8 @@ pub(crate) struct Stamps {
     pub(crate) latest_end: i64,
     /// The earliest start and the earliest end.
     pub(crate) oldest: Span,
+    /// The most by which a flow ended before one that is ahead of it in the datagram.
+    pub(crate) disorder: Ms,
     pub(crate) records: usize,
 }
 

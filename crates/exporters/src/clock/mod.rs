@@ -20,6 +20,7 @@
 mod dial;
 mod floor;
 mod front;
+mod overlap;
 mod rounds;
 mod settling;
 
@@ -27,6 +28,7 @@ use self::dial::{Dial, Residual};
 use self::floor::Floor;
 pub(crate) use self::front::Stamps;
 use self::front::{BURST, Front};
+use self::overlap::Overlap;
 use self::rounds::{Rise, Rounds};
 use self::settling::Settling;
 use crate::sequence::Order;
@@ -96,6 +98,7 @@ pub(crate) struct Clock {
     has_seen_flows: bool,
     front: Front,
     floor: Floor,
+    overlap: Overlap,
     /// Since when records have waited for the front to return, or for a tick.
     unsure_since: Option<Ms>,
     trial: Option<Trial>,
@@ -115,6 +118,7 @@ impl Clock {
             has_seen_flows: false,
             front: Front::new(),
             floor: Floor::new(),
+            overlap: Overlap::new(arrived),
             unsure_since: None,
             trial: None,
             burst_began: arrived,
@@ -187,6 +191,11 @@ impl Clock {
     /// Since when its datagrams have been late for a reason not yet known.
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
         self.rounds.doubted_since()
+    }
+
+    /// Stamps up to this one may have been used twice.
+    pub(crate) fn overlap(&self) -> Option<i64> {
+        self.overlap.through()
     }
 
     pub(crate) fn last_era(&self) -> Option<Era> {
@@ -318,6 +327,7 @@ impl Clock {
         if let Some(stamps) = stamps {
             self.has_seen_flows = true;
             self.front.observe(stamps, arrived);
+            self.overlap.observe(stamps, arrived, self.offset);
         }
         self.unsure_since = self.front.is_out_of_place().then(|| self.unsure_since.unwrap_or(arrived));
         // A step ahead just before a tick hardly moves that tick. The next one shows it.
@@ -385,6 +395,7 @@ impl Clock {
             restarted,
             was_set_back,
         });
+        self.overlap.forget_front(self.dial.newest_arrived, was_set_back);
         (self.offset, self.slack) = (to.value, to.slack);
         (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
         (self.unsure_since, self.trial) = (None, None);

@@ -142,3 +142,18 @@ fn a_step_ahead_in_a_router_on_a_slow_timer_is_followed_at_once_if_its_clock_was
         );
     }
 }
+
+#[test]
+fn a_step_back_that_a_draining_queue_hides_is_counted_but_is_no_evidence() {
+    for step in [-150, -300, -800] {
+        for at in (12_000..13_000).step_by(100) {
+            let mut rig = Rig::with(Format::Ipfix, |_| ());
+            let leaves = |sent: i64| 12_000 + (sent - 9_500) * 4 / 5;
+            rig.network(move |sent| vec![1 + if sent < 9_500 { 0 } else { (leaves(sent) - sent).max(0) }]);
+            rig.run_to(at).router().wall += step;
+            rig.run_to(35_000).assert_no_burst();
+            let withheld = rig.counted.iter().filter(|flow| !flow.is_evidence).count();
+            assert!(withheld <= 400, "{withheld} records after {step} ms at {at}");
+        }
+    }
+}
