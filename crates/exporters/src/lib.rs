@@ -24,6 +24,7 @@ mod step;
 mod stream;
 mod succession;
 mod timeline;
+mod turns;
 mod windows;
 
 pub use exporters::{Exporters, Flows, Refusal, Sending};

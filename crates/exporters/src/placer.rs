@@ -35,6 +35,8 @@ pub(crate) struct Placer<'a> {
     /// A stall that may move its samples, its own time as that knows it, and how far true time is ahead.
     pub(crate) backlog: Option<(&'a mut Stall, Ms, Ms)>,
     pub(crate) has_moved: bool,
+    /// Samples at its header are no evidence: see [`crate::turns`].
+    pub(crate) is_crowded: bool,
     pub(crate) longest_span: Ms,
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
@@ -115,6 +117,7 @@ impl Placer<'_> {
             ago = judged.moved.map(|span| Span { from: span.from - *now, to: span.to - *now });
             (is_evidence, self.has_moved) = (judged.is_evidence, self.has_moved || ago.is_some());
         }
+        is_evidence &= ago.is_some() || !self.is_crowded;
         let Place { span: Span { mut from, to }, kept } = self.place_by_header(ago);
         // The stall knows its window's edge only by the estimate, from which the chart may differ a little.
         if let Some((stall, _, shift)) = &self.backlog
@@ -129,7 +132,7 @@ impl Placer<'_> {
 
     /// Places a sample at its header, or at some time relative to that.
     #[inline(always)]
-    fn place_by_header(&mut self, relative: Option<Span>) -> Place {
+    pub(crate) fn place_by_header(&mut self, relative: Option<Span>) -> Place {
         let (sent, arrived) = (self.sent, self.arrived);
         let about = |moment: Ms, span: Span| Span { from: moment + span.from, to: moment + span.to };
         let charts = self.uptime.as_mut().or(self.wall.as_mut()).and_then(|scale| scale.charts.as_mut());

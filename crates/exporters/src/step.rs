@@ -17,6 +17,8 @@ pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
 const TOLERANCE: Ms = 40;
 /// Misreading a step of this size cannot lift traffic at 0.9 times a limit over it.
 const SLIGHT: Ms = 100;
+/// A datagram is placed up to 2.2 s before those held behind it, and they up to a second late.
+const FURTHEST_DOUBT: Ms = 3_200;
 /// Records stamped before a step can be exported this long after it.
 pub(crate) const STEP_MEMORY: Ms = 180 * SECOND;
 
@@ -152,8 +154,10 @@ impl Charts {
         let tolerated = (self.coarseness + EXACT + lean).min(SECOND);
         if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
             if was_back {
-                let ended = self.present.at(era.ended.to - era.offset).min(now).max(era.ended.to);
-                self.overlap.1 = self.overlap.1.max(ended);
+                // A shorter step is inferred and may be none. Its flows are in doubt only if they recede.
+                if offset - era.offset > SECOND {
+                    self.doubt(era.ended.to - era.offset, era.offset, now);
+                }
                 let chart = std::mem::replace(&mut self.present, Chart::new(offset));
                 let lags = era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag });
                 self.former = Some(Box::new(Former { chart, ended: era.ended, lags, succeeded_at: Ms::MAX }));
@@ -167,9 +171,18 @@ impl Charts {
             None => self.present.steer(offset, tolerated),
         }
         if let Some(stamp) = clock.overlap().filter(|stamp| self.overlap.0 != Some(*stamp)) {
-            self.overlap = (Some(stamp), self.overlap.1.max(self.present.at(stamp)));
+            self.overlap.0 = Some(stamp);
+            self.doubt(stamp, offset, now);
         }
         self.coarseness = clock.coarseness();
+    }
+
+    /// Puts the time up to a stamp in doubt. One beyond a leap is not charted yet, and is read by `offset`.
+    fn doubt(&mut self, stamp: i64, offset: Ms, now: Ms) {
+        let latest = now + FURTHEST_DOUBT;
+        let charted = Some(self.present.at(stamp))
+            .filter(|moment| *moment <= latest && self.leap.is_none_or(|leap| stamp <= leap.latest));
+        self.overlap.1 = self.overlap.1.max(charted.unwrap_or((stamp + offset).min(latest)));
     }
 
     /// Returns `None` if the flow's times are not believable.

@@ -290,6 +290,7 @@ impl Timeline {
             slew,
             backlog: None,
             has_moved: false,
+            is_crowded: false,
             uptime,
             wall,
             header_uptime: header.uptime_ms.or_else(since_boot),

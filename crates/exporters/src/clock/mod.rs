@@ -210,10 +210,7 @@ impl Clock {
             Order::Unknown => self.age(header) > LONGEST_REORDERING,
             Order::Late => false,
         };
-        // A delay that ended at the same time may leave the residual as it was.
-        let behind =
-            (arrived - header - self.offset).max(if order == Order::Next { self.age(header) } else { 0 });
-        self.dial.runs && ran_back && behind > self.grain() + STEP
+        self.dial.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
     }
 
     /// The offset that held for a datagram that was observed earlier.
@@ -395,7 +392,7 @@ impl Clock {
             restarted,
             was_set_back,
         });
-        self.overlap.forget_front(self.dial.newest_arrived, was_set_back);
+        self.overlap.forget_front(self.dial.newest_arrived, to.value - self.offset);
         (self.offset, self.slack) = (to.value, to.slack);
         (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
         (self.unsure_since, self.trial) = (None, None);

@@ -11,7 +11,7 @@ use crate::span::{LONG_AGO, Ms, SECOND};
 
 /// Flows may recede by this much, and an eighth, more than usual. A smaller step cannot lift 0.9 times a limit over it.
 const LEEWAY: Ms = 60;
-/// What is usual is known once flows have come for this long, and is kept for `MEMORY`.
+/// What is usual is known once the front has moved this far, and is kept for `MEMORY`.
 const ACQUAINTED: Ms = 3 * SECOND;
 const MEMORY: Ms = 10 * SECOND;
 /// A step's flows go on receding until the front has moved on by this much.
@@ -55,27 +55,27 @@ impl Overlap {
         self.through
     }
 
-    /// The clock has stepped, so its stamps cannot be compared with earlier ones. A step back has its own doubt.
-    pub(super) fn forget_front(&mut self, now: Ms, was_set_back: bool) {
-        self.through.take_if(|_| was_set_back);
+    /// The clock has stepped, so its stamps cannot be compared with earlier ones. A step far back has its own doubt.
+    pub(super) fn forget_front(&mut self, now: Ms, back: Ms) {
+        self.through.take_if(|_| back > SECOND);
+        self.promptest = self.promptest.filter(|_| back.abs() <= SECOND).map(|least| least + back.max(0));
         (self.front, self.receded) = (LONG_AGO, (now, LONG_AGO));
     }
 
     pub(super) fn observe(&mut self, stamps: Stamps, arrived: Ms, offset: Ms) {
         if arrived - self.flows_at > MEMORY {
-            self.flows_since = arrived;
+            self.flows_since = stamps.latest_end + offset;
         }
         // A backlog leaves a cache in better order than usual, which would hide a step.
-        let is_backlog = self
-            .promptest
-            .is_some_and(|least| self.flows_at - self.front - offset - least > self.usual.get());
+        let is_backlog =
+            self.promptest.is_some_and(|least| self.flows_at - self.front - least > self.usual.get());
         let usual = if is_backlog { self.lately.get().min(self.usual.get()) } else { self.usual.get() };
         let risen = (arrived - self.flows_at).min(SECOND) / RISE_RATIO;
         self.flows_at = arrived;
         let depth = stamps.disorder.max(self.front - stamps.oldest.to);
         self.front = self.front.max(stamps.latest_end);
         self.promptest =
-            Some(self.promptest.map_or(Ms::MAX, |least| least + risen).min(arrived - self.front - offset));
+            Some(self.promptest.map_or(Ms::MAX, |least| least + risen).min(arrived - self.front));
         self.lately.observe(depth, self.front + offset);
         let (receded_at, front_then) = self.receded;
         if depth <= usual + usual / 8 + LEEWAY {
@@ -84,7 +84,9 @@ impl Overlap {
                 self.usual.observe(depth, arrived);
             }
         } else if self.front - front_then > EPISODE {
-            if arrived - self.flows_since < ACQUAINTED || arrived - self.receded_before < RECURRENCE {
+            if self.front + offset - self.flows_since < ACQUAINTED
+                || arrived - self.receded_before < RECURRENCE
+            {
                 return self.usual.observe(depth, arrived);
             }
             (self.receded, self.receded_before) = ((arrived, self.front), receded_at);

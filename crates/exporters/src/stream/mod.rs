@@ -18,6 +18,7 @@ use crate::sequence::{Numbers, Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Tenure;
 use crate::timeline::Timeline;
+use crate::turns::Turns;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
 use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
 
@@ -62,6 +63,7 @@ pub(crate) struct Stream {
     resumed_at: Ms,
     stepped_at: Ms,
     thinner: Thinner,
+    turns: Turns,
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
@@ -93,6 +95,7 @@ impl Stream {
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
             thinner: Thinner::default(),
+            turns: Turns::default(),
             backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
             awaiting_look: Vec::new(),

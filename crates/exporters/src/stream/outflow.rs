@@ -10,6 +10,7 @@ use crate::gaps::{Marks, Reason};
 use crate::margin::Margin;
 use crate::placer::{Placed, Placer};
 use crate::span::{Ms, SECOND, Span};
+use crate::turns::Turns;
 use crate::{Flows, Sending};
 
 /// From this many datagrams a second, a complete window is exact even if headers have whole seconds.
@@ -145,6 +146,10 @@ impl Stream {
         let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
         let margin = Margin::new(play, placer.slew);
         placer.backlog = backlog;
+        if let Some(turn) = placer.turn.filter(|turn| Turns::is_long(*turn)) {
+            let placed = Time(placer.place_by_header(None).span.to + shift);
+            placer.is_crowded = !self.turns.admit(turn.to, placed);
+        }
         let batch = Batch { datagram, sending, margin, marks: &mut self.marks, thinner: &mut self.thinner };
         let Oldest { start, end, was_late } = batch.emit(&mut placer, cx);
         let was_moved = placer.has_moved;

@@ -248,3 +248,17 @@ fn short_stalls_that_are_each_made_up_just_before_the_next_leave_windows_complet
     rig.run_to(25_000).assert_complete(5..20);
     rig.assert_complete_windows_keep_the_bound();
 }
+
+#[test]
+fn a_small_correction_does_not_put_one_more_turn_of_a_timer_into_a_span() {
+    for period in [125, 200, 250, 500, 1_000] {
+        for delay in 8..58 {
+            let mut rig = Rig::with(Format::Sflow, |router| router.period = period);
+            rig.network(move |sent| vec![if sent < 6_000 { delay } else { delay - 7 }]);
+            rig.run_to(10_000).time_step = -4;
+            rig.run_to(15_000).assert_no_burst();
+            let withheld = rig.counted.iter().filter(|flow| !flow.is_evidence).count() as i64;
+            assert!(withheld * 5 <= 2 * period, "{withheld} samples, with turns of {period} ms");
+        }
+    }
+}

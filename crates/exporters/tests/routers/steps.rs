@@ -157,3 +157,19 @@ fn a_step_back_that_a_draining_queue_hides_is_counted_but_is_no_evidence() {
         }
     }
 }
+
+#[test]
+fn no_step_keeps_flows_from_being_evidence_for_long() {
+    for step in [-3_600_000, -3_000, -300, 300, 3_000, 3_600_000] {
+        for (period, disorder) in [(20, 0), (230, 300), (340, 300), (1_000, 1_000)] {
+            stepped(
+                step,
+                |router| (router.period, router.disorder) = (period, disorder),
+                |rig| {
+                    let last = rig.counted.iter().filter(|flow| !flow.is_evidence).map(|flow| flow.end).max();
+                    assert!(last < Some(14_000), "{last:?}, with bursts every {period} ms");
+                },
+            );
+        }
+    }
+}
