@@ -70,6 +70,33 @@ a burst, when the front is a whole period behind. After that the threshold was a
 | **1.5** | 4 | passes |
 | 2 | 0 | fails at 1.15 |
 
+## Doubt without proof
+
+The test at first skipped a step back near another fault, after such mixes had failed. That was far wider than the proof
+below, and was taken out again, as was a longer hold that it had allowed to 1 s timers. That hold was a real fault: a fine
+clock that is read once a second passed for a whole-second one.
+
+Most of those mixes failed because the step was never proved. It need not be. Flows that recede behind those sent before
+them, further than their cache's habit, show that stamps may be used twice, and no delay does that. The filled time then
+takes no more evidence.
+
+| option, on seeds 0 to 4,199 and 0 to 1,199 | spans over 1.11 | bursts missed | evidence or windows lost with no fault |
+| --- | --- | --- | --- |
+| only proved steps | 35 | not run | not run |
+| also doubt every trial that ends unproved | 17 | 14 | 26 |
+| **doubt only flows that recede** | 16 | 1 | 2 |
+
+On new seeds, with nothing skipped, 26 of 6,000 mixes then had a span over 1.11, against 56 before and 1,689 at 1838fcc.
+It was not free. Of 2,400 runs each, 5 missed a burst, 1 was late for a flood and 5 imagined a step, where the earlier
+seeds had 0, 0 and 1. Of eight missed bursts that were looked at, six were imagined steps.
+
+One version read the doubted stamp by the old clock after a step ahead of an hour, and would have taken no evidence for
+that hour. The usual seeds passed. Two of 2,400 others showed it.
+
+The black-box checker then blocked 0.89 times a limit with no fault at all, on an sFlow timer of 250 ms. The likely cause
+is a correction of a few milliseconds that moved a fifth turn across the edge of a slice, which a test now reproduces.
+Such a turn is no evidence.
+
 ## What no collector can tell
 
 **Pulses.** Take pulses of 0.85 times a limit, 1.01 s apart, and the same pulses 0.99 s apart. The first must never be
@@ -96,10 +123,9 @@ These are not proved impossible. `MIXES=N..N+1` runs one.
 
 | case | seeds |
 | --- | --- |
-| A step back of 100 to 300 ms among bursts of unordered flows is within their noise, at 200 records a second. | 100898, 104325, 105202, 2538 |
-| A larger step back on a 1 s timer, some seconds after another fault. Not diagnosed. | 100255, 104312, 104743 |
-| An sFlow stall or a released queue, with datagrams that overtake one another. A silence is then hard to tell from a gap. | 100661, 101523, 103496, 6026, 10510 |
-| A burst is missed when a stall comes with it, on a 1 s timer with unordered flows. | 820 |
-
-The test's skipping of steps back near other faults was added after such mixes failed. It is wider than the proof above,
-which covers only whole-second clocks and steps of under a second.
+| A step back is within the noise of unordered flows, at 200 records a second. | 301106, 303328, 304513, 305260 |
+| A larger step back during a delay, with flows of a second. Not diagnosed. | 301530, 303403 |
+| An sFlow stall or a released queue, with datagrams that overtake one another. A silence is then hard to tell from a gap. | 300893, 301198, 301286 |
+| A burst that comes with a delay is missed. | 300362, 300725, 300866 |
+| A flood that begins just before a step back and a delay is late. | 300303 |
+| A step is imagined among bursts of unordered flows. | 300221, 300462 |
