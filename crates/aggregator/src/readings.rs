@@ -39,6 +39,8 @@ pub(crate) struct Sources<'a> {
     pub(crate) streams: &'a Streams,
     pub(crate) siblings: &'a Siblings,
     pub(crate) now: Instant,
+    /// The replica has no time to spare.
+    pub(crate) is_behind: bool,
 }
 
 impl Sources<'_> {
@@ -140,7 +142,8 @@ impl Readings {
         match self.read.get(&epoch) {
             None if window.is_pending() => now - window.ends_at >= READ_OPEN,
             None => now - window.ends_at >= READ_SETTLED,
-            Some(_) if window.is_pending() => false,
+            // The first reading allowed for what was missing, and windows that are being mended change all the time.
+            Some(_) if window.is_pending() || sources.is_behind => false,
             Some(read) => {
                 now - read.at >= READ_AGAIN
                     && (read.version != window.version

@@ -42,6 +42,7 @@ impl Replica {
                 streams: &self.streams,
                 siblings: &self.siblings,
                 now: now.instant,
+                is_behind: self.is_behind(now),
             };
             self.outputs
                 .extend(self.readings.poll(&self.windows, &sources).into_iter().map(Output::Evidence));
