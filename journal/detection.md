@@ -131,7 +131,7 @@ Naming a host once and dividing out the sampling rate made that 2.7 MB.
 
   Compiling for x86-64-v3 changed nothing either.
 
-### What is left
+### What was left
 
 | part | share of a replica's time |
 | --- | --- |
@@ -144,3 +144,77 @@ Naming a host once and dividing out the sampling rate made that 2.7 MB.
 
 An entry still touches four to six lines: the owners' leaf, two of the index, its cell, a host's room and its row.
 Those of one shard take about 4 MiB, and a core's own cache has one. No single part is worth more than a tenth.
+
+## Prefetching, and shelves
+
+The loops that read each line ahead still stood waiting for it. A small program added 8 ns of arithmetic to each of
+15,000 sorted, scattered writes after a sleep:
+
+| working set | reading ahead in a loop of its own (ns) | a prefetch inside the working loop |
+| --- | --- | --- |
+| 256 KiB | 13 to 18 | 9 to 11 |
+| 1 MiB | 18 to 22 | 10 to 14 |
+| 4 MiB | 20 to 21 | 12 to 19 |
+
+So each step of merging now prefetches for the next, and no loop is there only to wait. Branches that fell at random,
+such as whether a host has a row of its own, became arithmetic.
+
+Finding the owner was the other large part, and 23% of a replica at ten times the carrier. Merging in one process, in ns
+a record on a busy machine, one run each:
+
+| finding an IPv4 owner | merging |
+| --- | --- |
+| 1838fcc: walking a short array to a leaf | 56 to 73 |
+| the same, with prefetching | 43 |
+| four binary searches in step | 38 |
+| **three tables and one vector comparison** (`ranges/v4.rs`) | 40 to 45, on a busier machine. Its share of the samples was 3.5% against 4.2%. |
+| the collector sends the row's number | Not built. It would save most, but a replica that has missed a reload could not read such a block, and would miss its floods. |
+
+The tables were chosen because they do not search, so their cost does not grow with the number of rows or the gaps in a
+block. IPv6 still searches.
+
+The log's links and its large runs went too. 256 neighbouring cells share a *shelf*, and entries go to its end.
+
+| reading a cell | result |
+| --- | --- |
+| search a byte for each entry of its shelf (2e391d8) | Cheapest to add to, and it passed the benchmark. But the black-box soak keeps 1,600 rules in force. Two shards reached a whole core there and stayed at it for 440 s, where the build before had recovered. |
+| **sort each 2,048 entries of a shelf into a run** | About 3 ns a record dearer to add to. Only the newest entries are searched. |
+
+The first had been reasoned about for a few hundred reads a second. A flood that is still exported is judged every 150 ms,
+each judgement reads its cell six times, and a window that is being mended had every rule read again at each tick. That the
+search was the cause of the soak's failure is inferred from profiles: a smaller load did not reproduce it.
+
+### Wrong guesses
+
+- **That this would halve an aggregator.** In one process merging fell by a third or more, and a third of the carrier on
+  eight cores went from 2.98 cores to 2.39. With the whole carrier on an otherwise quiet machine, alternately, 36 s a run:
+
+  | build | aggregators (cores) | collectors | cluster |
+  | --- | --- | --- | --- |
+  | 1838fcc | 5.5, 4.7, 5.1 | 5.4, 4.8, 5.1 | 11.4, 9.9, 10.6 |
+  | e4be0ae | 4.8, 4.9, 4.5 | 4.9, 4.9, 4.6 | 10.1, 10.3, 9.6 |
+  | the same with mimalloc | 4.5, 4.7, 4.4 | 4.7, 4.9, 4.7 | 9.7, 10.0, 9.5 |
+
+  That is a twentieth, and within the noise. The newer build also has the fixes that came in between. With seventy processes
+  on one cache, a prefetch itself stalls: it was the hottest instruction of the merging loop.
+- **That the cold caches came from moving between cores.** Pinning each replica gave 4.5 cores, against 4.4 to 4.9 without.
+  Huge pages gave 4.3, and two shards 4.9. One run each.
+- **That the shelves' buffers made `malloc` slow.** It takes 6 to 8% of a replica, walking its lists of free pieces.
+  Handing runs on from window to window did not change that. mimalloc removes it, but took the largest collector from 54
+  MiB to 64, so it was left out.
+
+### What is left
+
+At 4ff5495, with the carrier's load:
+
+| part | share of a replica's time |
+| --- | --- |
+| cells, rooms and the log | 27% |
+| summaries and minutes | 13% |
+| the allocator and copying | 14% |
+| the kernel | 11% |
+| finding owners | 10% |
+| decoding blocks | 8% |
+
+No part of this can give the factor of two that the goal needs. Doing less can: only two replicas of three need to merge at
+any moment, and only one needs to summarise. Both change what a replica can answer by itself, and neither was built.

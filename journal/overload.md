@@ -109,4 +109,23 @@ mended, and no count was wrong. But of 200 floods 7 were missed and 19 blocked l
 unanswered. The script's timing is loose: this time the replicas got 0.09 to 0.12 of a core during the shortage, as in the
 table's first two columns, and in its last column they had 0.11 to 0.16. So whole stretches and cheaper merging cut the
 missed floods from 26 to 7, and not to none. A flood that ends before any stretch of it has been merged is still lost.
-That is **open**.
+The next section closes that.
+
+## Stretches that cover any two seconds
+
+The black-box checker missed one flood in 60 with all three replicas at half the time that they need. There were two causes.
+
+- Stretches of 1.2 s came every 3 s, so a flood of two seconds could have only 100 ms in either.
+- They began at the first drop, which is two seconds into an overload. A stretch's deltas from before it were dropped like any others.
+
+| option | verdict |
+| --- | --- |
+| Stretches that cover all time | They need over 0.4 of the time, and a block waits for up to 2.5 s of queue. Not built. |
+| Short stretches, often | They prove twice the limit sooner, and 1.25 times never. Not built. |
+| **The same stretches every 2 s** | Any two seconds have 600 ms in one. It needs a fifth of the time, where it was a seventh. |
+
+A test plays a flood at every 350 ms of an overload's first 16 s, to three replicas with a third and a quarter of the time. It failed
+before. The checker then missed none, but 3 of 60 took 3.2 to 3.8 s. That is stated as an assumption, and is not fixed.
+
+A stretch used to be merged as it was read, so queries and beats waited behind it, for over 2 s at a tenth of a core. It now waits at
+the head of the queue. A replica that is behind also no longer reads a second twice for the rules.

@@ -120,6 +120,9 @@ decoding 8%. With almost no traffic the cluster still costs 46 to 73 ms a second
 A wrong guess: that decoding was slow for cold caches. It takes 22 ns a record in a collector that never sleeps
 and 24 in one that does. It is instructions, on cores that other tenants share.
 
+Records with equal times are now placed together, which is every sample of an sFlow datagram. That and the
+[new hold](sketch.md#the-hold-again) came after the figures above. [Performance](../docs/performance.md) has the present ones.
+
 ## Memory
 
 A collector with a carrier's share of the load and 10,735 prefixes, by heaptrack after 50 s:

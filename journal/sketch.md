@@ -63,6 +63,8 @@ The gate's hashed counters are not sent. At a size worth sending they tighten no
 1,849 over on average, where the subnet's counter and the floor already give under 30. The subnet counters are
 one count-min row whose hash is the prefix, and they are needed anyway.
 
+The gate has since been given a smaller job; see [the hold](#the-hold-again).
+
 ## Against nominating
 
 The alternative lets each collector withhold 0.6 of its share of a limit, and has the aggregator ask for exact
@@ -105,3 +107,33 @@ nomination threshold might shorten its tail; that was not tried.
   three replicas. It is kept for the bytes, and because a spray reaches the aggregators as subnets.
 - **That a byte a record was in reach at high limits.** It is 1.6 in one process and 2.1 in a cluster. A collector
   sees some 17,000 subnets a second, and one counter for each and each class is by itself an estimated 0.85.
+
+## The hold, again
+
+The first hold kept a list of crumbs for each subnet, and released them whenever they reached a leeway. That needed a table, a
+search and a rule about dating, beside a gate that decided what went unlisted. It was a third of a collector at high limits.
+
+The second keeps only the *first* leeway of each host and subnet in a second, and lets the rest pass. Nothing that waits is then
+ever looked up, so waiting is an append. The release sorts it all and knows each host's exact sum, so the floor needs no
+sketch. The count-min gate now bounds only what waits. A span still hides at most two leeways.
+
+Both in one process, on the same records, on a busy machine (1838fcc has the first):
+
+| load | hold | sketching, ns a record | entries a record | bytes a record |
+| --- | --- | --- | --- | --- |
+| 60 collectors, limits worth 100 records | crumbs | 65 to 76 | 0.63 | 3.71 |
+| | **append** | 49 to 52 | 0.65 | 3.77 |
+| the same, 10,000 | crumbs | 176 | 0.28 | 1.64 |
+| | **append** | 83 to 101 | 0.38 | 2.23 |
+| one collector, a row at 8% of its limit | crumbs | 184 | 0.32 | 1.80 |
+| | **append** | 74 | 0.53 | 2.49 |
+
+The figures for the second include a quicker lookup of owners, and its first row a shorter form for repeated IPv6 hosts. Three
+replicas pay for the extra entries: 8 and 12 ns a record each in the last two cases, which leaves a gain of 50 to 75. The
+price is bytes, which are now further from the goal of one a record. Time in the collector was preferred, since it also sets how
+much one collector can take, and the code is a fifth shorter.
+
+- **A wrong guess: that no branch means no stall.** Deciding a piece in one loop took 45 ns. Each decision's store could be the next
+  one's load, so the long chain of arithmetic before it ran one piece at a time. Working out the weights in a loop of their own took
+  off a sixth.
+- A row's leeway is still split evenly over its subnets. That is what binds in the last case.
