@@ -81,7 +81,9 @@ So a starved shard still answers slowly for a minute, since its windows keep cha
 beside a dead sibling everything must still be copied first.
 
 On separate machines, a soak of 655 s at the carrier load on three sites (seed 9101, 76 faults, a power cut and a site cut)
-then had no 503, no stale answer and no restart of over 10 s.
+then had no 503, no stale answer and no restart of over 10 s. A second (seed 9103), on a later build, had two shards
+overloaded for minutes, with two 503s and a restart of 10.1 s. The checker's `busy-minutes` and `full-disks`, which had found the
+unanswered minutes, passed with seed 9301 on the shared machine, whose load average was 117 as they ended.
 
 One more cause of silence showed with a replica held to a part of a core. Its connections share its thread, and ran only
 when its inbox was empty or after 128 rounds, so answers and keepalives waited. It now yields whenever a round leaves
