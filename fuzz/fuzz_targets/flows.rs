@@ -14,7 +14,7 @@ const PAUSES_MS: [i64; 8] = [0, 1, 20, 100, 400, 1_000, 2_500, 20_000];
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
     let mut sketcher = Sketcher::new(plans());
-    let mut count = |flow: &Flow| {
+    let mut count = |flow: &Flows| {
         let Flows { records, start, end, rate, .. } = *flow;
         assert!(start <= end && rate > 0 && !records.is_empty());
         for record in records {
