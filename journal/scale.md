@@ -140,3 +140,33 @@ links, and lost none of the carrier's 12 M records/s.
 after a collector restarted, which was a known gap. The three enforcers that were restarted came back without the
 filters of their last two seconds, and installed them again; that makes the p99. Each new plan slowed blocks for about
 two seconds, to 1.6 s at worst, while detection kept its pace. The enforcers ran 133 to a machine, beside the controllers.
+
+## After the fixes
+
+Runs 25 to 29 are of a7bac21. It has the tick that waits, a quicker search for rows and a cheaper merge, and three changes to
+what grew with the cluster. The arbiter notes a collector's steady deltas once and not for each router. A replica looks
+at all collectors' progress every 24 ms at this size. A collector looks for an acknowledged delta in one shard's
+streams and not in all, which had been about 5% of its time. They were measured together, and not one by one.
+
+| run | set-up | p50 and p99 (ms) | complete windows | cores: aggregators, collectors, all | result |
+| --- | --- | --- | --- | --- | --- |
+| 25 | As 19 | 543, 568 | 62 of 62 | 4.1, 5.0, 12.3 | Passed. |
+| 26 | 10×, 44 shards, 79 machines, 180 s | 577, 607 | 172 of 172 | 69.3, 61.0, 134.5 | Passed, at 1.09 times the CPU a record. |
+| 27 | As 26, with 50 dashboards, 45 s | 579, 622 | 37 of 37 | 76.4, 61.7, 147.0 | Passed. |
+| 28 | The changes of 24, with routers on their collectors' machines and enforcers on 12 of their own | 575, 1,036 | 210 of 217 | | Passed. |
+| 29 | As 28 with no change, but four machines cut off in turn, 72 s | 611, 663 | 64 of 64 | 4.6, 4.3, 13.2 | Passed. |
+
+Each is one run, on machines that differ. The collectors of run 25 took more than those of run 19, on a machine that lost
+0.7 of a core to its host, so the ratio is good to about a tenth.
+
+With the enforcers spread out, a new plan slowed no block past 774 ms. So the delay in run 24 was probably that of 133
+processes decoding the plan at once. The window after the collector's restart was no longer too high.
+
+**What is left.** In run 26 the replicas dropped 47,000 deltas, all in the first 12 s. A new router's traffic is sent apart
+from the others' until it is known to have one collector, which is the suspect; it was not traced. The queries are the next
+limit: each controller adds up all shards' summaries, and dashboards' data reached 4.6 s of age. The judge needs some
+six minutes and 8 cores for a run of this size, nearly all of it in one hash table.
+
+**A day of minutes.** After run 28 each replica was stopped, given 1,440 copies of one of its minutes (0.9 MB and 6,400
+rows), and started with a cold cache. The first series took 790 ms, five other customers' took 280 to 480 ms, and the
+first customer's again 120 and 150 ms. Every row's peaks took 660 ms.

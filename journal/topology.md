@@ -57,5 +57,8 @@ batches differently, so one's could not stand in for the other's.
 [It ran](scale.md#ten-times), flat, and blocked within 640 ms. It took 199 cores, where the estimate above was 145 to 170.
 Doubling the tick to 200 ms removed 390,000 messages a second and saved 31 cores, which is 79 µs for each with all that
 is done for a delta. So a tier could save some 60 cores of the 199, less its own work. But doubling the tick also added
-170 ms, and a tier adds a tick too. With 110 ms left under the goal, it would probably trade one goal for the other too.
-The work for each delta was cut instead.
+170 ms, with 110 left under the goal, and a tier adds a tick too.
+The work for each delta was cut instead, and ten times then took 134 cores, which meets the goal with no tier.
+
+Most of those 170 ms turned out to be a bug in the collector. So a longer tick, at about 50 ms, is still the first thing to
+try beyond ten times, and a tier the second. No tier has run in a cluster.
