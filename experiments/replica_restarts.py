@@ -38,8 +38,8 @@ def get(node, path):
 
 
 def start(node):
-    log = open(f"{folder}/{node}.log", "a")
-    processes[node] = subprocess.Popen([binary, "run", f"{folder}/cluster", node], stdout=log, stderr=log)
+    with open(f"{folder}/{node}.log", "a") as log:
+        processes[node] = subprocess.Popen([binary, "run", f"{folder}/cluster", node], stdout=log, stderr=log)
 
 
 def kill(node):
