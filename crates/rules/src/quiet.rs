@@ -189,7 +189,9 @@ impl Tally {
             return self.restart_after(epoch);
         };
         let part = |amount: u64| (amount as f64 * f64::from(reading.missing_part)) as u64;
-        let hidden = Volume { packets: part(self.peak_drops.packets), bytes: part(self.peak_drops.bytes) };
+        // A controller that has restarted knows only the proof.
+        let flood = self.peak_drops.zip(rule.measured(), u64::max);
+        let hidden = Volume { packets: part(flood.packets), bytes: part(flood.bytes) };
         let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
         let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
         let Some(second) = self.second(epoch) else { return };

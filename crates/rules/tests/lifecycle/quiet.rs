@@ -384,6 +384,15 @@ fn an_edge_that_returns_and_only_then_installs_the_filter_does_not_restart_the_c
 }
 
 #[test]
+fn a_controller_that_has_heard_of_no_drops_values_a_dead_collector_by_the_proof_of_the_flood() {
+    for (missing_part, is_held) in [(1.0, true), (0.1, false)] {
+        let told = Some(Told { seen: vec![], allowance: 100, missing_part });
+        let without = Second { replicas: [told, None, None], ..Second::quiet() };
+        assert_eq!(Rig::flooded().lasts(&without).is_none(), is_held, "{missing_part}");
+    }
+}
+
+#[test]
 fn a_dead_collector_is_worth_its_part_of_what_the_edges_dropped_if_the_replicas_saw_less() {
     for (missing_part, is_held) in [(0.5, true), (0.1, false)] {
         let mut rig = Rig::flooded();
