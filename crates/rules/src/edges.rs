@@ -66,6 +66,11 @@ impl Edge {
         self.reported.contains(&epoch)
     }
 
+    /// Whether it reported a whole one of these seconds. The first after a silence may be only a part.
+    pub(crate) fn has_reported_whole(&self, epochs: std::ops::RangeInclusive<Epoch>) -> bool {
+        !epochs.is_empty() && self.reported.range(epochs).any(|epoch| self.has_reported(epoch - 1))
+    }
+
     /// The nearest seconds before and after a silent one for which it reported.
     pub(crate) fn reports_around(&self, epoch: Epoch) -> (Option<Epoch>, Option<Epoch>) {
         (self.reported.range(..epoch).next_back().copied(), self.reported.range(epoch..).next().copied())

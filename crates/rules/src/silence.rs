@@ -71,7 +71,7 @@ impl Listener<'_> {
         // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard.
         let is_vouched_for =
             self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
-        let has_shown_share = installed.is_some_and(|at| last_report >= at + SLACK);
+        let has_shown_share = installed.is_some_and(|at| edge.has_reported_whole(at + SLACK..=last_report));
         !has_shown_share && (is_known_to_have_had_it || !was_gone_before || !is_vouched_for)
     }
 }

@@ -202,6 +202,17 @@ fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
 }
 
 #[test]
+fn an_edge_that_was_heard_for_only_part_of_a_second_has_not_shown_its_share() {
+    let (mut rig, without) = (Rig::flooded(), Second::quiet().dropped([None, Some(0)]));
+    rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
+    rig.decider = Decider::default();
+    rig.pass(3, &without);
+    rig.pass(1, &Second::quiet().dropped([Some(400), Some(0)]));
+    let lasted = rig.lasts(&without);
+    assert!(matches!(lasted, Some(590..)), "lasted {lasted:?} s, and not the ten minutes of an unknown edge");
+}
+
+#[test]
 fn the_seconds_that_an_unknown_edge_missed_do_not_turn_quiet_when_it_returns() {
     let mut rig = Rig::flooded();
     rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
