@@ -82,16 +82,36 @@ They are written here as S and the rest: S99 is 1000000099.
 | 101581 | No list of rules for 2.5 s. | An election between sites takes longer. A member that reaches a majority waits 5 s. |
 | 2134 | A 503 for the latest window, "shard 1 cannot answer ()". | Replicas were the first suspects, but the plan listed none. A paused controller had held a reload from before that shard, and proposed it on waking. Such a plan is now refused as it is applied. |
 
+## Bugs found since 0.2.0
+
+Storms had stopped failing: 2,800 in a row passed. So a third range was added, from 2,000,000,000, which aims its faults at
+collectors and has routers stall again and again. Its seeds are written as R and the rest. It found two bugs in its first 650
+seeds, both in code that was under an hour old.
+
+| seed | what was seen | cause | fix |
+| --- | --- | --- | --- |
+| 703317 | A block came a whole active timeout late. | A long record fell into the guard of a handover. | See [dual export](dual-export.md#a-long-record-inside-the-guard). |
+| S502859, 900455 | **Complete windows held parts of samples.** | After a short sFlow stall, samples are spread from their window's edge. That edge came from the estimate, and their places from the chart, a millisecond earlier. | They are cut at the edge after they are placed. A margin of 25 ms was tried first, and made windows partial that had been complete. |
+| R363, R398 | An open window held up to 4% more records than were sent. | An IPFIX router stalled soon after its traffic had risen. The surplus passed for a step back, so it was up to 550 ms off, and nine seconds' records were misplaced. | If a silence can explain it, the verdict waits for the next tick. |
+| R481 | The same, by one sample, 3 s after the last loss. | The simulated agent pauses around every edge. Those pauses were chained into one long stall, whose samples may cross windows. | Only what is still owed makes a stall long. The first two tests passed without the fix: it takes a backlog that is made up just before the next pause. |
+| 2002521 | **A rule went 29 s after its flood.** | The only collector was dead and the flood had changed vector. The controller had restarted, and forgotten what the edge used to drop. | A flood is at least the second that proved it. |
+| S2001609 | **A rule went 58 s after its flood.** | A restarted controller heard an edge for 200 ms of a second, and took that for its share when it died again. | The first report after a silence shows no share. |
+
 ## Still open
 
-**Seed 703317, on c41366c: a block came after 3.5 s.** A router exported to two collectors, and the one that counted
-lost power 170 ms before the flood's first record, which covered 3 s. A handover leaves out 200 ms of the other copy,
-because parcels say when their datagrams were sent and not which they were. The window was partial, as it should be,
-but the block had to wait for the next record. With a 60 s timeout that would be a minute. Letting detection see what
-is left out could block on repeated data. The fix is to hand over by sequence number, which is not built.
+**No range of 10,000 has passed whole.** The last had three failures, and the storms beside it three. None was a false or late block or a
+wrong count. These five, of which S2010600 is from a later range, replay on edb9e2f:
 
-**No range of 10,000 has passed whole.** The last had that one failure of the system. Storm seeds failed at about 1 in
-650 shortly before it, each for a new reason, so there are more to find.
+| seed | what happens | why it stands |
+| --- | --- | --- |
+| 2009865 | **A rule goes 57 s after its flood.** A collector with two thirds of it was cut off, delivered a moment of its backlog and died. The flood had changed vector. | Replicas look for each collector's share in the four seconds before their first reading, and this one's was older. It then counts as a collector that was dead from the start. |
+| S2010600 | Two rules are still there when the run ends. | After 47 s of congestion a collector doubted true time for over 15 s more, and their quiet count began only then. |
+| S2001489 | True time is two hours off. | Every controller restarted. Two could meet, one of them wrong, and the only other node in reach had just started with the same wrong clock. The check excuses only a power cut everywhere. |
+| 2007479 | One window is `partial`, "counted under another configuration". | The leader lost power 240 ms into a reload, which was committed after the election and so too late. The answer is right, but the check allows it only without a majority. |
+| S2000582 | A saved minute is a 503. | The check is wrong. One replica lost power while saving it, a second was wiped 3 s later and the third was cut off. The check takes the first to have had time, since the minute could have been saved earlier. It is left as it is. |
+
+The fix for 2002521 is only a lower bound. A proof is often little over the limit, so a restarted controller still undervalues a dead
+collector that had half of a large flood. No seed has shown that. Enforcers would have to report their peaks.
 
 ## Checks that were wrong
 
@@ -128,7 +148,7 @@ is left out could block on repeated data. The fix is to hand over by sequence nu
 | 0 to 199 | 0 | every fix above (2e7d7ba); 451 CPU-seconds |
 | 2000 to 2699, stopped near the end | 4 | the same commit; all four followed a guess at true time |
 | 0 to 199 | 0 | guesses are marked |
-| 2000 to 2699 | 1 | the same commit; see "Still open" |
+| 2000 to 2699 | 1 | the same commit |
 | 100000 to 102250 | 8 | b9899dd |
 | from 200000, stopped after about 400 | 2 | 1e34a55, which is 0.1.0 |
 | from 210000, stopped after 700 or more | 1 | 8dfac7f, with torn writes and long flows |
@@ -147,16 +167,31 @@ is left out could block on repeated data. The fix is to hand over by sequence nu
 | S400000 to S400599 | 0 | 59e9912 |
 | S410000 to S412599 | 4 | 13c2026 |
 | S420000 to S420999 | 0 | c41366c |
-| **700000 to 709999** | **2** | c41366c. One is a wrong check, and one is [still open](#still-open) |
+| **700000 to 709999** | **2** | c41366c. One is a wrong check, and one is 703317 |
 | 800000 to 801999 | 0 | 4fa174b, after one more fix for sFlow backlogs |
+| S500000 to S501999 | 0 | 7e76424, which is 0.2.0 |
+| S600000 to S600399, with dual export and long flows forced on | 0 | ef6836b |
+| 900000 to 900399, and S502000 to S502799 | 0 | ef6836b and bb604d9 |
+| R0 to R249 | 0 | b7cffbd before a rebase, without the new judging of sFlow backlogs |
+| 900400 to 900599, S502800 to S503199, and R250 to R449 | 4 | e4be0ae |
+| 900600 to 900799, S503200 to S503399, and R450 to R649 | 1 | b2ec32d |
+| 900800 to 901999, S503400 to S504399, and R650 to R1849 | 0 | four commits from 359b7a7 to 823f0e9 |
+| 0 to 199 | 0 | each of twelve commits from ef6836b to 69a110a |
+| **2000000 to 2009999** | **3** | 823f0e9, on 32 cores for twenty minutes with the next two rows |
+| **S2000000 to S2001999** | **3** | the same |
+| R2000000 to R2000999 | 0 | the same |
+| 2010000 to 2011999 | 0 | edb9e2f, with the fix for 2002521 |
+| S2010000 to S2010999 | 1 | the same. It fails on 823f0e9 too |
+| 2020000 to 2020599 | 0 | 69a110a, with the fix for S2001609 |
+| 2030000 to 2031999, and S2020000 to S2020999 | 0 | the same |
 
 ## It can fail
 
-Each patch of [`experiments/mutations`](../experiments/mutations), on 71a9038 and seeds 0 to 23, which pass without it:
+Each patch of [`experiments/mutations`](../experiments/mutations), on 823f0e9 and seeds 0 to 23, which pass without it:
 
 | broken | seeds that failed | caught by |
 | --- | --- | --- |
-| deduplication | 5 | P2: something counted twice; P1: a false block |
+| deduplication | 6 | P2: something counted twice; P1: a false block |
 | partial marking | 8 | P2: a complete window was low |
 | the quiet timer | 9 | P3: a rule went early |
 | the sync before a save | 2 | P4: a saved minute was lost |
