@@ -197,6 +197,8 @@ search was the cause of the soak's failure is inferred from profiles: a smaller 
 
   That is a twentieth, and within the noise. The newer build also has the fixes that came in between. With seventy processes
   on one cache, a prefetch itself stalls: it was the hottest instruction of the merging loop.
+  Two-minute runs of ae2257a took 9.2 to 9.8 cores beside 13.9 to 14.0 for `baseline`. c41366c had taken 9.5 to 10.7 beside 14.0 to
+  16.4. Beside FastNetMon nothing changed: 2.4 and 2.1 times its figures, after 2.5 and 2.3.
 - **That the cold caches came from moving between cores.** Pinning each replica gave 4.5 cores, against 4.4 to 4.9 without.
   Huge pages gave 4.3, and two shards 4.9. One run each.
 - **That the shelves' buffers made `malloc` slow.** It takes 6 to 8% of a replica, walking its lists of free pieces.
