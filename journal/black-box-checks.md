@@ -2,7 +2,123 @@
 
 [`checker/`](../checker/README.md) was written from the promises and the user docs, without reading floodwall's
 code. Runs on separate machines say so. All others were on one 32-vCPU virtual machine that other work kept busy,
-at a load average of 30 to 220. The newest runs come first.
+at a load average of 20 to 220. The newest runs come first.
+
+## After 0.2.0
+
+The checker gained 26 scenarios: real edges, hooks, `retire` and `replace`, sampling rates, retention, overload, and
+most of what 0.2.0 listed as known gaps. Those came first, so that each fix had a run that failed without it.
+
+**All three half-hour soaks failed, on deadlines alone.** Their answers and blocks were right, but four shards are too few
+for this load on these machines. On the last product commit, 69a110a, a ten-minute soak and the 84 scripted scenarios passed.
+
+### Soaks at the carrier load
+
+The machines and the load are [as before](#the-carrier-on-separate-machines). All but run 9 began with a minute in which one
+victim had 40% of the records. No run had a missed flood, a false block, a lost rule, a count out of its bound or a crash.
+
+| run | commit, seed | shards | seconds | faults from outside, and seeded | result |
+| --- | --- | --- | --- | --- | --- |
+| 4 | ef6836b, 9101 | 4 | 655 | 2, 76 | Passed. |
+| 5 | 6fa14fc, 9103 | 4 | 695 | 2, 44 | **Failed**, as `Late`: AB. |
+| 6 | 743cff8, 9301 | 4 | 1,955 | 5, 240 | **Failed**, as `Late`: N three times, AC for 8 rules, AD for 5. |
+| 7 | 743cff8, 9302 | 6 | 1,955 | 5, 334 | **Failed**, as `Late`: AC for 5 rules, AD for 4. |
+| 8 | edb9e2f, 9305 | 4 | 1,885 | 5, 231 | **Failed**, as `Late`: AB, AE, N three times, AC for 2 rules, and one flood detected after 1.02 s. |
+| 9 | 69a110a, 9308 | 4 | 635 | 0, 74 | Passed. Its observer started 15 s late. |
+
+Runs 6 and 7 ran side by side. Two fixes to the count of quiet seconds came after them, edb9e2f and 69a110a, so runs 8 and 9
+followed. Each cell has the median, the 99th percentile and the longest time to block, in ms, and then the complete windows.
+
+| stretch | run 6 | run 7 | run 8 |
+| --- | --- | --- | --- |
+| the whole run | 583, 742, 861; 1,746 of 1,943 | 579, 695, 835; 1,656 of 1,943 | 597, 841, 1,321; 1,446 of 1,873 |
+| no fault | 567, 667, 829; 537 of 544 | 566, 642, 738; 548 of 560 | 586, 816, 1,145; 477 of 524 |
+| 20 disk operations a second on a controller's host, for 30 s | 559, 604, 628; 39 of 42 | 558, 599, 614; 40 of 42 | 577, 609, 653; 39 of 42 |
+| power cut: the host of controller 1 | 589, 674, 690; 6 of 22 | 580, 653, 658; 7 of 20 | 595, 688, 752; 8 of 21 |
+| the same for controller 0 | 591, 703, 714; 7 of 21 | 624, 694, 732; 5 of 22 | 604, 701, 718; 8 of 21 |
+| a site cut off for 15 s | 773, 836, 846; 27 of 27 | 776, 828, 835; 23 of 27 | 779, 835, 857; 23 of 27 |
+| a host destroyed, and replaced about 45 s later | 626, 684, 705; 7 of 57 | 631, 687, 699; 8 of 58 | 642, 747, 809; 8 of 62 |
+| seeded faults | 586, 697, 861; 1,123 of 1,232 | 583, 647, 754; 1,025 of 1,215 | 599, 858, 1,321; 883 of 1,178 |
+| of those, with a collector cut off | 587, 698, 790; 183 of 184 | 584, 644, 749; 367 of 367 | 610, 903, 1,114; 85 of 137 |
+| with a replica cut off | 586, 689, 861; 707 of 782 | 584, 649, 749; 685 of 819 | 599, 857, 1,158; 537 of 697 |
+| with a controller cut off | 586, 682, 767; 161 of 178 | 586, 653, 708; 151 of 203 | 605, 896, 1,321; 171 of 229 |
+| beside the hot victim | 553, 578, 584; 60 of 60 | 552, 576, 593; 60 of 60 | 553, 579, 592; 60 of 60 |
+
+Run 4 took 584, 798 and 846 ms over all, with 618 of 643 windows complete. Run 5 took 604, 1,197 and 1,706 ms, with 189 of 683.
+Run 9 took 593, 701 and 826 ms, with 540 of 623. Beside the hot victim the busiest shard used 1.05 to 1.16 times the mean CPU.
+
+### A power cut everywhere
+
+Killing a process loses no unsynced write, and one host's power cut leaves two replicas. So all nine hosts lost power at
+once, at the carrier load, 6 s after a minute had ended and 3 s after it was first called saved.
+
+| build, seed | result |
+| --- | --- |
+| ef6836b, 9102 | Passed, but showed nothing: the minute held the routers' warm-up, and was not saved yet. |
+| ef6836b, 9102, started at another second of the minute | Passed. Both saved minutes came back unchanged, and so did every rule. |
+| 3c0cc1d with `sync-before-save.patch`, 9102 | **Caught**: both saved minutes were a 404 afterwards. It also showed AA. |
+| 69a110a, 9306 | **Failed** by a mistake in starting it: the hosts began 5 s after the traffic was due. |
+| 69a110a, 9306, started in time after one start that never ran | Passed. Both saved minutes came back unchanged. |
+
+### What they found
+
+| | scenario, seed | what happened on 0.2.0, unless a commit is given | state |
+| --- | --- | --- | --- |
+| U | `ending-delays`, 9001; `bursty-steps`, 9002 | Targets at 0.89 times were blocked. | fixed in c29e5e8 |
+| V | `slow-backlogs` and `rare-backlogs`, 9001 | The same, for four of 24 sFlow agents. On 6fa14fc and seed 9011, one on a 250 ms timer was blocked with no stall at all. | fixed in 6fa14fc and 1b8aa86 |
+| W | `lagging-timers`, 9005; `unpinned-timers`, 9009 | Complete windows were low and high. | fixed in e7a66ec, as is O |
+| Q | `warming-collectors`, 9005 | Partial windows were 5% above the truth after a restart. It needs 200,000 IPFIX records a second at one collector: at 6,000 it passed. | fixed in e7a66ec |
+| X | `dual-long-flows`, 9001 | 12 of 20 floods were missed. | fixed in dfa4bfa |
+| Y | `bgp-edge`, 9002 | `counts` was a 503 for a /28 row with no traffic. | fixed in fe5ec8e |
+| Z | `overload`, 9001 | One flood of 60 was missed. Since 2e391d8 none has been, but on three seeds of four, 3 to 5 took up to 3.8 s. | **open**, as `Late` |
+| AA | the power cut everywhere | Four partial windows were 0.03% above the truth while the routers warmed up. One router was placed late at first, and then slewed. | **open**; see [routers](../docs/routers.md#limits) |
+| AB | run 5 | One shard reached a whole core before any fault, and a second followed when a host was replaced. Both stayed there for 440 s, until the floods ended. A new layout of cells had made reading one dearer, which is the likely cause. | **open**. 1b240f9 and 956351d helped, and run 6 had none of it. But in run 8, on other machines, the busiest replica averaged 1.07 cores. About half of its last 485 windows were complete, and 2,382 rules went late: 293 s after their floods at the median, and 650 s at most. |
+| AC | runs 6 to 8 | Floods that began within 3 s before a host was destroyed kept their rules until a minute after it was replaced. That fits the documented hold for an edge whose share is unknown, which the checker does not excuse. | **open** |
+| AD | runs 6 and 7 | A few rules went 1 to 3 s late, beside seeded faults. Untraced. | **open** |
+| AE | run 8 | From second 1,789 to the end, controller 2 gave 78 requests a 503 or no answer, saying that no replica of a shard answered in time. The other two served. It used 0.9 to 1.1 cores meanwhile, on a host that lost up to 15% of its time to other tenants. Untraced. | **open** |
+| N | runs 6 and 8 | Replicas of the busiest shards took 11 to 17 s to serve, three times in each. | **open** on four shards; none on six |
+| T | `tight-recovery`, 9304, on 743cff8 | A minute that had just ended got no answer within 4 s, from replicas with a third more time than they need. | **open** |
+
+R and S, the 503s and the stale answer of run 3, did not come back in that form. Run 5's overload gave two 503s, and run 8 had AE.
+
+### Every run of the scenarios
+
+| commit, seed | where | passed | failed |
+| --- | --- | --- | --- |
+| 1838fcc, 9001 | the busy machine | 8 of 18 new ones | U to X, Z; and `hooks`, `bgp-edge` and `reports`, whose checks were wrong or unfinished |
+| 1838fcc, 9002 and 9003 | the same | 2 of 6 | U, Y; `bgp-edge` and `reports` again |
+| 1838fcc, 9005, 9009 and 9012 | the same | 1 of 4 | Q, and W twice: run to see the checks fail |
+| 3c0cc1d, 9004 | the same | 5 of 5, with `long-hold` and `ten-minutes` | |
+| e88726e, 9005 to 9007 | the same | 20 of 20 on routers' clocks | |
+| ef6836b, 9008; bb604d9, 9009 and 9010 | the same | 15 of 15 | |
+| 6fa14fc, 9011 | the same, at a load of 50 | 5 of 9 | V, Z; `surges` was void; `carpets` had one undisturbed window partial, untraced |
+| 6fa14fc, 9012 to 9014 | the same | 5 of 6 | `rare-backlogs`, by a wrong check |
+| ef6836b and 6fa14fc, 9015 and 9016 | the same | 2 of 4 `tight-recovery`, written to repeat AB, which it does not | Both on 9015, as `Late`, at a load of 90 with routers 0.6 to 0.8 s late |
+| 1de2464, 9201 | the same, at a load of up to 120 | 81 of 83 | `overload` was void; `reports`, by a wrong check |
+| 956351d, 9017, 9018 and 9011 | the same | 19 of 19 on routers' clocks | |
+| 743cff8, 9303 | three idle 8-core machines | 84 of 85; `long-hold` and `ten-minutes` too, on the busy one | Z |
+| 743cff8, 9304 | two of them, stopped for the next commit | 6 of 7 | T |
+| edb9e2f, 9307 | all three | 84 of 85 | Z |
+| 69a110a, 9309 | all three | 84 of 84 | `soak` was still running when the machines were given up |
+
+### Checks that were wrong, and changed tests
+
+Each of the first three replacements was reviewed by the author of the code under test.
+
+| check | mistake | now |
+| --- | --- | --- |
+| `lagging-timers` | It demanded exact windows of a router whose clock is wrong and which lags by less than its period. That can send a prompt router's very bytes. | Such routers have the right time. The review found that this lost the timers that never pin a clock, so `unpinned-timers` has them. |
+| `rare-backlogs` | It excused partial windows only until a stall's end, but the backlog is stamped at the next turn. | It takes in that turn. |
+| `reports` | It wanted a series' rows in a breakdown's order, which is not promised. | Any order. |
+| first drafts of `hooks`, `bgp-edge` and `bursty-steps` | They overlooked the alert that follows a withdrawal, the full FlowSpec route beside a blackhole, and that bursts a second apart pin no clock. | They expect those. `bursty-steps` judges blocks, at a rate at which counts are not promised. |
+
+| change to a test of floodwall's own | verdict |
+| --- | --- |
+| The simulator's edges drop a long flow as it goes; `forget_cache` in the routers' tests; the outbox's fixture | As strict. |
+| Lifted rules; any two replicas answering; the schedule of stretches | As strict, or more. |
+| IPFIX on timers | Stricter, once the assertion for the case that cannot be told apart was put back. |
+| A span's fullness counts only records that are evidence. | Accepted, with `floods-in-doubt` to show that real floods still are. |
+| The mixes of faults skipped a step back near another fault, and a flipped bit was injected as an error. | Both were looser, and both were undone. |
 
 ## The carrier on separate machines
 
@@ -16,7 +132,7 @@ to), 50 dashboards, 7,800 customers with 2 M addresses in use, and ten new flood
 | --- | --- | --- | --- | --- |
 | 1 | 7dad37b, 8101 | 735 | 7 from outside, 40 seeded | **Failed**, as `Late`: M, N. No wrong answer. |
 | 2 | e34cbed, 8102 | 355 | 2 from outside, 29 seeded | Passed. Its withdrawals still show M, which its controllers' faults excused. |
-| 3, the final one | 15e1536, 8301 | 1,895 | 2 from outside, 272 seeded | **Failed**: Q, and as `Late` N, R and S. No flood was missed or late, no block was false, no rule was lost or late to go, and no complete or saved count was wrong. |
+| 3 | 15e1536, 8301 | 1,895 | 2 from outside, 272 seeded | **Failed**: Q, and as `Late` N, R and S. No flood was missed or late, no block was false, no rule was lost or late to go, and no complete or saved count was wrong. |
 
 Time to block is to the slowest reachable edge, by `installed_at`, which the listings bore out.
 
@@ -72,6 +188,8 @@ six shards the busiest aggregator used 0.73 and 0.65 of a core. This load touche
 
 ## What the newer checks found
 
+The states are those at 0.2.0.
+
 | | promise | what happened | state |
 | --- | --- | --- | --- |
 | I | `complete` is final | In `fleet` at 0.8 M records/s on a starved machine, a window that one controller had called complete was partial and 2% lower on the others 3 s later. Another was partial once its complete copies had expired. Both answers came from a lagging replica. | fixed by d9d477d |
@@ -94,7 +212,7 @@ The whole suite ran four times, 7 to 11 scenarios at once, each time on a new se
 | 988cc50, 8201 | up to 110 | 48 of 57 | J, L, M, R, T twice. `socket-drops`, `surges` and `hot-victim` were void, with routers behind for 9 to 26 s. |
 | fb193e4, 8301 | 12 to 40 | 56 of 57 | O |
 | 15e1536, 8401 | about 15 | 58 of 60 | O, P |
-| 4fa174b, 8501, the final one | quiet | 59 of 60 | O |
+| 4fa174b, 8501 | quiet | 59 of 60 | O |
 
 `soak` passed on 15e1536 with seed 8401, at 1 M records a second and 20 faults.
 
