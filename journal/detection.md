@@ -182,7 +182,10 @@ The log's links and its large runs went too. 256 neighbouring cells share a *she
 
 The first had been reasoned about for a few hundred reads a second. A flood that is still exported is judged every 150 ms,
 each judgement reads its cell six times, and a window that is being mended had every rule read again at each tick. That the
-search was the cause of the soak's failure is inferred from profiles: a smaller load did not reproduce it.
+search was the cause of the soak's failure was inferred from profiles, since a smaller load did not reproduce it. It was at most a
+part. With sorted runs, one of two half-hour soaks on four shards stayed overloaded again, and they had 77% and 90% of their windows
+complete, where 15e1536 had 93%. The merging here, the [shorter stretches](overload.md) and the new catch-up all came in between, and
+which of them is to blame is **open**.
 
 ### Wrong guesses
 
