@@ -144,9 +144,14 @@ mod tests {
             let ranges = Ranges::longest_match(nets.iter().map(|net| (*net, Some(*net))), None);
             ranges.find(&edges, |address| *address, &mut found);
             prop_assert_eq!(found.len(), edges.len());
-            for (address, (value, _)) in edges.into_iter().zip(found) {
+            let mut by_number = Vec::new();
+            ranges.map(|value| by_number.push(value));
+            for (address, (value, range)) in edges.into_iter().zip(found) {
                 let longest = nets.iter().copied().filter(|net| net.contains(&address)).max_by_key(IpNet::prefix_len);
-                prop_assert_eq!((value, ranges.get(address)), (longest, longest));
+                prop_assert_eq!([value, ranges.get(address), by_number[range as usize]], [longest; 3]);
+                let start = ranges.v6_start(range).map(IpAddr::V6);
+                prop_assert_eq!(start.is_some(), is_v6);
+                prop_assert!(start.is_none_or(|start| start <= address && ranges.get(start) == longest));
             }
         }
     }
