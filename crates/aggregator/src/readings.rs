@@ -2,13 +2,16 @@
 //!
 //! A second is read about two seconds after its end, whether or not its window has settled, and again each
 //! time that the settled window changes or the siblings confirm a collector's silence.
+//!
+//! A flood's shares are noted from its proof on, and not from its rule. By the time that the rule is here, the
+//! seconds of the proof may be long past or compacted, and the collector that brought them dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_detect::Traffic;
-use floodwall_model::{Epoch, Instant, Missing, ShardId, Volume};
+use floodwall_model::{Crossing, Epoch, Instant, Missing, ShardId, Volume};
 use floodwall_wire::delta::Sighting;
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::replica::FloodShares;
@@ -28,6 +31,8 @@ const READ_OPEN: Duration = Duration::from_millis(2400);
 const READ_AGAIN: Duration = Duration::from_secs(1);
 /// How many seconds before its first reading a new rule's flood is looked for.
 const LOOK_BACK: Epoch = 4;
+/// How long the shares of a flood that has no rule are kept after its last proof, which starts none after ten seconds.
+const UNRULED_FOR: Duration = Duration::from_secs(15);
 /// The most seconds read in one poll, so that a backlog of them does not hold up detection.
 const SECONDS_PER_POLL: usize = 2;
 /// The most reasons that one reading gives for its allowance.
@@ -64,6 +69,10 @@ struct Read {
 
 pub(crate) struct Readings {
     watches: BTreeMap<IpNet, Watch>,
+    /// The floods that have been proved and have no rule, and until when each is kept.
+    unruled: BTreeMap<IpNet, (Watch, Instant)>,
+    /// The seconds in which floods were proved, until their shares have been noted.
+    proofs: BTreeSet<(Epoch, IpNet)>,
     /// Windows that end before this lack deltas that went to the replica's previous life.
     whole_from: Instant,
     read: BTreeMap<Epoch, Read>,
@@ -75,6 +84,8 @@ impl Readings {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             watches: BTreeMap::new(),
+            unruled: BTreeMap::new(),
+            proofs: BTreeSet::new(),
             whole_from: now + READ_SETTLED,
             read: BTreeMap::new(),
             second_looks: BTreeMap::new(),
@@ -88,8 +99,41 @@ impl Readings {
     /// Sets the targets that this shard reads. `witnessed` says whether it saw a new one's flood start.
     pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, witnessed: impl Fn(IpNet) -> bool) {
         let mut old = std::mem::take(&mut self.watches);
-        let watch = |target| (target, old.remove(&target).unwrap_or_else(|| Watch::new(witnessed(target))));
-        self.watches = targets.into_iter().map(watch).collect();
+        let kept: Vec<_> = targets.into_iter().map(|target| (target, old.remove(&target))).collect();
+        // A cover stands for the floods of the rules that it replaces, which the edges may have hidden for long.
+        let new = |target: IpNet| {
+            let replaced = old.range(target..).take_while(|(inner, _)| target.contains(*inner));
+            let unruled = self.unruled.range(target..).take_while(|(inner, _)| target.contains(*inner));
+            let mut watch = Watch::new(witnessed(target));
+            replaced.for_each(|(_, earlier)| watch.inherit(earlier));
+            unruled.for_each(|(_, (earlier, _))| watch.inherit(earlier));
+            watch
+        };
+        self.watches =
+            kept.into_iter().map(|(target, watch)| (target, watch.unwrap_or_else(|| new(target)))).collect();
+    }
+
+    pub(crate) fn handle_proofs(&mut self, crossings: &[Crossing]) {
+        let unruled = crossings.iter().filter(|crossing| crossing.matched.is_empty());
+        self.proofs.extend(unruled.map(|crossing| (crossing.span_end.plus_ms(-1).epoch(), crossing.target)));
+    }
+
+    /// Notes who carried each proof, once its second has come in and before that is compacted.
+    fn note_proofs(&mut self, windows: &Windows, now: Instant) {
+        let is_in =
+            |epoch| windows.ledgers.get(&epoch).is_none_or(|window| now - window.ends_at >= READ_SETTLED);
+        while let Some((epoch, target)) = self.proofs.first().copied().filter(|(epoch, _)| is_in(*epoch)) {
+            self.proofs.pop_first();
+            let watch = self.watches.get_mut(&target).unwrap_or_else(|| {
+                let (watch, until) = self.unruled.entry(target).or_insert_with(|| (Watch::new(true), now));
+                *until = now + UNRULED_FOR;
+                watch
+            });
+            for second in [epoch - 1, epoch] {
+                watch.raise_peaks(&windows.live.reading(target, second).collectors);
+            }
+        }
+        self.unruled.retain(|_, (_, until)| now < *until);
     }
 
     pub(crate) fn handle_sighting(
@@ -153,6 +197,7 @@ impl Readings {
     }
 
     pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Vec<Evidence> {
+        self.note_proofs(windows, sources.now);
         let Windows { live, ledgers, .. } = windows;
         let due: Vec<Epoch> = ledgers
             .iter()

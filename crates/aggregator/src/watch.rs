@@ -283,11 +283,20 @@ impl Watch {
             self.late.extend(theirs.late);
         }
         for (name, theirs) in theirs.collectors {
-            let share = self.shares.entry(streams.id(&name)).or_default();
-            (share.peak, share.usual) = (max(share.peak, theirs.peak), max(share.usual, theirs.usual));
-            for (address, volume) in theirs.exporters {
-                raise(&mut share.exporters, address, volume);
-            }
+            self.raise_share(streams.id(&name), &theirs);
+        }
+    }
+
+    /// Takes over the shares of a flood that this watch's rule now stands for.
+    pub(crate) fn inherit(&mut self, earlier: &Self) {
+        earlier.shares.iter().for_each(|(collector, share)| self.raise_share(*collector, share));
+    }
+
+    fn raise_share(&mut self, collector: CollectorId, to: &Share) {
+        let share = self.shares.entry(collector).or_default();
+        (share.peak, share.usual) = (max(share.peak, to.peak), max(share.usual, to.usual));
+        for (address, volume) in &to.exporters {
+            raise(&mut share.exporters, *address, *volume);
         }
     }
 }

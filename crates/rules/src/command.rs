@@ -1,6 +1,6 @@
 //! The transitions that the controllers' log holds.
 
-use floodwall_model::{Action, ClassSet, Crossing, RuleId, Time};
+use floodwall_model::{Action, ClassSet, Crossing, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub enum Command {
     Restore(Vec<(IpNet, RuleId, u64)>),
     /// Replaces neighbours with covers until no more than this many rules are left, as far as that can be done.
     Fit(u32),
+    /// The edges have dropped this much for these rules in a second, which a controller that restarts must know.
+    Peaked(Vec<(IpNet, RuleId, Volume)>),
 }
 
 /// An operator's own rule.

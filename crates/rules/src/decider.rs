@@ -1,8 +1,8 @@
 //! One controller's judgement of what should happen next.
 //!
 //! Every controller runs a decider and feeds it everything, leader or not, so a new leader has the waiting
-//! crossings and the quiet counts at hand. Nothing here is replicated: a restarted controller starts its
-//! counts again, which can only hold a rule longer.
+//! crossings and the quiet counts at hand. A restarted controller starts its counts again, which can only hold a
+//! rule longer. How large each flood has been is replicated, since forgetting that could end a rule early.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::IterMut;
@@ -182,6 +182,7 @@ impl Decider {
                     self.datings(context),
                     self.installations(context),
                     self.descriptions(context),
+                    self.peaks(context),
                     self.fit(context),
                 ]
                 .into_iter()
@@ -409,6 +410,15 @@ impl Decider {
             .map(|(target, detail)| (target, detail.clone()))
             .collect();
         (!details.is_empty()).then_some(Command::Describe(details))
+    }
+
+    fn peaks(&self, context: Context<'_>) -> Option<Command> {
+        let risen: Vec<_> = (context.ledger.rules())
+            .filter_map(|rule| Some((rule, self.watch_of(rule)?.tally.peak_drops)))
+            .filter(|(rule, dropped)| rule.peak().zip(*dropped, u64::max) != rule.peak())
+            .map(|(rule, dropped)| (rule.target(), rule.id().clone(), dropped))
+            .collect();
+        (!risen.is_empty()).then_some(Command::Peaked(risen))
     }
 
     fn fit(&self, Context { ledger, plan, now, instant }: Context<'_>) -> Option<Command> {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Plan, RuleId, Time};
+use floodwall_model::{Filter, Plan, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,7 @@ impl Ledger {
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored),
             Command::Fit(rules) => self.fit(*rules, at, plan),
             Command::Acknowledged(rules) => self.acknowledged(rules),
+            Command::Peaked(rules) => self.peaked(rules, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
@@ -221,6 +222,14 @@ impl Ledger {
                 self.rules.get_mut(target).filter(|rule| rule.id() == id && rule.installed_at.is_none())
             {
                 Arc::make_mut(rule).redate(*at);
+            }
+        }
+    }
+
+    fn peaked(&mut self, rules: &[(IpNet, RuleId, Volume)], at: Time) {
+        for (target, id, dropped) in rules {
+            if let Some(rule) = self.rules.get_mut(target).filter(|rule| rule.id() == id) {
+                Arc::make_mut(rule).note_peak(at, *dropped);
             }
         }
     }

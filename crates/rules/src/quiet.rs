@@ -135,7 +135,7 @@ pub(crate) struct Tally {
     /// The newest second in which an edge could not count its drops, and that edge.
     uncounted: Option<(Epoch, NodeName)>,
     /// The most that all edges have dropped in a second.
-    peak_drops: Volume,
+    pub(crate) peak_drops: Volume,
     /// By the edge's index.
     pub(crate) shares: Vec<Share>,
     /// The newest second with a reading, and the traffic seen in it.
@@ -189,8 +189,7 @@ impl Tally {
             return self.restart_after(epoch);
         };
         let part = |amount: u64| (amount as f64 * f64::from(reading.missing_part)) as u64;
-        // A controller that has restarted knows only the proof.
-        let flood = self.peak_drops.zip(rule.measured(), u64::max);
+        let flood = self.peak_drops.zip(rule.peak(), u64::max);
         let hidden = Volume { packets: part(flood.packets), bytes: part(flood.bytes) };
         let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
         let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));

@@ -63,7 +63,8 @@ impl Rule {
     }
 
     fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
-        self.timeline.iter().map(|step| &step.change).filter(|change| **change != Change::Installed)
+        let is_change = |change: &&Change| !matches!(change, Change::Installed | Change::Peaked(_));
+        self.timeline.iter().map(|step| &step.change).filter(is_change)
     }
 
     /// What the edges drop for it now.
@@ -74,6 +75,23 @@ impl Rule {
     /// The second of traffic that proved the flood.
     pub fn measured(&self) -> Volume {
         self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()
+    }
+
+    /// The most that its flood is known to have been: what proved it, or what the edges have dropped in a second.
+    pub(crate) fn peak(&self) -> Volume {
+        self.timeline.iter().fold(self.measured(), |peak, step| match step.change {
+            Change::Peaked(dropped) => peak.zip(dropped, u64::max),
+            _ => peak,
+        })
+    }
+
+    /// The timeline keeps only the latest peak.
+    pub(crate) fn note_peak(&mut self, at: Time, dropped: Volume) {
+        let peak = self.peak().zip(dropped, u64::max);
+        if peak != self.peak() {
+            self.timeline.retain(|step| !matches!(step.change, Change::Peaked(_)));
+            self.note(at, Change::Peaked(peak));
+        }
     }
 
     pub(crate) fn note(&mut self, at: Time, change: Change) {
@@ -168,6 +186,8 @@ pub enum Change {
     /// Its filter was taken off the edges, which hid whether the flood goes on.
     Lifted,
     Restored,
+    /// The edges' drops showed the flood to be this large in a second. The filter is as it was.
+    Peaked(Volume),
 }
 
 impl fmt::Display for Change {
@@ -187,6 +207,9 @@ impl fmt::Display for Change {
             Self::Ended(by) => write!(f, "ended: {by}"),
             Self::Lifted => f.write_str("filter lifted, to see whether the flood goes on"),
             Self::Restored => f.write_str("filter put back"),
+            Self::Peaked(Volume { packets, bytes }) => {
+                write!(f, "peaked at {packets} packets and {} bits a second", bytes.saturating_mul(8))
+            }
         }
     }
 }

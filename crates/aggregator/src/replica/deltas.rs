@@ -149,6 +149,7 @@ impl Replica {
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(crossings.len() as u64);
             self.unanswered.handle_found(&mut crossings, now.instant);
+            self.readings.handle_proofs(&crossings);
             self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
         }
     }

@@ -79,7 +79,7 @@ async fn a_dead_collector_is_worth_its_peak_share_of_the_flood() {
 
 #[tokio::test(start_paused = true)]
 async fn a_collector_that_died_well_before_a_replica_heard_of_the_rule_may_have_carried_anything() {
-    for late_by in [8.0, 20.0] {
+    for (late_by, worth) in [(8.0, Some(FLOOD)), (20.0, None)] {
         let mut shard = Shard::start().await;
         shard.collectors[0].flood = FLOOD / 20;
         shard.run(2.0).await;
@@ -87,7 +87,7 @@ async fn a_collector_that_died_well_before_a_replica_heard_of_the_rule_may_have_
         shard.run(late_by).await;
         shard.block_victim();
         shard.run(8.0).await;
-        assert_eq!(shard.allowance(4), None, "{late_by} s later");
+        assert_eq!(shard.allowance(4), worth, "{late_by} s later");
     }
 }
 
@@ -207,4 +207,27 @@ async fn a_step_back_among_deltas_that_are_resent_later_is_no_flood() {
     shard.collectors[0].resend_all();
     shard.run(2.0).await;
     assert_eq!(shard.crossings, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_collector_is_worth_what_it_brought_to_the_proof_however_late_the_rule() {
+    let mut shard = Shard::start().await;
+    (shard.collectors[0].flood, shard.collectors[1].flood) = (FLOOD / 20, FLOOD / 200);
+    shard.run(2.0).await;
+    shard.collectors[0].running = false;
+    shard.run(8.0).await;
+    shard.block_victim();
+    shard.run(8.0).await;
+    assert_eq!(shard.allowance(4), Some(FLOOD));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cover_takes_over_the_shares_of_the_floods_that_it_replaces() {
+    let mut shard = after_flood().await;
+    shard.run(10.0).await;
+    shard.block("198.18.0.0/29".parse().unwrap(), 3);
+    shard.run(5.0).await;
+    shard.collectors[0].running = false;
+    shard.run(10.0).await;
+    assert_eq!(shard.allowance(4), Some(FLOOD));
 }

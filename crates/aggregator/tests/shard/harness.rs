@@ -322,15 +322,20 @@ impl Shard {
     }
 
     pub(crate) fn block_victim(&mut self) {
+        self.block(victim(), 2);
+    }
+
+    /// Makes this the only rule.
+    pub(crate) fn block(&mut self, target: IpNet, version: u64) {
         let filter = Filter {
             rule_id: "rule".into(),
-            target: victim(),
+            target,
             classes: ClassSet::ALL,
             except: Vec::new(),
             action: Action::Drop,
             blackhole: false,
         };
-        self.controller.publish_rules(RuleSet { version: 2, filters: [("rule".into(), filter)].into() });
+        self.controller.publish_rules(RuleSet { version, filters: [("rule".into(), filter)].into() });
     }
 
     pub(crate) async fn run(&mut self, seconds: f64) {

@@ -413,3 +413,12 @@ fn a_dead_collector_is_worth_its_part_of_what_the_edges_dropped_if_the_replicas_
         assert_eq!(rig.lasts(&without).is_none(), is_held, "{missing_part}");
     }
 }
+
+#[test]
+fn a_controller_that_restarts_after_the_drops_have_stopped_still_knows_how_large_the_flood_was() {
+    let mut rig = Rig::flooded();
+    rig.pass(5, &Second::quiet().dropped([Some(3000), Some(3000)]));
+    rig.decider = Decider::default();
+    let told = Some(Told { seen: vec![], allowance: 100, missing_part: 0.3 });
+    assert_held(&mut rig, &Second { replicas: [told, None, None], ..Second::quiet() });
+}
