@@ -47,6 +47,8 @@ pub(crate) enum Disk {
     Own,
     Old,
     Empty,
+    /// Every file is there, and holds rubbish.
+    Damaged,
 }
 
 #[derive(Deserialize)]
@@ -266,7 +268,12 @@ impl Cluster {
     }
 
     pub(crate) fn change_disk(&self, name: &str, disk: Disk) -> Result<()> {
-        if disk != Disk::Own {
+        if disk == Disk::Damaged {
+            for file in fs::read_dir(&self.node(name).data_dir)? {
+                let file = file?;
+                fs::write(file.path(), vec![0x5a; file.metadata()?.len() as usize])?;
+            }
+        } else if disk != Disk::Own {
             self.wipe(name)?;
         }
         if disk == Disk::Old {

@@ -32,6 +32,9 @@ pub(crate) struct Row {
     /// Host, subnet and prefix limits in records a second, where they are not the defaults.
     pub limits: Option<[f64; 3]>,
     pub blackhole: bool,
+    pub alert_only: bool,
+    /// Empty for `drop`.
+    pub action: &'static str,
 }
 
 #[derive(Default)]
@@ -45,7 +48,14 @@ impl Customers {
     pub(crate) fn add(&mut self, customer: &str, prefix: IpNet, limits: Option<[f64; 3]>) -> &mut Row {
         self.by_prefix.insert(prefix, self.rows.len());
         self.lengths.insert(prefix.prefix_len());
-        self.rows.push(Row { customer: customer.into(), prefix, limits, blackhole: false });
+        self.rows.push(Row {
+            customer: customer.into(),
+            prefix,
+            limits,
+            blackhole: false,
+            alert_only: false,
+            action: "",
+        });
         self.rows.last_mut().expect("just added")
     }
 
@@ -56,14 +66,20 @@ impl Customers {
 
     pub(crate) fn csv(&self) -> String {
         let mut text =
-            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps,blackhole\n"
+            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps,blackhole,alert_only,action\n"
                 .to_owned();
         for row in &self.rows {
             // 10,000 bits a packet, as in the defaults.
             let cells = |limit: f64| format!("{0}k,{0}0M", limit.ceil());
             let limits = row.limits.map_or(",,,,,".into(), |limits| limits.map(cells).join(","));
-            let blackhole = if row.blackhole { "yes" } else { "" };
-            writeln!(text, "{},{},{limits},{blackhole}", row.customer, row.prefix).expect("strings grow");
+            let [blackhole, alert_only] =
+                [row.blackhole, row.alert_only].map(|set| if set { "yes" } else { "" });
+            writeln!(
+                text,
+                "{},{},{limits},{blackhole},{alert_only},{}",
+                row.customer, row.prefix, row.action
+            )
+            .expect("strings grow");
         }
         text
     }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use crate::plan::{Format, Router, SCALE, Sample, TCP, TICKS, UDP};
+use crate::plan::{Format, Look, Router, SCALE, Sample, TCP, TICKS, UDP};
 
 /// Appends each value in network order.
 macro_rules! put {
@@ -11,6 +11,8 @@ macro_rules! put {
 
 const SOURCE_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
 const SOURCE_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xffff, 0, 0, 0, 0, 9);
+pub(crate) const TRUSTED_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 77);
+pub(crate) const TRUSTED_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xffff, 0, 0, 0, 0, 0x77);
 const TEMPLATE_V4: u16 = 256;
 const TEMPLATE_V6: u16 = 257;
 const TEMPLATE_OPTIONS: u16 = 258;
@@ -100,9 +102,9 @@ impl Encoder {
         put!(self.out; (wall_ms % 1000) as u32 * 1_000_000, self.sequence, 0u16, self.sampling(&flows[0]) as u16);
         for flow in flows {
             let (packets, bytes) = self.counters(flow);
-            addresses(&mut self.out, flow.sample.to);
+            addresses(&mut self.out, &flow.sample);
             put!(self.out; 0u32, 1u16, 2u16, packets, bytes, self.uptime(flow.start_ms), self.uptime(flow.end_ms));
-            put!(self.out; ports(flow), 0u8, 0x10u8, flow.sample.protocol, 0u8, 0u64);
+            put!(self.out; ports(flow), 0u8, tcp_flags(flow), flow.sample.protocol, 0u8, 0u64);
         }
         flows.len()
     }
@@ -145,8 +147,11 @@ impl Encoder {
     fn templates(&mut self, set: u16, times: [u16; 4]) {
         self.set(set, |this| {
             for (id, addresses) in [(TEMPLATE_V4, [8, 4, 12, 4]), (TEMPLATE_V6, [27, 16, 28, 16])] {
-                put!(this.out; id, 10u16);
-                for word in addresses.iter().chain(&[7, 2, 11, 2, 4, 1, 61, 1, 2, 4, 1, 4]).chain(&times) {
+                let flags: &[u16] = if this.router.tcp_flags { &[6, 1] } else { &[] };
+                put!(this.out; id, 10 + flags.len() as u16 / 2);
+                for word in
+                    addresses.iter().chain(&[7, 2, 11, 2, 4, 1, 61, 1, 2, 4, 1, 4]).chain(&times).chain(flags)
+                {
                     put!(this.out; word);
                 }
             }
@@ -173,9 +178,10 @@ impl Encoder {
             self.set(if family[0].sample.to.is_ipv4() { TEMPLATE_V4 } else { TEMPLATE_V6 }, |this| {
                 for flow in family {
                     let (packets, bytes) = this.counters(flow);
-                    addresses(&mut this.out, flow.sample.to);
+                    addresses(&mut this.out, &flow.sample);
                     put!(this.out; ports(flow), flow.sample.protocol, u8::from(flow.sample.egress), packets, bytes);
                     times(this, flow);
+                    this.out.extend(this.router.tcp_flags.then(|| tcp_flags(flow)));
                 }
             });
         }
@@ -198,7 +204,7 @@ impl Encoder {
         put!(self.out; 5u32, 1u32, u32::from(self.agent), 0u32, self.sequence, self.uptime(flows[0].end_ms));
         put!(self.out; flows.len() as u32);
         for flow in flows {
-            let Sample { to, protocol, size, egress, .. } = flow.sample;
+            let Sample { to, protocol, size, egress, look, .. } = flow.sample;
             let (input, output) = if egress { (2u32, 1u32) } else { (1, 2) };
             let header: u32 = if to.is_ipv4() { 56 } else { 76 };
             self.samples = self.samples.wrapping_add(1);
@@ -208,28 +214,47 @@ impl Encoder {
             put!(self.out; input, output, 1u32);
             put!(self.out; 1u32, header + 16, 1u32, u32::from(size), 4u32, header, 2u64, 1u32);
             if to.is_ipv4() {
-                put!(self.out; 0x0800u16, 0x4500u16, size - 18, 0u32, 64u8, protocol, 0u16);
+                let offset: u32 = if look == Look::Fragment { 185 } else { 0 };
+                put!(self.out; 0x0800u16, 0x4500u16, size - 18, offset, 64u8, protocol, 0u16);
             } else {
                 put!(self.out; 0x86ddu16, 0x6000_0000u32, size - 58, protocol, 64u8);
             }
-            addresses(&mut self.out, to);
-            put!(self.out; ports(flow), 0u64, 0x5010u16, 0u64);
+            addresses(&mut self.out, &flow.sample);
+            put!(self.out; ports(flow), 0u64, 0x50u8, tcp_flags(flow), 0u64);
         }
         1
     }
 }
 
-fn addresses(out: &mut Vec<u8>, to: IpAddr) {
-    match to {
-        IpAddr::V4(to) => put!(out; u32::from(SOURCE_V4), u32::from(to)),
-        IpAddr::V6(to) => put!(out; u128::from(SOURCE_V6), u128::from(to)),
+pub(crate) fn source(sample: &Sample) -> IpAddr {
+    match (sample.to, sample.look) {
+        (IpAddr::V4(_), Look::Trusted) => TRUSTED_V4.into(),
+        (IpAddr::V6(_), Look::Trusted) => TRUSTED_V6.into(),
+        (IpAddr::V4(_), _) => SOURCE_V4.into(),
+        (IpAddr::V6(_), _) => SOURCE_V6.into(),
     }
 }
 
-fn ports(flow: &Flow) -> u32 {
-    if matches!(flow.sample.protocol, TCP | UDP) {
-        ((40_000 + u32::from(flow.sample.size)) << 16) | 8443
-    } else {
-        0
+fn addresses(out: &mut Vec<u8>, sample: &Sample) {
+    for address in [source(sample), sample.to] {
+        match address {
+            IpAddr::V4(address) => put!(out; u32::from(address)),
+            IpAddr::V6(address) => put!(out; u128::from(address)),
+        }
     }
+}
+
+/// The source port, and then the destination's.
+pub(crate) fn ports(flow: &Flow) -> u32 {
+    let from = match flow.sample.look {
+        _ if !matches!(flow.sample.protocol, TCP | UDP) => return 0,
+        Look::Fragment => return 0,
+        Look::FromPort(port) => port,
+        _ => 40_000 + flow.sample.size,
+    };
+    (u32::from(from) << 16) | 8443
+}
+
+fn tcp_flags(flow: &Flow) -> u8 {
+    if flow.sample.look == Look::Syn { 0x02 } else { 0x10 }
 }

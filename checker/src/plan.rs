@@ -86,6 +86,8 @@ pub(crate) struct Router {
     pub wander: f64,
     /// The active timeout that it announces, in seconds.
     pub timeout: Option<u16>,
+    /// Whether its v9 or IPFIX templates have TCP's flags.
+    pub tcp_flags: bool,
     /// When it sends templates and options, once a second.
     pub announcing: Range<f64>,
     /// The shares of its datagrams that arrive twice, and that arrive after the next one.
@@ -116,6 +118,19 @@ pub(crate) struct Sample {
     /// The row that it counts for, if any.
     pub row: Option<u32>,
     pub egress: bool,
+    pub look: Look,
+}
+
+/// What sets a packet apart from others of its protocol.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Look {
+    Plain,
+    Syn,
+    /// A fragment after the first.
+    Fragment,
+    FromPort(u16),
+    /// It comes from `TRUSTED_V4` or `TRUSTED_V6`.
+    Trusted,
 }
 
 #[derive(Clone)]
@@ -136,6 +151,11 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
+    pub(crate) fn looks(&mut self, look: Look) -> &mut Self {
+        self.table.iter_mut().for_each(|sample| sample.look = look);
+        self
+    }
+
     /// How many of its records end before tick `at`.
     pub(crate) fn before(&self, at: i64) -> u64 {
         let (from, until) = (tick(self.during.start), tick(self.during.end));
@@ -270,6 +290,7 @@ impl Plan {
                     size: self.random.random_range(80..1500),
                     row: Some(row as u32),
                     egress: false,
+                    look: Look::Plain,
                 });
             }
             self.stream(table, rate, 0.0..self.seconds).inner = true;
@@ -306,6 +327,7 @@ impl Plan {
                     size: 400,
                     row: self.customers.owner(to).map(|row| row as u32),
                     egress: false,
+                    look: Look::Plain,
                 }
             })
             .collect();
@@ -384,6 +406,7 @@ fn router(index: usize, collector: usize, random: &mut StdRng) -> Router {
         delay: 0.35,
         wander: 0.0,
         timeout: None,
+        tcp_flags: false,
         announcing: 0.0..f64::INFINITY,
         duplicate: 0.0,
         loss: 0.0,

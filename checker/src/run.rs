@@ -345,6 +345,13 @@ impl Run {
         rules.find(|rule| rule["target"] == target.to_string()).cloned().unwrap_or_default()
     }
 
+    /// The filter on `target`, as an enforcer lists it, or null.
+    pub(crate) fn filter(&self, enforcer: &str, target: IpNet) -> Value {
+        let (_, listing) = self.get(enforcer, "/api/v1/filters");
+        let mut filters = listing["filters"].as_array().into_iter().flatten();
+        filters.find(|filter| filter["target"] == target.to_string()).cloned().unwrap_or_default()
+    }
+
     /// Runs `floodwall` on the cluster's folder: the first word is the command.
     pub(crate) fn operate(&self, words: &str) -> Result<String> {
         println!("{:8.2} floodwall {words}", self.clock.now());
@@ -354,11 +361,9 @@ impl Run {
 
     /// Expects the filter on `target` to match two protocols by now.
     pub(crate) fn expect_widened(&mut self, target: IpNet) {
-        let (_, listing) = self.get("enforcer-0", "/api/v1/filters");
-        let mut filters = listing["filters"].as_array().into_iter().flatten();
-        let filter = filters.find(|filter| filter["target"] == target.to_string());
-        if filter.and_then(|filter| filter["protocols"].as_array()).is_none_or(|names| names.len() != 2) {
-            self.report.add(Kind::Late, "a rule widens within a second", format!("{filter:?}"));
+        let filter = self.filter("enforcer-0", target);
+        if filter["protocols"].as_array().is_none_or(|names| names.len() != 2) {
+            self.report.add(Kind::Late, "a rule widens within a second", filter.to_string());
         }
     }
 

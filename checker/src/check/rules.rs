@@ -129,7 +129,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
     check_listings(plan, record, report);
     let nodes = record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
     let nodes: Vec<_> = nodes.map(|(of, is_edge)| (of, is_edge, by_target(of))).collect();
-    let mut times = Vec::new();
+    let (mut times, mut holds) = (Vec::new(), Vec::new());
     for block in &plan.blocks {
         let mut views = Vec::new();
         for (of, is_edge, targets) in &nodes {
@@ -142,11 +142,19 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
         judge.matches();
         judge.kept();
         judge.withdrawn();
+        holds.extend(judge.hold().filter(|_| block.prompt));
     }
     if let Some([median, p99, slowest]) = percentiles(times.iter().map(|time| time.seen)) {
         report.figure(format!(
             "{} floods seen blocked in {median:.2}/{p99:.2}/{slowest:.2} s (p50/p99/max)",
             times.len()
+        ));
+    }
+    if let Some([median, p99, longest]) = percentiles(holds.iter().copied()) {
+        let over = holds.iter().filter(|&&hold| hold > LATEST_WITHDRAWAL).count();
+        report.line(format!(
+            "{} rules went {median:.0}/{p99:.0}/{longest:.0} s after their floods, {over} of them after over {LATEST_WITHDRAWAL} s",
+            holds.len()
         ));
     }
     times
@@ -316,6 +324,16 @@ impl Judge<'_> {
         times.into_iter().filter(|time| time.end.is_finite()).fold(self.block.during.end, |from, time| {
             if time.start < from + LATEST_WITHDRAWAL { from.max(time.end + RECONCILING) } else { from }
         })
+    }
+
+    /// How long after its flood a controller last listed a rule that has gone, whether or not a fault excuses that.
+    fn hold(&self) -> Option<f64> {
+        let last_listed = |view: &View| {
+            let end = view.sightings.last()?.polls.end;
+            (end < view.of.polls.len()).then(|| view.of.polls[end - 1].start)
+        };
+        let last = self.views.iter().filter(|view| !view.is_edge).filter_map(last_listed).reduce(f64::max)?;
+        Some(last - self.block.during.end)
     }
 
     fn withdrawn(&mut self) {

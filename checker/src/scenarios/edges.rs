@@ -17,8 +17,11 @@ use crate::plan::{PROTOCOLS, Plan, UDP};
 use crate::record::{Fault, Harm};
 use crate::run::{Run, Setting};
 
-const EDGE: &str = "enforcer-0";
-const PATIENCE: Duration = Duration::from_millis(100);
+pub(super) const EDGE: &str = "enforcer-0";
+/// The setting that gives it the kernel's packet filter.
+pub(super) const NFTABLES: (&str, &str) =
+    ("name = \"enforcer-0\"", "name = \"enforcer-0\"\nedge.kind = \"nftables\"");
+pub(super) const PATIENCE: Duration = Duration::from_millis(100);
 
 fn socket_for(to: IpAddr) -> Result<UdpSocket> {
     Ok(UdpSocket::bind(if to.is_ipv4() { "127.0.0.1:0" } else { "[::1]:0" })?)
@@ -32,7 +35,7 @@ fn udp_reaches(to: IpAddr) -> Result<bool> {
     Ok(receiver.recv(&mut [0; 8]).is_ok())
 }
 
-fn tcp_reaches(to: IpAddr) -> Result<bool> {
+pub(super) fn tcp_reaches(to: IpAddr) -> Result<bool> {
     let listener = TcpListener::bind("0.0.0.0:0")?;
     Ok(TcpStream::connect_timeout(&SocketAddr::new(to, listener.local_addr()?.port()), PATIENCE).is_ok())
 }
@@ -48,7 +51,7 @@ pub(super) fn nftables(setting: &Setting) -> Result<Report> {
     let (host, six, hidden, carpet, own) =
         ("100.64.0.7", "2001:db9::7", "100.64.1.7", "100.64.2.0/24", "100.64.0.9");
     let mut plan = Plan::usual(setting.seed, 112.0);
-    plan.settings.push(("name = \"enforcer-0\"", "name = \"enforcer-0\"\nedge.kind = \"nftables\""));
+    plan.settings.push(NFTABLES);
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan.customers.add("inside", net("100.64.2.128/28"), None);

@@ -1,11 +1,15 @@
 //! What is kept of the past, and for how long.
 
+use std::process::Command;
+
 use anyhow::{Context, Result};
 use serde_json::Value;
 
 use super::shards::{expect_saved, minute_at};
 use crate::check::Report;
-use crate::plan::Plan;
+use crate::cluster::output;
+use crate::customers::net;
+use crate::plan::{Plan, UDP};
 use crate::record::Period;
 use crate::run::{Run, Setting};
 
@@ -103,4 +107,33 @@ pub(super) fn retention(setting: &Setting) -> Result<Report> {
     }
     run.report.figure("a saved minute outlived a step of 40 days".into());
     Ok(run.report)
+}
+
+/// `suggest` proposes three times a row's peak, and at least 50 samples. It leaves alone the rows that were idle or
+/// flooded. Its file is taken, and blocks none of the traffic that it was made from.
+pub(super) fn suggest(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 155.0);
+    let [busy, faint, idle] = [(); 3].map(|()| plan.victim());
+    plan.traffic(busy, UDP, 100.0, 0.0..155.0).inner = true;
+    plan.traffic(faint, UDP, 2.0, 0.0..155.0).inner = true;
+    let flooded = plan.host_flood(7.0, 155.0);
+    let mut run = Run::start(setting, plan)?;
+    let minute = minute_at(&run, 66);
+    expect_saved(run.at(minute as f64 + 60.0), minute, 19.0, "a minute is saved");
+    let path = setting.folder.join("cluster/customers.csv");
+    std::fs::write(&path, run.operate(&format!("suggest --from {} --csv", run.clock.origin + minute))?)?;
+    let read = output(Command::new(&setting.binary).arg("check").arg(path).arg("--json"))?;
+    let read: Value = serde_json::from_str(&read)?;
+    // A proposal may be rounded up.
+    for (host, wanted) in
+        [(busy, 300e3..=375e3), (faint, 50e3..=50e3), (idle, 200e3..=200e3), (flooded, 200e3..=200e3)]
+    {
+        let mut rows = read["rows"].as_array().into_iter().flatten();
+        let row = rows.find(|row| row["prefix"].as_str().is_some_and(|prefix| net(prefix).contains(&host)));
+        let limit = row.and_then(|row| row["limits"]["host"]["pps"].as_f64());
+        let evidence = format!("{host} should get {wanted:?}, and got {limit:?}");
+        run.expect(limit.is_some_and(|limit| wanted.contains(&limit)), "suggest follows the peaks", evidence);
+    }
+    run.operate("reload")?;
+    run.finish()
 }

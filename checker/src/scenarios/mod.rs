@@ -5,13 +5,16 @@ mod commands;
 mod controllers;
 mod detection;
 mod edges;
+mod files;
 mod fleet;
 mod history;
 mod hooks;
 mod interface;
 mod lifecycle;
+mod matching;
 mod members;
 mod overload;
+mod policy;
 mod routers;
 mod sampling;
 mod shards;
@@ -32,11 +35,15 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("saved-minutes", shards::saved_minutes),
     ("bgp-edge", edges::bgp),
     ("reports", history::reports),
+    ("suggest", history::suggest),
     ("retention", history::retention),
     ("one-node-cut", overload::one_node_cut),
     ("overload", overload::starved_replicas),
     ("tight-recovery", overload::tight_recovery),
     ("nftables-edge", edges::nftables),
+    ("rate-limits", matching::rate_limits),
+    ("trusted-sources", matching::trusted_sources),
+    ("damaged-disks", shards::damaged_disks),
     ("retire", members::retire),
     ("long-flows", detection::long_flows),
     ("dual-old-shard", routers::dual_old_shard),
@@ -94,6 +101,10 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("growth", commands::growth),
     ("route-budget", edges::route_budget),
     ("policy", lifecycle::policy),
+    ("signatures", matching::signatures),
+    ("class-limits", policy::class_limits),
+    ("alerts", policy::alerts),
+    ("corrections", policy::corrections),
     ("budget", lifecycle::budget),
     ("thousand-floods", detection::thousand_floods),
     ("operator", lifecycle::operator),
@@ -111,6 +122,8 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("no-exporter", interface::no_exporter),
     ("commands", commands::commands),
     ("api", interface::api),
+    ("decode", files::decode),
+    ("customer-files", files::customer_files),
 ];
 
 /// These take many minutes, and run only when named.

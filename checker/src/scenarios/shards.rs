@@ -184,3 +184,26 @@ pub(super) fn pauses(setting: &Setting) -> Result<Report> {
     }
     run.finish()
 }
+
+/// A node of each role starts on files that hold rubbish. It sets them aside, and comes back as from an empty disk.
+pub(super) fn damaged_disks(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 125.0);
+    plan.shards = 1;
+    for from in (7..120).step_by(4) {
+        plan.host_flood(from.into(), 125.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    let minute = minute_at(&run, 59);
+    expect_saved(run.at(minute as f64 + 60.0), minute, 19.0, "a minute is saved");
+    let replicas = ["aggregator-0-0", "aggregator-0-1", "aggregator-0-2"];
+    for name in ["controller-1", "enforcer-0", "collector-0"].into_iter().chain(replicas) {
+        run.kill(name)?;
+        run.restart(name, Disk::Damaged)?;
+        run.comes_back(name);
+        let mut files = std::fs::read_dir(&run.cluster.node(name).data_dir)?.flatten();
+        let is_kept = files.any(|file| file.file_name().to_string_lossy().contains(".damaged"));
+        run.expect(is_kept, "a damaged file is kept", name);
+        expect_saved(&mut run, minute, 5.0, "P4: a saved minute survives the loss of a disk");
+    }
+    run.finish()
+}
