@@ -17,6 +17,7 @@ mod margin;
 mod pace;
 mod placer;
 mod rate_changes;
+mod resequencer;
 mod sequence;
 mod sift;
 mod span;

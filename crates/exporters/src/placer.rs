@@ -35,7 +35,7 @@ pub(crate) struct Placer<'a> {
     /// A stall that may move its samples, its own time as that knows it, and how far true time is ahead.
     pub(crate) backlog: Option<(&'a mut Stall, Ms, Ms)>,
     pub(crate) has_moved: bool,
-    /// Samples at its header are no evidence: see [`crate::turns`].
+    /// Samples at its header are no evidence: see [`crate::turns`] and [`crate::backlog::Standing`].
     pub(crate) is_crowded: bool,
     pub(crate) longest_span: Ms,
     /// What a flow with no times is taken to have lasted.
@@ -119,7 +119,7 @@ impl Placer<'_> {
         }
         is_evidence &= ago.is_some() || !self.is_crowded;
         let Place { span: Span { mut from, to }, kept } = self.place_by_header(ago);
-        // The stall knows its window's edge only by the estimate, from which the chart may differ a little.
+        // The stall measures back to its window's edge in stamps, which the chart may space a little differently.
         if let Some((stall, _, shift)) = &self.backlog
             && ago.is_some()
             && stall.doubt().is_none()

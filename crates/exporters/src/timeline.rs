@@ -249,7 +249,7 @@ impl Timeline {
         let least = if set_back.is_some() && set_back != last.set_back { 0 } else { -LONGEST_SKIP };
         let stride = reading.zip(last.reading).map(|(reading, last)| reading - last);
         let stride = stride.filter(|stride| (least..elapsed.max(0) + LONGEST_SKIP).contains(stride));
-        let time = last.time + stride.unwrap_or(elapsed);
+        let time = last.time + stride.unwrap_or(if reading.is_some() { elapsed.max(0) } else { elapsed });
         self.own = Own { time, sent: sent.to, reading, set_back: set_back.or(last.set_back) };
         Span { from: time - (sent.to - sent.from), to: time }
     }

@@ -28,7 +28,8 @@ pub(super) struct Habits {
     /// Decaying sums.
     groups: Box<[f32; GROUPS]>,
     samples: f32,
-    datagrams: f32,
+    /// Sequence numbers used.
+    numbers: f32,
     elapsed: f32,
     unfaded: f32,
 }
@@ -39,7 +40,7 @@ impl Habits {
             pause: 0,
             groups: Box::new([0.0; GROUPS]),
             samples: 0.0,
-            datagrams: 0.0,
+            numbers: 0.0,
             elapsed: 0.0,
             unfaded: 0.0,
         }
@@ -50,30 +51,30 @@ impl Habits {
         if self.elapsed >= MEMORY / 4.0 { self.samples / self.elapsed } else { 0.0 }
     }
 
-    pub(super) fn datagram_rate(&self) -> f32 {
-        self.datagrams / self.elapsed
+    pub(super) fn number_rate(&self) -> f32 {
+        self.numbers / self.elapsed
     }
 
     pub(super) fn rate_of(&self, group: usize) -> f32 {
         self.groups[group] / self.elapsed
     }
 
-    pub(super) fn observe(&mut self, records: &[Record], elapsed: Ms) {
-        self.learn(records.iter().map(|record| (group_of(record), 1.0)), 1.0, elapsed);
+    pub(super) fn observe(&mut self, records: &[Record], numbers: u32, elapsed: Ms) {
+        self.learn(records.iter().map(|record| (group_of(record), 1.0)), numbers as f32, elapsed);
     }
 
     /// Takes the samples that groups have had in some time.
-    pub(super) fn learn(&mut self, samples: impl Iterator<Item = (usize, f32)>, datagrams: f32, elapsed: Ms) {
+    pub(super) fn learn(&mut self, samples: impl Iterator<Item = (usize, f32)>, numbers: f32, elapsed: Ms) {
         self.unfaded += elapsed as f32;
         if self.unfaded >= FADING {
             let kept = MEMORY / (MEMORY + std::mem::take(&mut self.unfaded));
             let sums =
-                self.groups.iter_mut().chain([&mut self.samples, &mut self.datagrams, &mut self.elapsed]);
+                self.groups.iter_mut().chain([&mut self.samples, &mut self.numbers, &mut self.elapsed]);
             // Left to dwindle, a sum would become subnormal, and slow to multiply.
             sums.for_each(|sum| *sum = if *sum > 1e-6 { *sum * kept } else { 0.0 });
         }
         self.elapsed += elapsed as f32;
-        self.datagrams += datagrams;
+        self.numbers += numbers;
         for (group, count) in samples {
             self.groups[group] += count;
             self.samples += count;

@@ -14,6 +14,7 @@ use floodwall_flow::Datagram;
 
 use self::habits::Habits;
 pub(crate) use self::stall::{LOOK, Stall};
+use crate::pace::Pace;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// A shorter stall cannot lift traffic at 0.9 times a limit over it.
@@ -23,25 +24,50 @@ const JITTER: Ms = 35;
 const LONGEST_STALL: Ms = 120 * SECOND;
 /// A silence that owes fewer samples may be chance, and could not prove a crossing.
 const LEAST_DEBT: f32 = 10.0;
-/// A datagram whose number is further behind than this comes from a restarted agent.
-const OVERTAKEN: i32 = 1_000;
+/// Missing datagrams explain this much more of a silence than they usually take: traffic may have dipped in it.
+const LOSS_ALLOWANCE: f32 = 1.25;
 /// Stalls that keep coming for this long are the stream's way of sending. A calm of `SETTLED` ends a run of them.
 const HABIT: Ms = 60 * SECOND;
 const SETTLED: Ms = 5 * SECOND;
 
-pub(crate) struct Backlog {
-    sent: Option<Ms>,
-    /// The newest datagram's number.
+/// How a datagram's samples are to be placed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Standing {
+    AsStamped,
+    /// It follows a silence, and must be judged with those that were sent within a [`LOOK`] of this own time.
+    Judged(Ms),
+    /// It may be part of a backlog, but came too late to be judged.
+    NoEvidence,
+}
+
+/// The last datagram that was not overtaken.
+#[derive(Clone, Copy)]
+struct Newest {
+    sent: Ms,
+    arrived: Ms,
     sequence: u32,
+    step: u32,
+}
+
+pub(crate) struct Backlog {
+    newest: Option<Newest>,
     /// The present run of stalls. The usual pause is not learned from it.
     stalling: Span,
+    /// In its own time, where the path adds nothing to a pause.
+    pace: Pace,
     habits: Habits,
     stall: Option<Box<Stall>>,
 }
 
 impl Backlog {
     pub(crate) fn new() -> Self {
-        Self { sent: None, sequence: 0, stalling: Span::at(LONG_AGO), habits: Habits::new(), stall: None }
+        Self {
+            newest: None,
+            stalling: Span::at(LONG_AGO),
+            pace: Pace::new(0),
+            habits: Habits::new(),
+            stall: None,
+        }
     }
 
     /// A silence into which samples may still be spread.
@@ -54,64 +80,87 @@ impl Backlog {
         self.stall.as_ref().is_some_and(|stall| stall.is_looking(sent.to))
     }
 
-    pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, usual_pause: Ms) {
-        let lost = self.lost_before(datagram);
-        // Time that ran back under the newest datagram would never end a stall.
-        if lost >= 0 && self.sent.take_if(|last| *last - sent.to > SHORTEST_STALL).is_some() {
-            self.stall = None;
+    /// `sent` is in the agent's own time, and `arrived` in ours.
+    pub(crate) fn observe(&mut self, datagram: &Datagram, sent: Span, arrived: Ms) -> Standing {
+        let (sequence, step) = (datagram.header.sequence, datagram.sequence_step().unwrap_or(0));
+        let this = Newest { sent: sent.to, arrived, sequence, step };
+        let last = self.newest.unwrap_or(this);
+        let ahead = sequence.wrapping_sub(last.sequence).cast_signed();
+        if ahead < 0 && sent.to <= last.sent {
+            return if self.stall.is_some() { Standing::NoEvidence } else { Standing::AsStamped };
         }
-        let last = self.sent.unwrap_or(sent.to);
-        let now = last.max(sent.to);
-        self.sent = Some(now);
+        // Time that ran back would never end a stall.
+        let last = if self.newest.is_none() || last.sent - sent.to > SHORTEST_STALL {
+            (self.pace, self.stall) = (Pace::new(sent.to), None);
+            this
+        } else {
+            last
+        };
+        let now = last.sent.max(sent.to);
+        self.newest = Some(Newest { sent: now, ..this });
+        self.learn_pause(now);
+
+        let mut pause = Span { from: last.sent, to: sent.from.max(last.sent) };
+        // A clock that is set back during a stall hides part of it.
+        let hidden = Some(arrived - last.arrived - (now - last.sent)).filter(|more| *more > SHORTEST_STALL);
+        if self.is_stall(pause) {
+            self.excuse_loss(&mut pause, (ahead as f32 - last.step as f32).max(0.0));
+        }
+        if !self.is_looking(sent) {
+            self.watch_silence(pause, hidden.unwrap_or(0));
+        }
+        match &mut self.stall {
+            Some(stall) => stall.observe(&datagram.records, step, now),
+            None => self.habits.observe(&datagram.records, step, now - pause.from),
+        }
+        if self.stall.is_some() { Standing::Judged(sent.to) } else { Standing::AsStamped }
+    }
+
+    /// The stall that the last look follows, ready to judge its samples. `edge` is the start of their window.
+    pub(crate) fn stall(&mut self, edge: Ms) -> Option<&mut Stall> {
+        let stall = self.stall.as_deref_mut()?;
+        stall.prepare(edge);
+        Some(stall)
+    }
+
+    fn learn_pause(&mut self, now: Ms) {
+        self.pace.observe(now, 0, 0);
         if let Some(moved_at) = self.stall.as_ref().and_then(|stall| stall.moved_at()) {
             let from = if moved_at - self.stalling.to > SETTLED { moved_at } else { self.stalling.from };
             self.stalling = Span { from, to: moved_at };
         }
         if now - self.stalling.to > SETTLED || now - self.stalling.from > HABIT {
-            self.habits.pause = usual_pause;
-        }
-        if !self.is_looking(sent) {
-            self.watch_silence(last, sent.from);
-        }
-        match &mut self.stall {
-            Some(stall) if !stall.precedes(sent) => {}
-            Some(stall) => stall.observe(&datagram.records, lost, now),
-            None => self.habits.observe(&datagram.records, now - last),
+            self.habits.pause = self.pace.median_pause();
         }
     }
 
-    /// The stall that a datagram ends or follows, ready to judge its samples. `edge` is the start of its window.
-    pub(crate) fn stall(&mut self, sent: Span, edge: Ms) -> Option<&mut Stall> {
-        let stall = self.stall.as_deref_mut().filter(|stall| stall.precedes(sent) && !stall.is_loss())?;
-        stall.prepare(edge);
-        Some(stall)
+    fn is_stall(&self, pause: Span) -> bool {
+        let length = pause.to - pause.from;
+        length > SHORTEST_STALL.max(self.habits.pause * 5 / 4 + JITTER)
+            && self.habits.rate() * length.min(LONGEST_STALL) as f32 >= LEAST_DEBT
     }
 
-    /// How many datagrams this one's number has skipped, or minus one if it was skipped itself.
-    fn lost_before(&mut self, datagram: &Datagram) -> i32 {
-        let ahead = datagram.header.sequence.wrapping_sub(self.sequence).cast_signed();
-        if (-OVERTAKEN..0).contains(&ahead) {
-            return -1;
-        }
-        self.sequence = datagram.header.sequence;
-        ahead.max(1) - 1
+    /// Takes from a pause the time that its `lost` sequence numbers stand for. The agent was not silent then.
+    fn excuse_loss(&mut self, pause: &mut Span, lost: f32) {
+        let length = ((LOSS_ALLOWANCE * lost / self.habits.number_rate()) as Ms).min(pause.to - pause.from);
+        pause.from += length;
+        self.stall.iter_mut().for_each(|stall| stall.excuse(length));
     }
 
     /// Begins a stall if the pause between two datagrams was one, and ends one that is over.
-    fn watch_silence(&mut self, last: Ms, now: Ms) {
-        let silence = Span { from: last.max(now - LONGEST_STALL), to: now };
-        let expected = self.habits.rate() * (now - silence.from) as f32;
-        let is_stall =
-            now - last > SHORTEST_STALL.max(self.habits.pause * 5 / 4 + JITTER) && expected >= LEAST_DEBT;
+    fn watch_silence(&mut self, pause: Span, hidden: Ms) {
+        let (now, is_stall) = (pause.to, self.is_stall(pause));
+        let silence = Span { from: pause.from.max(now - LONGEST_STALL), to: now };
+        let hidden = hidden.min(LONGEST_STALL);
         if let Some(stall) = self.stall.as_mut().filter(|stall| is_stall && stall.may_go_on(now)) {
-            stall.fall_silent_again(silence);
+            stall.fall_silent_again(silence, hidden);
             return;
         }
         if let Some(over) = self.stall.take_if(|stall| is_stall || stall.is_over(now)) {
             over.teach(&mut self.habits);
         }
         if is_stall {
-            self.stall = Some(Box::new(Stall::new(silence, &self.habits)));
+            self.stall = Some(Box::new(Stall::new(silence, hidden, &self.habits)));
         }
     }
 }

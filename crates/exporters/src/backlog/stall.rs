@@ -77,10 +77,8 @@ pub(crate) struct Stall {
     pause: Ms,
     groups: [Group; GROUPS],
     samples: f32,
-    datagrams: f32,
-    /// Datagrams missing from the sequence since the last silence began, and how many usually come in a millisecond.
-    lost: f32,
-    datagram_rate: f32,
+    /// Sequence numbers used.
+    numbers: f32,
     newest: Ms,
     look_began: Ms,
     /// The values of `newest` and `samples` when a look was last judged.
@@ -115,7 +113,7 @@ enum Phase {
 }
 
 impl Stall {
-    pub(super) fn new(silence: Span, habits: &Habits) -> Self {
+    pub(super) fn new(silence: Span, hidden: Ms, habits: &Habits) -> Self {
         let group = |index| Group {
             rate: habits.rate_of(index),
             come: 0.0,
@@ -132,9 +130,7 @@ impl Stall {
             pause: habits.pause,
             groups: std::array::from_fn(group),
             samples: 0.0,
-            datagrams: 0.0,
-            lost: 0.0,
-            datagram_rate: habits.datagram_rate(),
+            numbers: 0.0,
             newest: silence.to,
             look_began: silence.to,
             judged: (silence.to, 0.0),
@@ -150,17 +146,19 @@ impl Stall {
             gained: (silence.to, 0.0),
             moved_at: None,
         };
-        stall.fall_silent_again(silence);
+        stall.fall_silent_again(silence, hidden);
         stall
     }
 
-    pub(super) fn fall_silent_again(&mut self, silence: Span) {
+    /// `hidden` is how much longer the silence may have been. That is owed too, but nothing is spread over it.
+    pub(super) fn fall_silent_again(&mut self, silence: Span, hidden: Ms) {
         let now = silence.to;
         (self.silence, self.newest, self.look_began, self.judged.0) = (silence, now, now, now);
         // However far ahead it seemed to be, it owes this silence.
         self.progress = self.progress.min((silence.from - self.first.from) as f32);
         self.resumed_at = self.progress;
-        (self.owed, self.lost, self.excess, self.phase) = (self.backlog(), 0.0, 0.0, Phase::Unproved);
+        self.first.from -= hidden;
+        (self.owed, self.excess, self.phase) = (self.backlog(), 0.0, Phase::Unproved);
         (self.stretch, self.gained) = ((now, self.progress), (now, self.owed));
         for (index, group) in self.groups.iter_mut().enumerate() {
             // Groups round differently, so that a subnet's many small ones add up rightly.
@@ -168,6 +166,12 @@ impl Stall {
             group.come_lately = 0.0;
             (group.staying, group.spread, group.room) = (rounding, rounding, 2.0 + group.rate * LOOK as f32);
         }
+    }
+
+    /// Takes samples that were sent for this long, and lost, as having kept the usual pace.
+    pub(super) fn excuse(&mut self, length: Ms) {
+        self.progress += length as f32;
+        self.gained.0 += length;
     }
 
     pub(super) fn silence(&self) -> Span {
@@ -187,11 +191,6 @@ impl Stall {
         sent - self.look_began < LOOK
     }
 
-    /// Whether a datagram was sent after the silence. One that was overtaken otherwise keeps its stamp.
-    pub(super) fn precedes(&self, sent: Span) -> bool {
-        sent.to >= self.silence.to - SMOOTH
-    }
-
     /// The time since it first fell silent.
     fn age(&self) -> f32 {
         (self.newest - self.first.from) as f32
@@ -202,16 +201,9 @@ impl Stall {
         self.age() - self.progress
     }
 
-    /// Whether the silence was not the agent's: it sent those samples, and they have not come.
-    pub(super) fn is_loss(&self) -> bool {
-        self.phase == Phase::Unproved
-            && self.lost >= self.datagram_rate * (self.silence.to - self.silence.from) as f32 / 3.0
-    }
-
     /// Whether what follows another silence may still be part of this backlog.
     pub(super) fn may_go_on(&self, now: Ms) -> bool {
         (self.phase != Phase::Unproved || self.backlog() > SHORTEST_STALL as f32)
-            && !self.is_loss()
             && now - self.first.from < LONGEST_STALL
     }
 
@@ -223,21 +215,17 @@ impl Stall {
     }
 
     pub(super) fn teach(&self, habits: &mut Habits) {
-        // A silence that nothing made up for says nothing of the pace.
-        let since = if self.moved_at.is_some() { self.first.from } else { self.first.to };
-        habits.learn(
-            self.groups.iter().map(|group| group.come).enumerate(),
-            self.datagrams,
-            self.newest - since,
-        );
+        // A silence says nothing of the pace, except as far as it was made up.
+        let made_up = if self.moved_at.is_some() { self.progress.min(self.age()) as Ms } else { 0 };
+        let samples = self.groups.iter().map(|group| group.come).enumerate();
+        habits.learn(samples, self.numbers, made_up.max(self.newest - self.first.to));
     }
 
-    pub(super) fn observe(&mut self, records: &[Record], lost: i32, now: Ms) {
+    pub(super) fn observe(&mut self, records: &[Record], numbers: u32, now: Ms) {
         if !self.is_looking(now) {
             self.look_began = now;
         }
-        (self.newest, self.lost) = (now, (self.lost + lost as f32).max(0.0));
-        self.datagrams += 1.0;
+        (self.newest, self.numbers) = (now, self.numbers + numbers as f32);
         self.samples += records.len() as f32;
         for record in records {
             let group = &mut self.groups[group_of(record)];
@@ -312,7 +300,8 @@ impl Stall {
         // Nothing tells a backlog from a flood at the one destination of an agent, and no block may wait longer.
         let flood = (FLOOD_PACE * self.rate * elapsed as f32).max(self.samples / 2.0);
         if elapsed > FLOOD_PATIENCE && group.come > flood {
-            return Judged { moved: None, is_evidence: true };
+            let ends_a_silence = self.look_began == self.silence.to;
+            return Judged { moved: ends_a_silence.then_some(self.spread_over), is_evidence: true };
         }
         let owes = group.come <= group.rate * age.min(self.progress + FURTHEST_AHEAD) + FEW;
         group.staying += self.staying;

@@ -67,7 +67,7 @@ pub(crate) struct Stream {
     backlog: Backlog,
     awaiting_clock: VecDeque<(Datagram, Ms)>,
     /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
-    awaiting_look: Vec<(Datagram, Ms, Span)>,
+    awaiting_look: Vec<(Datagram, Ms, Ms)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
 }
 
@@ -120,6 +120,11 @@ impl Stream {
         numbers.overtaken
             && self.timeline.sent(&datagram.header, arrived).from < remembers_since
             && self.sequence.repeats(&numbers, arrived)
+    }
+
+    /// Whether it carries records that have no time but their datagram's.
+    pub(crate) fn is_untimed(&self) -> bool {
+        self.carries_flows && !self.timeline.has_stamps()
     }
 
     /// Takes in a datagram's header and counters, and returns when it was sent.

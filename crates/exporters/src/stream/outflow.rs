@@ -4,7 +4,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::{Context, Stream};
-use crate::backlog::LOOK;
+use crate::backlog::{LOOK, Standing};
 use crate::chart::{Place, Thinner};
 use crate::gaps::{Marks, Reason};
 use crate::margin::Margin;
@@ -84,37 +84,31 @@ impl Stream {
     pub(super) fn release_looked_at<F: FnMut(&Flows<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {
         for (datagram, arrived, own) in std::mem::take(&mut self.awaiting_look) {
             *cx.outlet.held_records -= datagram.records.len();
-            self.place(&datagram, arrived, Some(own), cx);
+            self.place(&datagram, arrived, Standing::Judged(own), cx);
         }
     }
 
-    /// Returns a datagram's own time if it follows a silence, and must be judged with others.
-    fn watch_backlog<F>(
-        &mut self,
-        datagram: &Datagram,
-        arrived: Ms,
-        cx: &mut Context<'_, '_, F>,
-    ) -> Option<Span>
+    fn watch_backlog<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Standing
     where
         F: FnMut(&Flows<'_>),
     {
         if self.timeline.has_stamps() {
-            return None;
+            return Standing::AsStamped;
         }
         let own = self.timeline.own_time(&datagram.header, arrived);
         if !self.backlog.is_looking(own) {
             self.release_looked_at(cx);
         }
-        self.backlog.observe(datagram, own, self.pace.median_pause());
-        self.backlog.is_looking(own).then_some(own)
+        self.backlog.observe(datagram, own, arrived)
     }
 
     fn look_and_place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
         F: FnMut(&Flows<'_>),
     {
-        let Some(own) = self.watch_backlog(datagram, arrived, cx) else {
-            return self.place(datagram, arrived, None, cx);
+        let standing = self.watch_backlog(datagram, arrived, cx);
+        let Standing::Judged(own) = standing else {
+            return self.place(datagram, arrived, standing, cx);
         };
         *cx.outlet.held_records += datagram.records.len();
         self.awaiting_look.push((datagram.clone(), arrived, own));
@@ -127,7 +121,7 @@ impl Stream {
         &mut self,
         datagram: &Datagram,
         arrived: Ms,
-        own: Option<Span>,
+        standing: Standing,
         cx: &mut Context<'_, '_, F>,
     ) {
         let (timeout, lag) = (self.active_timeout(cx.router), self.lag(cx.router));
@@ -139,16 +133,17 @@ impl Stream {
             earliest: Time(sent.from + shift - precision),
             latest: Time(sent.to + shift),
         };
-        let into_window = (sent.to + shift).rem_euclid(SECOND);
-        let backlog =
-            own.and_then(|own| Some((self.backlog.stall(own, own.to - into_window)?, own.to, shift)));
         let play = self.timeline.play(self.pace.per_second().datagrams >= BUSY, shift);
         let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
         let margin = Margin::new(play, placer.slew);
-        placer.backlog = backlog;
+        placer.is_crowded = standing == Standing::NoEvidence;
+        if let Standing::Judged(own) = standing {
+            let into_window = (placer.place_by_header(None).span.to + shift).rem_euclid(SECOND);
+            placer.backlog = self.backlog.stall(own - into_window).map(|stall| (stall, own, shift));
+        }
         if let Some(turn) = placer.turn.filter(|turn| Turns::is_long(*turn)) {
             let placed = Time(placer.place_by_header(None).span.to + shift);
-            placer.is_crowded = !self.turns.admit(turn.to, placed);
+            placer.is_crowded |= !self.turns.admit(turn.to, placed);
         }
         let batch = Batch { datagram, sending, margin, marks: &mut self.marks, thinner: &mut self.thinner };
         let Oldest { start, end, was_late } = batch.emit(&mut placer, cx);

@@ -8,6 +8,7 @@ mod loss;
 mod mixes;
 mod rates;
 mod records;
+mod reordering;
 mod rig;
 mod stalls;
 mod starts;

@@ -262,3 +262,56 @@ fn a_small_correction_does_not_put_one_more_turn_of_a_timer_into_a_span() {
         }
     }
 }
+
+#[test]
+fn a_clock_that_is_set_back_during_a_stall_hides_none_of_what_is_owed() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    rig.run_to(10_300).router().sending = false;
+    let router = rig.run_to(13_300).router();
+    (router.sending, router.most_at_once, router.uptime) = (true, 8, router.uptime - 2_500);
+    rig.run_to(20_000).assert_no_burst();
+}
+
+#[test]
+fn a_silence_that_was_never_made_up_does_not_lower_the_usual_pace() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
+    for now in (500..30_000).step_by(10) {
+        let router = rig.run_to(now).router();
+        router.others = if now % 1_000 < 300 { 0 } else { 13 };
+        router.uptime += if now == 12_090 { 930 } else { 0 };
+        (router.sending, router.most_at_once) =
+            (!(13_170..15_390).contains(&now), if now < 13_170 { usize::MAX } else { 35 });
+    }
+    rig.counted.retain(|flow| flow.is_for_victim);
+    rig.assert_no_burst();
+}
+
+#[test]
+fn a_short_stall_that_ends_on_a_windows_edge_is_no_burst_whichever_side_the_chart_puts_it() {
+    for delay in 2..12 {
+        for end in 8_990..9_002 {
+            let mut rig = Rig::with(Format::Sflow, |router| router.period = 1);
+            rig.network(move |sent| vec![if sent < 8_750 { delay } else { 1 }]);
+            rig.run_to(end - 220).router().sending = false;
+            rig.run_to(end).router().sending = true;
+            rig.run_to(11_000).assert_no_burst();
+        }
+    }
+}
+
+#[test]
+fn a_second_stall_soon_after_a_backlog_that_came_at_once_is_no_flood() {
+    let mut rig = stalled(1, 2_500, 1_000);
+    rig.run_to(13_100).router().sending = false;
+    rig.run_to(14_300).router().sending = true;
+    rig.run_to(18_000).assert_no_burst();
+}
+
+#[test]
+fn jitter_on_the_path_does_not_hide_a_stall_behind_a_longer_usual_pause() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    rig.network(|sent| vec![1 + (130 - sent % 500).max(0)]);
+    rig.run_to(10_200).router().sending = false;
+    rig.run_to(10_360).router().sending = true;
+    rig.run_to(15_000).assert_no_burst();
+}
