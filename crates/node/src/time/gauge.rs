@@ -7,7 +7,8 @@
 //! proves that a clock has stepped, and the older ones are dropped.
 //!
 //! Congestion can outlast the recent intervals, and is seldom the same both ways. So an earlier intersection
-//! stays in force for as long as it is much narrower than the present one, and agrees with it.
+//! stays in force for as long as it is much narrower than the present one, and agrees with it. One that is itself in
+//! doubt gives way to a calm path, however long that is.
 
 use std::collections::VecDeque;
 
@@ -94,10 +95,13 @@ impl Gauge {
         self.is_sure &= self.best.is_some();
         if settled {
             let is_calm = self.is_calm(all.width());
-            let is_better =
-                |best: &Sample| best.width() + CONGESTED_US < all.width() || (self.is_sure && !is_calm);
-            let earlier = self.best.filter(is_better);
-            self.is_sure = earlier.map_or(is_calm, |best| self.is_sure || self.is_calm(best.width()));
+            let is_sure = |best: Sample| self.is_sure || self.is_calm(best.width());
+            let is_narrower = |best: Sample| best.width() + CONGESTED_US < all.width();
+            let earlier = self.best.filter(|best| match is_calm {
+                true => is_narrower(*best) && is_sure(*best),
+                false => is_narrower(*best) || self.is_sure,
+            });
+            self.is_sure = earlier.map_or(is_calm, is_sure);
             let best = *self.best.insert(earlier.unwrap_or(all));
             self.settled =
                 Some(Reading { offset: best.low.midpoint(best.high), at: now, is_sure: self.is_sure });
@@ -181,6 +185,24 @@ mod tests {
             trip(&mut measured, ping * 500, 45 + ping % 3 * 60, 40, 7000);
         }
         assert!(!fresh.is_sure && measured.is_sure);
+    }
+
+    #[test]
+    fn doubt_ends_with_the_congestion_though_the_congested_path_was_shorter_than_the_calm_one() {
+        let mut gauge = Gauge::default();
+        for ping in 0..24 {
+            let (out_ms, back_ms) = if ping % 2 == 0 { (22, 150) } else { (150, 22) };
+            trip(&mut gauge, ping * 500, out_ms, back_ms, 7000);
+        }
+        assert!(!gauge.is_sure);
+        for ping in 24..36 {
+            trip(&mut gauge, ping * 500, 45, 45, 7000);
+        }
+        assert!(
+            gauge
+                .reading()
+                .is_some_and(|reading| reading.is_sure && reading.offset.abs_diff(7_000_000) < 20_000)
+        );
     }
 
     #[test]
