@@ -52,7 +52,7 @@ pub(crate) async fn run(
             Some(stopped) = tasks.join_next() => {
                 return stopped.unwrap_or_else(|panic| Stopped::Raft(panic.to_string()));
             }
-            () = &mut report => driver.handle_started(),
+            has_new_files = &mut report => driver.handle_started(has_new_files),
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
@@ -79,6 +79,8 @@ struct Driver {
     committing: JoinSet<Result<Duration, Unavailable>>,
     /// The state has been current since this controller started.
     caught_up: bool,
+    /// It started with files that had been edited.
+    has_new_files: bool,
     /// The version of the rule set that was last handed out.
     published: Option<u64>,
     pace: Pace,
@@ -103,6 +105,7 @@ impl Driver {
             leadership: None,
             committing: JoinSet::new(),
             caught_up: false,
+            has_new_files: false,
             published: None,
             pace: Pace::default(),
             write_at: None,
@@ -115,9 +118,9 @@ impl Driver {
         }
     }
 
-    fn handle_started(&mut self) -> bool {
+    fn handle_started(&mut self, has_new_files: bool) -> bool {
         tracing::info!("caught up");
-        self.caught_up = true;
+        (self.caught_up, self.has_new_files) = (true, has_new_files);
         self.handle_state();
         self.handle_tick()
     }
@@ -171,7 +174,14 @@ impl Driver {
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();
         let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
-        if self.handle.0.plans.borrow().as_ref().is_some_and(|plans| !is_imminent(plans)) {
+        if self
+            .handle
+            .0
+            .plans
+            .borrow()
+            .as_ref()
+            .is_some_and(|plans| !(self.has_new_files && is_imminent(plans)))
+        {
             env.monitor.set_ready(true);
         }
         self.caught_up && self.handle.decide(|decider, context| decider.handle_tick(context)).is_some()

@@ -21,8 +21,8 @@ pub struct Files {
     pub written_at: Time,
 }
 
-/// Returns once the controller has caught up and its files have had their say.
-pub(crate) async fn report(handle: &Handle, written_at: Time) {
+/// Returns once the controller has caught up and its files have had their say. Says whether they were news.
+pub(crate) async fn report(handle: &Handle, written_at: Time) -> bool {
     let shared = &handle.0;
     let (consensus, me) = (&shared.consensus, &shared.me);
     let plan = shared.configured.clone();
@@ -54,4 +54,5 @@ pub(crate) async fn report(handle: &Handle, written_at: Time) {
              them, as does starting every controller with them"
         );
     }
+    is_news
 }

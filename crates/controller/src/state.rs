@@ -9,8 +9,11 @@ use floodwall_rules::{Command, Ledger, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A plan takes effect this many seconds after it is proposed, so that every node has it in time.
-const LEAD_SECONDS: Epoch = 3;
+/// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
+/// the next leader that commits it.
+const RELOAD_LEAD_SECONDS: Epoch = 6;
+/// The same for the files that the controllers start with. They do not serve meanwhile.
+const SHORT_LEAD_SECONDS: Epoch = 3;
 /// And a second later for each this many customer rows.
 const ROWS_A_SECOND: usize = 20_000;
 /// A plan is kept while a window this recent was counted under it.
@@ -50,11 +53,13 @@ pub(crate) struct Proposal {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rules(Vec<Command>),
-    Reload(Box<Draft>),
+    /// A reload in the log of version 0.2.0 or before, which must keep the first window that it had.
+    ShortReload(Box<Draft>),
     /// A controller has started with these files, or with none that are news.
     Files(NodeName, Option<Box<Draft>>),
     /// A node holds this version of the plan, from controllers that have since lost every disk.
     OutrankPlan(u64),
+    Reload(Box<Draft>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,7 +104,8 @@ impl Machine for State {
                 let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
                 return outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome));
             }
-            Change::Reload(draft) => return self.adopt(*draft, at),
+            Change::Reload(draft) => return self.adopt(*draft, at, RELOAD_LEAD_SECONDS),
+            Change::ShortReload(draft) => return self.adopt(*draft, at, SHORT_LEAD_SECONDS),
             Change::Files(controller, draft) => self.handle_files(controller, draft, at),
             Change::OutrankPlan(held) => {
                 if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
@@ -136,11 +142,11 @@ impl State {
             .map(|member| self.edits.get(&member.name))
             .all(|edit| edit == Some(&draft.source.digest))
         {
-            self.adopt(*draft, at);
+            self.adopt(*draft, at, SHORT_LEAD_SECONDS);
         }
     }
 
-    fn adopt(&mut self, Draft { mut plan, source }: Draft, at: Time) -> Outcome {
+    fn adopt(&mut self, Draft { mut plan, source }: Draft, at: Time, lead: Epoch) -> Outcome {
         // Checked as the log is applied, since a reload that a paused controller held can follow a newer one.
         if let Some(plans) = self.plans.as_ref().filter(|plans| plan.shards < plans.newest().shards) {
             return Outcome::ShardsMustStay(plans.newest().shards);
@@ -159,7 +165,7 @@ impl State {
         let plans = match self.plans.take() {
             None => Plans::new(Arc::new(Plan { version: 1, from: at.epoch(), ..plan })),
             Some(mut plans) if changed => {
-                let lead = LEAD_SECONDS + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
+                let lead = lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
                 let (version, from) =
                     (plans.newest().version + 1, plans.newest().from.max(at.epoch() + lead));
                 plans.push(Arc::new(Plan { version, from, ..plan }));

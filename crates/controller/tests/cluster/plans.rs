@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use floodwall_controller::{Error, Files};
 use floodwall_model::Plan;
-use floodwall_node::memory::DiskImage;
-use tokio::time::sleep;
+use floodwall_node::memory::{Conditions, DiskImage};
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{CONTROLLERS, Cluster, EDGE, plan};
 
@@ -131,4 +131,62 @@ async fn reloading_older_files_does_not_bring_a_revoked_key_back() {
     controller.reload(plan("acme")).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     assert_eq!(controller.plans().unwrap().newest().members, replaced.members);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reload_reaches_every_node_in_time_whenever_the_leader_loses_power_during_it() {
+    let mut interrupted = 0;
+    for (seed, after_ms) in (0..400).step_by(20).enumerate() {
+        let mut cluster = Cluster::running(seed as u64).await;
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(40), ..Conditions::default() });
+        sleep(Duration::from_millis(1400)).await;
+        let [leader, follower, _] = cluster.roles();
+        let follower = cluster.controllers[follower].clone();
+        let asked = follower.clone();
+        let reload = tokio::spawn(async move { asked.reload(plan("bolt")).await });
+        sleep(Duration::from_millis(after_ms)).await;
+        cluster.world.isolate(leader);
+        cluster.kill(leader);
+        let edge_has_it = || follower.roster().get(EDGE).unwrap().plan == Some(2);
+        let wait = async {
+            while !edge_has_it() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        if timeout(Duration::from_secs(10), wait).await.is_ok() {
+            let from = follower.plans().unwrap().newest().from;
+            assert!(cluster.world.now().epoch() < from, "the leader died after {after_ms} ms");
+            interrupted += u32::from(reload.await.unwrap().is_err());
+        }
+    }
+    assert!(interrupted > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn controller_that_restarts_during_a_reload_does_not_wait_for_it_to_serve() {
+    let mut cluster = Cluster::running(1).await;
+    let [leader, _, restarted] = cluster.roles();
+    cluster.controllers[leader].reload(plan("bolt")).await.unwrap();
+    cluster.start(restarted).await;
+    sleep(Duration::from_millis(1500)).await;
+    assert!(cluster.monitors[restarted].is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn controllers_that_start_with_edited_files_serve_once_those_are_in_effect() {
+    let mut cluster = Cluster::running(1).await;
+    CONTROLLERS.into_iter().for_each(|name| write(&mut cluster, name, plan("bolt")));
+    for name in CONTROLLERS {
+        cluster.start(name).await;
+    }
+    let first_ready = async {
+        while !cluster.monitors.iter().any(|(name, monitor)| CONTROLLERS.contains(name) && monitor.is_ready())
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(8), first_ready).await.unwrap();
+    assert_eq!(cluster.controllers["c0"].plans().unwrap().at(cluster.world.now().epoch()).version, 2);
 }
