@@ -75,7 +75,8 @@ impl Monitor {
         *self.0.detail.lock().unwrap() = json.into();
     }
 
-    pub(crate) fn detail(&self) -> Arc<str> {
+    /// The JSON that was last given to [`Self::set_detail`].
+    pub fn detail(&self) -> Arc<str> {
         self.0.detail.lock().unwrap().clone()
     }
 }

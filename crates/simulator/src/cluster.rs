@@ -40,6 +40,8 @@ struct Process {
     clock: Clock,
     /// How far its idea of true time was off when that was last logged.
     clock_error_ms: Option<i64>,
+    /// Its health report when that was last read, and the saved minutes in it.
+    health: (Arc<str>, u64),
     port: Arc<OnceLock<Port>>,
     exited_at: Arc<OnceLock<Time>>,
     /// The role, and the requests that it is serving. They end when this is dropped.
@@ -93,6 +95,7 @@ impl Cluster {
             monitor: env.monitor.clone(),
             clock: env.clock.clone(),
             clock_error_ms: None,
+            health: Default::default(),
             port,
             exited_at,
             tasks,
@@ -153,6 +156,7 @@ impl Cluster {
                 self.log.lock().clock_errors.push((now, name.clone(), error_ms));
             }
         }
+        self.observe_saves();
         let is_due =
             |process: &Process| process.exited_at.get().is_some_and(|at| now.ms_since(*at) > RESTART_MS);
         for name in self.names(|member| self.running.get(&member.name).is_some_and(is_due)) {
@@ -165,6 +169,20 @@ impl Cluster {
             match gaps.last_mut().filter(|gap| now.ms_since(gap.to) <= STEP_MS) {
                 Some(gap) => gap.to = now,
                 None => gaps.push(Span::at(now)),
+            }
+        }
+    }
+
+    fn observe_saves(&mut self) {
+        for (name, shard) in self.members.iter().filter_map(|member| Some((&member.name, member.shard?))) {
+            let Some(process) = self.running.get_mut(name) else { continue };
+            let detail = process.monitor.detail();
+            if detail != process.health.0 {
+                let health: serde_json::Value = serde_json::from_str(&detail).expect("health detail is JSON");
+                let saved = health["archive"]["saved_minutes"].as_u64().unwrap_or(0);
+                if saved > std::mem::replace(&mut process.health, (detail, saved)).1 {
+                    self.log.lock().saves.push((self.world.now(), shard));
+                }
             }
         }
     }

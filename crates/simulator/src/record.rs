@@ -91,6 +91,8 @@ pub(crate) struct Record {
     pub(crate) exits: Vec<(Time, NodeName, String)>,
     /// By how many milliseconds a node had true time wrong, whenever that changed.
     pub(crate) clock_errors: Vec<(Time, NodeName, i64)>,
+    /// When a replica of a shard was seen to hold more saved minutes than before.
+    pub(crate) saves: Vec<(Time, ShardId)>,
     /// Each change at each edge.
     pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
     /// The rules in force, in the order of the answers. An operator's new rule is in `blocks` first.

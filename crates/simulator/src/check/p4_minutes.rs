@@ -69,7 +69,7 @@ fn can_answer(record: &Record, call: &Period) -> bool {
         && !only_copy_may_be_away(record, *epoch, span)
 }
 
-/// Whether one replica never had the time to store a minute, a second has lost its disk since, and the third has
+/// Whether one replica never had the time to copy a minute once its shard had saved it, a second has lost its disk since, and the third has
 /// been out of reach from then on.
 fn only_copy_may_be_away(record: &Record, minute: Epoch, call: Span) -> bool {
     let had_time = |name: &NodeName, from: Time, to: Time| {
@@ -84,8 +84,13 @@ fn only_copy_may_be_away(record: &Record, minute: Epoch, call: Span) -> bool {
         let Some(loser) = replicas().find(|member| fault.loses_disk_of(&member.name)) else { return false };
         let others: Vec<_> =
             replicas().filter(|other| other.shard == loser.shard && *other != loser).collect();
+        // The shard's first save after the minute's end was this minute's, or came before it.
+        let mut saves =
+            record.saves.iter().filter(|(_, shard)| Some(*shard) == loser.shard).map(|(at, _)| *at);
+        let saved = saves.find(|at| (Time::start_of(minute + 60)..=lost.from).contains(at));
+        let saved = saved.map_or(settled, |at| at.max(settled));
         [(others[0], others[1]), (others[1], others[0])].into_iter().any(|(holder, absent)| {
-            !had_time(&absent.name, settled, lost.from)
+            !had_time(&absent.name, saved, lost.from)
                 && !had_time(&holder.name, lost.from, call.to)
                 && !record.is_reachable(&holder.name, call)
         })
