@@ -9,7 +9,7 @@ use floodwall_wire::link::{FromController, Health, Ping, Pong, ToController};
 
 use crate::plans::{Membership, Publisher};
 use crate::reporter::Reporter;
-use crate::time::Council;
+use crate::time::{Council, Notebook};
 use crate::{Env, Event, Frame, Peer, RuleSet};
 
 /// What a controller knows of a node.
@@ -70,6 +70,7 @@ pub struct Downlink {
     pub env: Env,
     reporter: Reporter,
     council: Council,
+    notebook: Notebook,
     publisher: Publisher,
     membership: Membership,
     roster: Roster,
@@ -88,6 +89,7 @@ impl Downlink {
         Self {
             reporter: Reporter::new(&env),
             council,
+            notebook: Notebook::open(env.disk.clone()),
             publisher: Publisher::default(),
             membership: Membership::default(),
             roster,
@@ -147,6 +149,7 @@ impl Downlink {
 
     fn report(&mut self) {
         self.count_votes();
+        self.note_clocks();
         self.reporter.report(self.plans.as_ref().map(|plans| plans.newest().version));
         self.roster.handle_health(&self.env.me.name, self.reporter.health().clone());
         self.note_wall_clock(&self.env.me.name, self.env.clock.wall_us());
@@ -228,6 +231,16 @@ impl Downlink {
     fn note_wall_clock(&self, name: &str, wall_us: i64) {
         let error_ms = Time(wall_us.div_euclid(1000)).ms_since(self.env.clock.now());
         self.roster.change(name, |node| node.clock_error_ms = error_ms);
+    }
+
+    fn note_clocks(&mut self) {
+        self.council.past_errors.clone_from(&self.notebook.errors());
+        let clock = &self.env.clock;
+        if clock.is_synced() && !clock.is_doubtful() {
+            for (name, vote) in self.council.votes(clock.wall_offset_us()) {
+                self.notebook.note(name, vote.saturating_sub(clock.offset_us()));
+            }
+        }
     }
 
     fn count_votes(&self) {

@@ -8,6 +8,9 @@
 //! ping tells what it believed before this controller could sway it. Beliefs outlive their connections, or a
 //! controller that is cut off would change its mind, and those of nodes that have had true time come first.
 //!
+//! Mere clocks are the last resort. Before them comes what this controller noted of the controllers' errors when it
+//! last knew true time, if their clocks still differ as they did then.
+//!
 //! A belief is late by its path's delay, and may be nothing but a wrong clock. So time that rests on beliefs is
 //! handed out as a guess, and so is time that rests on votes measured through congestion. Only a majority, which
 //! has floods to block, guesses from mere clocks. A minority waits for a node that has had true time.
@@ -20,6 +23,7 @@ use floodwall_wire::link::{Hearsay, Ping, Pong};
 
 use super::gauge::{Gauge, MAX_ROUND_TRIP_US, Reading};
 use super::middles;
+use super::notebook::ClockErrors;
 
 /// How long a starting controller waits for every vote before it makes do with fewer.
 const PATIENCE: Duration = Duration::from_millis(1000);
@@ -39,6 +43,8 @@ pub(crate) struct Council {
     started: Instant,
     others: BTreeMap<NodeName, Voter>,
     beliefs: BTreeMap<NodeName, Belief>,
+    /// The clocks' errors when true time was last known. `None` until they have been read.
+    pub(crate) past_errors: Option<ClockErrors>,
 }
 
 struct Belief {
@@ -68,7 +74,7 @@ struct Voter {
 
 impl Council {
     pub(crate) fn new(me: NodeName, now: Instant) -> Self {
-        Self { me, started: now, others: BTreeMap::new(), beliefs: BTreeMap::new() }
+        Self { me, started: now, others: BTreeMap::new(), beliefs: BTreeMap::new(), past_errors: None }
     }
 
     pub(crate) fn set_controllers(&mut self, names: impl Iterator<Item = NodeName>) {
@@ -161,6 +167,12 @@ impl Council {
         self.others.iter().filter_map(tell).collect()
     }
 
+    /// Every vote, with the local wall clock's.
+    pub(crate) fn votes(&self, wall_offset: i64) -> impl Iterator<Item = (&NodeName, i64)> {
+        let others = self.others.iter().filter_map(|(name, voter)| Some((name, voter.vote?.offset)));
+        others.chain([(&self.me, wall_offset)])
+    }
+
     /// Whether the well-measured votes fix the median, whatever the rest may be.
     pub(crate) fn is_settled(&self, wall_offset: i64) -> bool {
         let measured = self.others.values().filter_map(|voter| voter.vote).filter(|vote| vote.is_sure);
@@ -175,8 +187,7 @@ impl Council {
 
     /// True time's offset, given that of the local wall clock. `None` while too little is known.
     pub(crate) fn offset(&self, wall_offset: i64, now: Instant) -> Option<i64> {
-        let others = self.others.values().filter_map(|voter| Some(voter.vote?.offset));
-        let votes: Vec<i64> = others.chain([wall_offset]).collect();
+        let votes: Vec<i64> = self.votes(wall_offset).map(|(_, vote)| vote).collect();
         let seats = self.others.len() + 1;
         if votes.len() < seats && now - self.started < PATIENCE {
             return None;
@@ -189,10 +200,23 @@ impl Council {
             return Some(low);
         }
         // The first node to connect may have only a wrong clock, and better word be a moment behind.
-        let has_waited = self.usable_beliefs().any(|belief| now - belief.heard_at >= PATIENCE);
-        let best = self.usable_beliefs().map(|belief| belief.ground).max();
-        let belief = self.belief(best.filter(|best| *best > Ground::Clock || has_waited)?)?;
+        let has_waited = self.past_errors.is_some()
+            && self.usable_beliefs().any(|belief| now - belief.heard_at >= PATIENCE);
+        let belief = (self.belief(Ground::TrueTime))
+            .or_else(|| self.recalled(wall_offset, low.abs_diff(high) / 4))
+            .or_else(|| self.belief(Ground::Guess))
+            .or_else(|| self.belief(Ground::Clock).filter(|_| has_waited))?;
         Some(if belief.abs_diff(high) < belief.abs_diff(low) { high } else { low })
+    }
+
+    /// What a majority of the clocks say, to within `tolerance`, once their past errors are taken off.
+    fn recalled(&self, wall_offset: i64, tolerance: u64) -> Option<i64> {
+        let errors = self.past_errors.as_ref()?;
+        let mend = |(name, vote): (&NodeName, i64)| vote.saturating_sub(*errors.get(name).unwrap_or(&0));
+        let mut mended: Vec<i64> = self.votes(wall_offset).map(mend).collect();
+        mended.sort_unstable();
+        let mut majorities = mended.windows(self.others.len().div_ceil(2) + 1);
+        majorities.find(|most| most[0].abs_diff(most[most.len() - 1]) <= tolerance).map(|most| most[0])
     }
 }
 

@@ -10,9 +10,11 @@
 mod council;
 mod follower;
 mod gauge;
+mod notebook;
 
 pub(crate) use council::Council;
 pub(crate) use follower::Follower;
+pub(crate) use notebook::Notebook;
 
 /// The two middle values, which are the same one if the count is odd.
 fn middles(mut values: Vec<i64>) -> Option<(i64, i64)> {

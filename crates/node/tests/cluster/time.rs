@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_model::Role;
-use floodwall_node::memory::{Conditions, member};
+use floodwall_node::memory::{Conditions, DiskImage, member};
 
 use crate::{CONTROLLERS, Cluster, EDGES, wait_ms};
 
@@ -245,4 +245,33 @@ async fn a_collector_with_cached_plans_does_not_start_until_it_has_true_time() {
     wait_ms(30_000).await;
     assert!(cluster.seen("edge-1").plans.is_some());
     assert!(cluster.seen("collector").plans.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_was_known_to_be_wrong_loses_the_tie_after_a_cold_start_whatever_the_nodes_say() {
+    for (error, wiped) in [(-2 * HOUR_MS, None), (2 * HOUR_MS, None), (HOUR_MS, Some("ctl-a"))] {
+        let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", error), ("edge-1", error)]);
+        cluster.start_all();
+        wait_ms(3000).await;
+        [CONTROLLERS, EDGES].concat().iter().for_each(|name| cluster.crash(name));
+        wiped.inspect(|name| cluster.world.restore_disk(name, DiskImage::default()));
+        cluster.start(&["ctl-a", "ctl-b", "edge-1"]);
+        wait_ms(5000).await;
+        cluster.assert_time(0, 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_known_of_the_clocks_is_ignored_once_they_have_changed() {
+    for error in [-2 * HOUR_MS, 2 * HOUR_MS] {
+        let mut cluster = Cluster::with_clock_errors(1, &[("ctl-a", error)]);
+        cluster.start_all();
+        wait_ms(3000).await;
+        [CONTROLLERS, EDGES].concat().iter().for_each(|name| cluster.crash(name));
+        cluster.world.step_clock("ctl-a", -error);
+        cluster.world.step_clock("ctl-b", HOUR_MS);
+        cluster.start(&["ctl-a", "ctl-b", "edge-1"]);
+        wait_ms(5000).await;
+        cluster.assert_time(0, 4);
+    }
 }
