@@ -161,7 +161,8 @@ impl Record {
 
     /// Whether a collector has had nobody to learn true time from. Most controllers have restarted, one of them with
     /// most of the rest out of reach, and so the votes are forgotten. The collector has started since, a controller
-    /// with a right clock has not been back, and another's clock is wrong.
+    /// with a right clock has not been back, and either another's clock is wrong or the collector has not seen a
+    /// majority run together for a second.
     pub(crate) fn may_lack_true_time(&self, collector: &NodeName, at: Time) -> bool {
         let controllers = || self.with_role(Role::Controller).map(|member| &member.name);
         let most = |holds: &dyn Fn(&NodeName) -> bool| {
@@ -179,22 +180,32 @@ impl Record {
                 || self.faults_in(since).any(|fault| matches!(fault, Fault::ClockJump(of, _) if of == *name))
         };
         let (wrong, right): (Vec<_>, Vec<_>) = controllers().partition(is_wrong);
+        let start = self.last_start(collector, at).unwrap_or(from);
+        let mut seconds = (start.0..at.0).step_by(100).map(|time| Span::at(Time(time)).widened(0, 1000));
+        let have_conferred =
+            seconds.any(|second| most(&|name| !self.faults_in(second).any(|fault| fault.disables(name))));
         self.has_crashed(collector, since)
             && most(&|name| self.has_crashed(name, unmet))
-            && !wrong.is_empty()
+            && (!wrong.is_empty() || !have_conferred)
             && right.iter().any(|name| !self.is_reachable(name, Span::at(at)))
     }
 
     /// Whether a collector started in bad weather, and has not had a calm moment with the controllers since.
     pub(crate) fn has_known_only_congestion(&self, collector: &NodeName, at: Time) -> bool {
-        let starts = self.faults.iter().filter(|(span, fault)| {
-            span.to <= at && matches!(fault, Fault::Crash { .. }) && fault.disables(collector)
-        });
-        starts.map(|(span, _)| span.to).max().is_some_and(|start| {
+        self.last_start(collector, at).is_some_and(|start| {
             let mut moments = (start.0..at.0).step_by(100).map(|time| Span::at(Time(time)));
             self.faults_in(Span { from: start, to: at }).any(|fault| matches!(fault, Fault::Weather(_)))
                 && !moments.any(|moment| self.is_reachable(collector, moment) && self.has_controllers(moment))
         })
+    }
+
+    /// When a node last came back from a crash.
+    fn last_start(&self, node: &NodeName, by: Time) -> Option<Time> {
+        let crashes = self
+            .faults
+            .iter()
+            .filter(|(_, fault)| matches!(fault, Fault::Crash { .. }) && fault.disables(node));
+        crashes.map(|(span, _)| span.to).filter(|end| *end <= by).max()
     }
 
     /// The shards that had joined by then.
