@@ -27,7 +27,9 @@ pub(crate) mod id {
     pub(crate) const FRAGMENT_OFFSET: u16 = 88;
     pub(crate) const LAYER2_SECTION: u16 = 104;
     pub(crate) const END_REASON: u16 = 136;
+    pub(crate) const OBSERVATION_POINT: u16 = 138;
     pub(crate) const LINE_CARD: u16 = 141;
+    pub(crate) const PORT: u16 = 142;
     pub(crate) const METERING_PROCESS: u16 = 143;
     pub(crate) const TEMPLATE: u16 = 145;
     pub(crate) const DOMAIN: u16 = 149;
@@ -48,8 +50,12 @@ pub(crate) mod id {
     pub(crate) const UDP_DST_PORT: u16 = 181;
     pub(crate) const TCP_SRC_PORT: u16 = 182;
     pub(crate) const TCP_DST_PORT: u16 = 183;
+    pub(crate) const TOTAL_LENGTH_V4: u16 = 190;
+    pub(crate) const TOTAL_LENGTH: u16 = 224;
     pub(crate) const INITIATOR_BYTES: u16 = 231;
+    pub(crate) const PHYSICAL_INPUT: u16 = 252;
     pub(crate) const INITIATOR_PACKETS: u16 = 298;
+    pub(crate) const SELECTION_SEQUENCE: u16 = 301;
     pub(crate) const SELECTOR: u16 = 302;
     pub(crate) const PACKET_INTERVAL: u16 = 305;
     pub(crate) const PACKET_SPACE: u16 = 306;
@@ -61,12 +67,17 @@ pub(crate) mod id {
     pub(crate) const FRAME_SIZE: u16 = 312;
     pub(crate) const IP_SECTION: u16 = 313;
     pub(crate) const FRAME_SECTION: u16 = 315;
+    pub(crate) const MPLS_PAYLOAD_SECTION: u16 = 317;
     pub(crate) const OBSERVED_SECONDS: u16 = 322;
     pub(crate) const OBSERVED_MILLISECONDS: u16 = 323;
     pub(crate) const OBSERVED_MICROSECONDS: u16 = 324;
     pub(crate) const OBSERVED_NANOSECONDS: u16 = 325;
     pub(crate) const LAYER2_BYTES: u16 = 352;
     pub(crate) const SECTION_OFFSET: u16 = 409;
+    /// The other way of a two-way flow (RFC 5103). They keep their enterprise bit.
+    pub(crate) const REVERSE_BYTES: u16 = 0x8000 | BYTES;
+    pub(crate) const REVERSE_PACKETS: u16 = 0x8000 | PACKETS;
+    pub(crate) const REVERSE_TCP_FLAGS: u16 = 0x8000 | TCP_FLAGS;
     /// Reserved in the registry. It stands here for every enterprise field and v9 scope that is not read.
     pub(crate) const IGNORED: u16 = 0;
 }

@@ -7,6 +7,7 @@ use crate::field::{Number, Offsets, Placed, Rows, id};
 use crate::packet::{Link, Packet};
 use crate::rates::RateFields;
 use crate::record::looks_like_fragment;
+use crate::reverse::ReverseFields;
 use crate::times::TimeFields;
 use crate::{Direction, FlowTimes, Format, Record, Skip, Skips};
 
@@ -69,6 +70,7 @@ pub(crate) struct FlowLayout {
     times: Option<TimeFields>,
     rate: Option<RateFields>,
     section_offset: Number,
+    pub(crate) reverse: Option<ReverseFields>,
     pub(crate) has_field_34: bool,
     pub(crate) sampler: Number,
     pub(crate) boot_time: Number,
@@ -116,8 +118,12 @@ impl FlowLayout {
             (_, None) => Headers::Absent,
         };
 
-        let single_packet = !has(&[id::PACKETS]) && (section.is_some() || has(&[id::FRAME_SIZE]));
         let totals = has(&[id::TOTAL_PACKETS, id::TOTAL_BYTES, id::INITIATOR_PACKETS, id::INITIATOR_BYTES]);
+        // Beside counters of any kind, a packet's length is only one of a flow's keys.
+        let ip_length = number(id::TOTAL_LENGTH).or(number(id::TOTAL_LENGTH_V4));
+        let is_extended_report = ip_length.is_present() && !has_counters && !totals;
+        let single_packet =
+            !has(&[id::PACKETS]) && (section.is_some() || has(&[id::FRAME_SIZE]) || is_extended_report);
         let by_protocol = [id::UDP_SRC_PORT, id::UDP_DST_PORT, id::TCP_SRC_PORT, id::TCP_DST_PORT];
         Self {
             headers,
@@ -130,7 +136,8 @@ impl FlowLayout {
             fragment_offset: number(id::FRAGMENT_OFFSET),
             packets: number(id::PACKETS),
             bytes: match single_packet {
-                true => number(id::FRAME_SIZE).or(number(id::BYTES)),
+                true if section.is_some() => number(id::FRAME_SIZE).or(number(id::BYTES)),
+                true => number(id::FRAME_SIZE).or(number(id::BYTES)).or(ip_length),
                 false => number(id::BYTES).or(number(id::LAYER2_BYTES)).or(number(id::FRAME_SIZE)),
             },
             single_packet,
@@ -140,6 +147,7 @@ impl FlowLayout {
             times: TimeFields::new(format, offsets),
             rate: RateFields::new(offsets),
             section_offset: number(id::SECTION_OFFSET),
+            reverse: ReverseFields::new(format, offsets).filter(|_| matches!(headers, Headers::Fields(..))),
             has_field_34: offsets.exact(id::SAMPLING_INTERVAL, 4).is_some(),
             sampler: number(id::SELECTOR).or(number(id::SAMPLER)),
             boot_time: number(id::BOOT_TIME),

@@ -12,6 +12,7 @@ mod options;
 pub mod packet;
 mod rates;
 mod record;
+mod reverse;
 mod sessions;
 mod sets;
 mod sflow;

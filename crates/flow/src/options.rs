@@ -5,12 +5,22 @@ use crate::rates::{RateFields, Scope};
 use crate::sessions::{Announced, Pass};
 use crate::{RateChange, Timeouts};
 
+/// The scopes that name a part of a router, and that its flow records are not matched against.
+const PARTS: [u16; 6] = [
+    id::LINE_CARD,
+    id::METERING_PROCESS,
+    id::PORT,
+    id::PHYSICAL_INPUT,
+    id::OBSERVATION_POINT,
+    id::SELECTION_SEQUENCE,
+];
+
 #[derive(Clone, Debug)]
 pub(crate) struct OptionsLayout {
     interface: Number,
     template: Number,
     domain: Number,
-    line_card: Number,
+    parts: Vec<Number>,
     sampler: Number,
     rate: Option<RateFields>,
     active_timeout: Number,
@@ -26,7 +36,7 @@ impl OptionsLayout {
             interface: all.number(id::INPUT).or(scopes.number(id::OUTPUT)),
             template: scopes.number(id::TEMPLATE),
             domain: scopes.number(id::DOMAIN),
-            line_card: scopes.number(id::LINE_CARD).or(scopes.number(id::METERING_PROCESS)),
+            parts: PARTS.into_iter().map(|id| scopes.number(id)).filter(|part| part.is_present()).collect(),
             sampler: all.number(id::SELECTOR).or(all.number(id::SAMPLER)),
             rate: RateFields::new(all),
             active_timeout: all.number(id::ACTIVE_TIMEOUT),
@@ -62,12 +72,18 @@ impl OptionsLayout {
         new_rate || before != (announced.timeouts, announced.boot_unix_ms)
     }
 
+    /// One number for all the parts that a record names together, such as a line card and a port on it.
+    fn part(&self, record: &[u8]) -> Option<u32> {
+        let parts = self.parts.iter().map(|part| part.read(record) as u32);
+        parts.reduce(|all, part| all.wrapping_mul(0x9e37_79b9).wrapping_add(part))
+    }
+
     /// No interface, template or domain has the number zero, so that value speaks for all of them.
     fn scope(&self, record: &[u8], own_domain: u32) -> Scope {
         let domain = self.domain.read(record) as u32;
         match (self.interface.read(record) as u32, self.template.read(record) as u16) {
             (0, 0) if domain != 0 && domain != own_domain => Scope::Domain(domain),
-            (0, 0) => self.line_card.get(record).map_or(Scope::System, |card| Scope::LineCard(card as u32)),
+            (0, 0) => self.part(record).map_or(Scope::System, Scope::Part),
             (0, template) => Scope::Template(template),
             (interface, 0) => Scope::Interface(interface),
             (interface, template) => Scope::TemplateOnInterface(template, interface),

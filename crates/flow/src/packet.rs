@@ -22,6 +22,8 @@ pub enum Link {
     EtherType(u16),
     Ppp,
     Mpls,
+    /// What follows the last label.
+    MplsPayload,
     /// IPv4 or IPv6.
     Ip,
 }
@@ -120,9 +122,10 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
             Link::Mpls => {
                 const BOTTOM_OF_STACK: u32 = 0x100;
                 while cursor.u32()? & BOTTOM_OF_STACK == 0 {}
-                // Labels do not name their payload. Anything else is a pseudowire, which is not routed.
-                return Some(matches!(cursor.0.first()?, 0x45..=0x4f | 0x60..=0x6f));
+                Link::MplsPayload
             }
+            // Labels do not name their payload. Anything else is a pseudowire, which is not routed.
+            Link::MplsPayload => return Some(matches!(cursor.0.first()?, 0x45..=0x4f | 0x60..=0x6f)),
         };
     }
 }

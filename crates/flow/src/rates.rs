@@ -78,8 +78,8 @@ pub(crate) enum Scope {
     TemplateOnInterface(u16, u32),
     /// Another domain than the one that announced it.
     Domain(u32),
-    /// Or a flow cache, which a record does not name either.
-    LineCard(u32),
+    /// A line card, flow cache, port or the like.
+    Part(u32),
 }
 
 /// What a flow record offers for finding its rate.
@@ -133,12 +133,11 @@ impl Rates {
             Scope::Template(template),
             Scope::Domain(domain),
         ];
-        let all =
-            |sampler| self.announced.range((sampler, Scope::System)..=(sampler, Scope::LineCard(u32::MAX)));
+        let all = |sampler| self.announced.range((sampler, Scope::System)..=(sampler, Scope::Part(u32::MAX)));
         let narrowest = |sampler| {
             let named = scopes.iter().find_map(|scope| self.announced.get(&(sampler, *scope)).copied());
-            // A record does not say which line card it is from.
-            let is_wide = |scope: &Scope| matches!(scope, Scope::System | Scope::LineCard(_));
+            // A record does not say which part of the router it is from.
+            let is_wide = |scope: &Scope| matches!(scope, Scope::System | Scope::Part(_));
             named.or_else(|| unanimous(all(sampler).filter(|((_, scope), _)| is_wide(scope))))
         };
         if let sampler @ Some(_) = selection.sampler {
@@ -148,7 +147,7 @@ impl Rates {
         // The record does not name its sampler, or its interface. That is no matter if all that it could
         // have come from agree. Some exporters scope their rate by a domain that is not the header's.
         let could_apply = |scope: &Scope| match *scope {
-            Scope::System | Scope::LineCard(_) | Scope::Domain(_) => true,
+            Scope::System | Scope::Part(_) | Scope::Domain(_) => true,
             Scope::Interface(_) if interface == 0 => true,
             Scope::TemplateOnInterface(id, _) if interface == 0 => id == template,
             _ => scopes.contains(scope),

@@ -27,6 +27,8 @@ pub struct Record {
     pub input: u32,
     /// The same for the interface by which it left.
     pub output: u32,
+    /// It is the other way of a two-way flow, which also has a record of its own.
+    pub is_reverse: bool,
 }
 
 impl Default for Record {
@@ -46,6 +48,7 @@ impl Default for Record {
             direction: Direction::Unknown,
             input: 0,
             output: 0,
+            is_reverse: false,
         }
     }
 }

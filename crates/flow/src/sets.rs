@@ -194,6 +194,9 @@ fn flows(
     if let Some(reason) = layout.uncounted {
         out.skips.add(reason, (out.records.len() - before) as u32);
     }
+    if let Some(reverse) = layout.reverse {
+        reverse.append(&rows, &mut out.records);
+    }
     if result.is_err() {
         out.misfits.push(before..out.records.len());
     }

@@ -16,6 +16,8 @@ use crate::{Format, Skip};
 const MAX_FIELDS: usize = 512;
 /// The length that marks a field as variable. It is IPFIX's, but v9 exporters use it too.
 const VARIABLE: u16 = u16::MAX;
+/// Its elements mirror the standard ones, for the other way of a two-way flow.
+const REVERSE_ENTERPRISE: u32 = 29_305;
 
 /// A template as its exporter defined it. This, not the compiled form, is what is saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +44,10 @@ impl Definition {
         let field = |index| {
             let (element, len) = (cursor.u16()?, cursor.u16()?);
             let element = match format {
-                Format::Ipfix if element & 0x8000 != 0 => cursor.u32().map(|_enterprise| id::IGNORED)?,
+                Format::Ipfix if element & 0x8000 != 0 => match cursor.u32()? {
+                    REVERSE_ENTERPRISE => element,
+                    _ => id::IGNORED,
+                },
                 Format::NetflowV9 if index < scopes.unwrap_or(0) => v9_scope(element),
                 _ => element,
             };
@@ -153,6 +158,7 @@ fn section_link(element: u16) -> Option<Link> {
     match element {
         id::FRAME_SECTION | id::LAYER2_SECTION => Some(Link::Ethernet),
         id::IP_SECTION => Some(Link::Ip),
+        id::MPLS_PAYLOAD_SECTION => Some(Link::MplsPayload),
         _ => None,
     }
 }

@@ -51,5 +51,6 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         later_fragment: looks_like_fragment(protocol, src_port, dst_port),
         sampling_rate,
         direction: Direction::Unknown,
+        is_reverse: false,
     }
 }

@@ -42,7 +42,7 @@ fn fields_after_ones_of_variable_length_are_found_in_both_formats() {
 #[test]
 fn the_enterprise_bit_brings_a_number_in_ipfix_only() {
     let body = [&[0, 0, 0, 9][..], &values(&flow(&[]))].concat();
-    let ipfix = Ipfix.template_set(&shorts(&[256, 3, 0x8002, 4, 0, 29305, 12, 4, 2, 4]));
+    let ipfix = Ipfix.template_set(&shorts(&[256, 3, 0x8002, 4, 0, 9, 12, 4, 2, 4]));
     assert_eq!(packets(&Link::new(Ipfix).send(&[ipfix, set(256, &body)])), [3]);
     let v9 = V9.template_set(&shorts(&[256, 3, 0x8002, 4, 12, 4, 2, 4]));
     assert_eq!(packets(&Link::new(V9).send(&[v9, set(256, &body)])), [3]);
@@ -198,4 +198,42 @@ fn a_section_from_inside_a_packet_is_not_read_as_its_start() {
             (records, 1 - records as u32)
         );
     }
+}
+
+#[test]
+fn a_two_way_flow_gives_a_record_for_each_way_that_had_traffic() {
+    let forward = [address(8, "10.0.0.1"), address(12, "192.0.2.1"), number(7, 2, 4000), number(11, 2, 443)];
+    let more = [number(4, 1, 6), number(6, 1, 0x02), number(2, 4, 3), number(10, 4, 7), number(61, 1, 1)];
+    let fields = [&forward[..], &more, &[number(34, 4, 100)]].concat();
+    let specifiers = fields.iter().flat_map(|(id, value)| [*id, value.len() as u16]);
+    let reverse = [0x8002, 4, 0, 29305, 0x8001, 4, 0, 29305, 0x8002, 4, 0, 9];
+    let template: Vec<_> =
+        [256, fields.len() as u16 + 3].into_iter().chain(specifiers).chain(reverse).collect();
+    let rows = [[0, 0, 5], [50, 70_000, 5]].map(|counters| [values(&fields), words(&counters)].concat());
+    let datagram = Link::new(Ipfix).send(&[Ipfix.template_set(&shorts(&template)), set(256, &rows.concat())]);
+
+    assert_eq!((packets(&datagram), datagram.sequence_step()), (vec![3, 3, 50], Some(2)));
+    let back = datagram.records[2];
+    assert_eq!((back.dst, back.src_port, back.dst_port, back.bytes), (ip("10.0.0.1"), 443, 4000, 70_000));
+    assert_eq!((back.direction, back.output, back.tcp_flags), (Direction::Ingress, 7, 0));
+    assert_eq!(back.sampling_rate.map(u32::from), Some(100));
+}
+
+#[test]
+fn a_packet_report_may_give_fields_in_place_of_a_section() {
+    for length in [190, 224] {
+        let report = record(Ipfix, &[number(301, 4, 1), address(12, "10.0.0.1"), number(length, 2, 72)]);
+        assert_eq!((report.packets, report.bytes, report.times), (1, 72, FlowTimes::AtExport));
+        assert_eq!(record(Ipfix, &flow(&[number(length, 2, 72), number(1, 4, 216)])).bytes, 216);
+        let totals = [address(12, "10.0.0.1"), number(length, 2, 72), number(86, 4, 500)];
+        assert_eq!(skips(&Link::new(Ipfix).send(&[Ipfix.described(256, &totals)])), [(Skip::TotalsOnly, 1)]);
+    }
+}
+
+#[test]
+fn a_packet_report_may_start_below_an_mpls_label_stack() {
+    let report = record(Ipfix, &[(316, words(&[0x0001_0140])), (317, ipv4(6, 0, &tcp_syn()))]);
+    assert_eq!((report.dst, report.dst_port, report.packets), (ip("10.0.0.1"), 80, 1));
+    let pseudowire = Link::new(Ipfix).send(&[Ipfix.described(256, &[(317, words(&[1, 2, 3]))])]);
+    assert_eq!(skips(&pseudowire), [(Skip::NotIp, 1)]);
 }

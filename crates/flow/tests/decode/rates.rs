@@ -153,3 +153,15 @@ fn two_templates_on_one_interface_keep_their_own_rates() {
     assert_eq!(rate(&mut link, 256, &[number(10, 4, 7)]), Some(100));
     assert_eq!(rate(&mut link, 257, &[number(10, 4, 7)]), Some(4000));
 }
+
+#[test]
+fn ports_observation_points_and_selection_sequences_give_a_rate_only_while_they_agree() {
+    for scope in [138, 142, 252, 301] {
+        let mut link = Link::new(Ipfix);
+        let template = set(3, &shorts(&[999, 3, 2, 141, 4, scope, 4, 34, 4]));
+        for (part, announced, expected) in [(1, 100, Some(100)), (2, 4000, None), (2, 100, Some(100))] {
+            link.send(&[template.clone(), set(999, &words(&[5, part, announced]))]);
+            assert_eq!(rate(&mut link, 256, &[]), expected, "scope {scope}");
+        }
+    }
+}
