@@ -88,9 +88,10 @@ impl Script {
     }
 }
 
-/// A script's block would hide a flood as well as any edge's, so it is lifted with the rule's filter.
+/// A script's block would hide a flood as well as any edge's, so it is lifted with the rule's filter. It cannot spare
+/// part of its prefix. An event does not say what the rule spared before, so such a prefix may get a needless `unban`.
 fn is_banned(event: &Event) -> bool {
-    event.kind != EventKind::End && !event.rule.is_lifted()
+    event.kind != EventKind::End && !event.rule.is_lifted() && event.rule.filter.except.is_empty()
 }
 
 fn is_host(event: &Event) -> bool {
@@ -128,13 +129,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_fastnetmon_script_unbans_while_a_filter_is_lifted_and_never_twice() {
-        let (program, format) = ("notify".into(), ScriptFormat::Fastnetmon);
-        let settings = floodwall_config::Script { program, arguments: Vec::new(), format };
-        let script = Script::new(settings, Path::new("."), Duration::ZERO);
-        let (at, target) = (Time(0), "198.18.0.7/32".parse().unwrap());
-        let mut rule = Rule {
+    fn rule(target: &str) -> Rule {
+        let (at, target) = (Time(0), target.parse().unwrap());
+        Rule {
             filter: Filter {
                 rule_id: "r1".into(),
                 target,
@@ -156,7 +153,32 @@ mod tests {
             version: 0,
             timeline: Vec::new(),
             ending: None,
-        };
+        }
+    }
+
+    /// The last argument of the call that a script gets for a step of a rule, if it gets one.
+    fn call(format: ScriptFormat, rule: &mut Rule, kind: EventKind, change: Change) -> Option<String> {
+        let settings = floodwall_config::Script { program: "notify".into(), arguments: Vec::new(), format };
+        let script = Script::new(settings, Path::new("."), Duration::ZERO);
+        rule.timeline.push(Step { at: Time(0), change });
+        let event = Event { sequence: 0, kind, at: Time(0), rule: rule.clone().into() };
+        script.wants(&event).then(|| fastnetmon(&event, &Notice::of(&event)).0.remove(3))
+    }
+
+    #[test]
+    fn a_fastnetmon_script_bans_no_prefix_that_holds_an_address_to_be_spared() {
+        let (format, mut rule) = (ScriptFormat::FastnetmonCidr, rule("198.18.0.0/24"));
+        assert_eq!(call(format, &mut rule, EventKind::Start, Change::Acknowledged).unwrap(), "ban");
+        rule.filter.except.push("198.18.0.53/32".parse().unwrap());
+        assert_eq!(call(format, &mut rule, EventKind::Change, Change::Replanned).as_deref(), Some("unban"));
+        assert_ne!(call(format, &mut rule, EventKind::Change, Change::Restored).as_deref(), Some("ban"));
+        rule.timeline.clear();
+        assert_eq!(call(format, &mut rule, EventKind::Start, Change::Acknowledged), None);
+    }
+
+    #[test]
+    fn a_fastnetmon_script_unbans_while_a_filter_is_lifted_and_never_twice() {
+        let mut rule = rule("198.18.0.7/32");
         for (kind, change, expected) in [
             (EventKind::Start, Change::Acknowledged, Some("ban")),
             (EventKind::Change, Change::Lifted, Some("unban")),
@@ -165,9 +187,7 @@ mod tests {
             (EventKind::Change, Change::Lifted, Some("unban")),
             (EventKind::End, Change::Ended(EndedBy::Quiet), None),
         ] {
-            rule.timeline.push(Step { at, change });
-            let event = Event { sequence: 0, kind, at, rule: rule.clone().into() };
-            let call = script.wants(&event).then(|| fastnetmon(&event, &Notice::of(&event)).0.remove(3));
+            let call = call(ScriptFormat::Fastnetmon, &mut rule, kind, change);
             assert_eq!(call.as_deref(), expected, "{:?}", rule.timeline);
         }
     }

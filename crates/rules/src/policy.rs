@@ -52,7 +52,7 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
     // No other row can lie inside a host, and the search for them is most of the cost of a permit.
     let is_host = target.prefix_len() == target.max_prefix_len();
     let others = ((!is_host).then(|| plan.customers.inside(target)).into_iter().flatten())
-        .filter(|inner| inner.customer != row.customer || (inner.alert_only && !row.alert_only))
+        .filter(|inner| is_spared(inner, row))
         .map(|inner| inner.prefix);
     let never = plan.policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
     let except = outermost(others.chain(never.copied()));
@@ -60,6 +60,14 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
         return Err(Forbidden::Spared);
     }
     Ok(Permit { target, row, except })
+}
+
+/// Whether a rule for `row` must leave a row inside it alone: it is another customer's, or accepts less.
+fn is_spared(inner: &Row, row: &Row) -> bool {
+    inner.customer != row.customer
+        || (inner.alert_only && !row.alert_only)
+        || (row.blackhole && !inner.blackhole)
+        || (inner.action != Action::Drop && inner.action != row.action)
 }
 
 /// The ranges that lie inside no other of them, sorted.
