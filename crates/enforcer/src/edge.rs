@@ -105,6 +105,15 @@ pub(crate) struct Keeper {
 }
 
 impl Settings {
+    /// What it takes charge of on its machine, in words.
+    pub fn device(&self) -> Option<String> {
+        match self {
+            Self::Simulated { .. } => None,
+            Self::Nftables {} => Some("nftables".into()),
+            Self::Bgp(bgp) => Some(format!("the GoBGP at {}", bgp.api())),
+        }
+    }
+
     pub(crate) fn has_counters(&self) -> bool {
         matches!(self, Self::Nftables {})
     }

@@ -26,6 +26,9 @@ use crate::wanted::Filters;
 
 const TABLE: &str = "inet floodwall";
 const BASE: &str = "prerouting";
+/// IPv6 finds its neighbours by ICMP, so dropping this would cut a target off for every protocol. Only a packet
+/// from the link itself can have that hop limit (RFC 4861).
+const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
 
 #[derive(Debug, Default)]
 pub(super) struct Nftables {
@@ -170,7 +173,7 @@ fn base_rules(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet]) -> Vec<St
     let jumps = by_length.into_iter().map(|((family, Reverse(mask)), jumps)| {
         format!("{family} daddr & {mask} vmap {{ {} }}", jumps.join(", "))
     });
-    spared.chain(jumps).collect()
+    [NEIGHBOUR_DISCOVERY.into()].into_iter().chain(spared).chain(jumps).collect()
 }
 
 fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {

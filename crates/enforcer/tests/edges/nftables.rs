@@ -175,3 +175,23 @@ async fn an_enforcer_with_an_old_or_empty_disk_removes_nothing_until_a_majority_
     .await;
     until([false, false, true], blocked).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn a_filter_on_icmp_leaves_its_target_able_to_find_its_neighbours() {
+    let rig = start().await;
+    let router = Network::behind("outside");
+    shell("ip address add 2001:db8:2::7/64 dev outside nodad");
+    router.run(|| shell("ip address add 2001:db8:2::1/64 dev uplink nodad"));
+    let listener = router.run(|| TcpListener::bind("[2001:db8:2::1]:0").unwrap());
+    rig.install(1, &[filter("2001:db8:2::7/128", &[Class::Icmp])]).await;
+    TcpStream::connect_timeout(&listener.local_addr().unwrap(), Duration::from_secs(10)).unwrap();
+
+    // An advertisement that has passed a router is part of a flood like any other packet.
+    let forged =
+        router.run(|| Socket::new(Domain::IPV6, Type::RAW, Some(socket2::Protocol::ICMPV6)).unwrap());
+    forged.set_unicast_hops_v6(254).unwrap();
+    let victim: SocketAddr = "[2001:db8:2::7]:0".parse().unwrap();
+    forged.send_to(&[136, 0, 0, 0, 0, 0, 0, 0], &victim.into()).unwrap();
+    until(1, || rig.handle.filters()[0].dropped.packets).await;
+}

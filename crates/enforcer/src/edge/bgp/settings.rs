@@ -91,7 +91,7 @@ impl TryFrom<Unchecked> for Settings {
 }
 
 impl Settings {
-    pub(super) fn api(&self) -> SocketAddr {
+    pub(crate) fn api(&self) -> SocketAddr {
         self.0.api
     }
 
