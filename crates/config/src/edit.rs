@@ -26,6 +26,10 @@ impl Config {
         if path.exists() {
             return Err(Error::in_file(&path, "a cluster is configured here, and would be overwritten"));
         }
+        let copy = dir.join(CUSTOMERS_FILE);
+        if copy.exists() && !Source::read(&copy).is_ok_and(|there| there.text == customers.text) {
+            return Err(Error::in_file(&copy, "another customer file is here, and would be overwritten"));
+        }
         parse_customers(customers, &LimitTable::default())?;
         let tables = Tables::default()
             .describe(&layout.nodes, base_port)
@@ -35,7 +39,7 @@ impl Config {
             value(Array::from_iter(layout.exporters.iter().map(ToString::to_string)));
         let config = Self::parse(Source { path, text: document.to_string() })?;
         fs::create_dir_all(dir).map_err(|error| Error::in_file(dir, error))?;
-        replace_file(&dir.join(CUSTOMERS_FILE), &customers.text, PUBLIC)?;
+        replace_file(&copy, &customers.text, PUBLIC)?;
         config.secrets().generate()?;
         config.secrets().issue(config.nodes())?;
         config.save()

@@ -3,12 +3,12 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use floodwall_model::Policy;
+use floodwall_model::{Policy, routers};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, de};
 use toml::Spanned;
 
-use crate::network::networks;
+use crate::network::{networks, parse_network};
 use crate::{Hook, LimitTable, Node};
 
 /// The version of this format.
@@ -25,7 +25,7 @@ pub struct File {
     #[serde(default = "Policy::default", with = "PolicyTable")]
     pub policy: Policy,
     #[serde(default, deserialize_with = "exporters")]
-    pub exporters: floodwall_model::routers::Settings,
+    pub exporters: routers::Settings,
     #[serde(default, rename = "hook", deserialize_with = "crate::hook::distinct")]
     pub hooks: Vec<Hook>,
     #[serde(rename = "node")]
@@ -50,13 +50,26 @@ struct PolicyTable {
     retention_days: u32,
     /// It has a table of its own.
     #[serde(skip)]
-    exporters: floodwall_model::routers::Settings,
+    exporters: routers::Settings,
 }
 
-fn exporters<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<floodwall_model::routers::Settings, D::Error> {
-    let settings = floodwall_model::routers::Settings::deserialize(deserializer)?;
+#[derive(Deserialize)]
+#[serde(remote = "routers::Settings", default = "routers::Settings::default", deny_unknown_fields)]
+struct ExportersTable {
+    #[serde(deserialize_with = "sources")]
+    allowed: Vec<IpNet>,
+    #[serde(rename = "router")]
+    routers: Vec<routers::Router>,
+}
+
+/// Unlike other lists of networks, this one has always taken a prefix with host bits.
+fn sources<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+    let source = |text: &String| text.parse().or_else(|_| parse_network(text)).map_err(de::Error::custom);
+    Vec::<String>::deserialize(deserializer)?.iter().map(source).collect()
+}
+
+fn exporters<'de, D: Deserializer<'de>>(deserializer: D) -> Result<routers::Settings, D::Error> {
+    let settings = ExportersTable::deserialize(deserializer)?;
     settings.validate().map_err(de::Error::custom)?;
     Ok(settings)
 }

@@ -11,12 +11,14 @@ use crate::rate::{self, UNLIMITED, Unit};
 /// What a limit can be set on: three levels, then the protocols in their usual order, then SYNs.
 const SUBJECTS: [&str; 10] = ["host", "subnet", "prefix", "tcp", "udp", "icmp", "gre", "esp", "other", "syn"];
 const LEVELS: usize = 3;
+/// A bare `2` or `500` was meant as gigabits or megabits, and would block every address that has any traffic.
+const LEAST_BPS: u64 = 1000;
 
 /// One limit's name, such as `host_pps`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct LimitName {
     subject: usize,
-    pub(crate) unit: Unit,
+    unit: Unit,
 }
 
 impl LimitName {
@@ -26,6 +28,16 @@ impl LimitName {
             subject: SUBJECTS.iter().position(|known| *known == subject)?,
             unit: [Unit::Packets, Unit::Bits].into_iter().find(|known| known.name() == unit)?,
         })
+    }
+
+    /// Reads a value for this limit.
+    pub(crate) fn read(self, text: &str, decimal: char) -> Result<u64, String> {
+        match rate::parse(text, self.unit, decimal)? {
+            ..LEAST_BPS if self.unit == Unit::Bits => {
+                Err(format!("{text:?} is less than a packet or two a second; is a k, M or G missing?"))
+            }
+            rate => Ok(rate),
+        }
     }
 
     pub(crate) fn all() -> impl Iterator<Item = String> {
@@ -121,6 +133,6 @@ impl<'de> DeserializeSeed<'de> for LimitName {
             toml::Value::String(text) => text,
             other => other.to_string(),
         };
-        rate::parse(text.trim(), self.unit, '.').map_err(de::Error::custom)
+        self.read(text.trim(), '.').map_err(de::Error::custom)
     }
 }

@@ -126,7 +126,7 @@ fn is_dns_name(text: &str) -> bool {
 
 /// Checks each node, and that together they make a cluster.
 pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &Source) -> Result<(), Error> {
-    let (mut names, mut ports) = (BTreeSet::new(), BTreeMap::new());
+    let (mut names, mut ports, mut edges) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
     let mut shards: BTreeMap<ShardId, Vec<usize>> = BTreeMap::new();
     for (offset, node) in nodes.iter().map(|node| (node.span().start, node.get_ref())) {
         let refuse = |cause: String| source.error(offset, format!("node {:?}: {cause}", node.name));
@@ -138,6 +138,14 @@ pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &Source) -> Result<(), 
             if let Some(other) = ports.insert((&node.host, port), &node.name) {
                 return Err(refuse(format!("port {port} of {} is taken by {other}", node.host)));
             }
+        }
+        if let Some(edge) = node.edge.as_ref().and_then(floodwall_enforcer::Settings::device)
+            && let Some(other) = edges.insert((&node.host, edge.clone()), &node.name)
+        {
+            return Err(refuse(format!(
+                "{other} keeps {edge} on {}, and each would undo the other's work",
+                node.host
+            )));
         }
         if let Some(shard) = node.shard {
             shards.entry(shard).or_default().push(offset);

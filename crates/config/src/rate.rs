@@ -62,6 +62,7 @@ pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
     match u64::try_from(scaled / divisor).map_err(|_| too_large())? {
         _ if scaled % divisor != 0 => Err(format!("{text:?} is not a whole number of {}", unit.name())),
         0 => Err("a limit must be above zero; write \"unlimited\" for no limit".into()),
+
         rate => Ok(rate),
     }
 }

@@ -66,6 +66,65 @@ fn each_mistake_is_reported_at_its_line() {
 }
 
 #[test]
+fn a_router_is_allowed_by_its_address_alone() {
+    let (_folder, config) = create(&SIZES.on_loopback());
+    let allowing = |list: &str| {
+        let text = config.source.text.replace("\"127.0.0.0/8\"", list);
+        Config::parse(Source { path: CONFIG_FILE.into(), text }).map(|config| config.file.exporters.allowed)
+    };
+    assert_eq!(allowing("'10.0.0.1'").unwrap(), ["10.0.0.1/32".parse().unwrap()]);
+    assert!(allowing("'router-1'").unwrap_err().to_string().contains("not a prefix"));
+}
+
+#[test]
+fn two_enforcers_cannot_keep_one_real_edge() {
+    let (_folder, config) = create(&Sizes { enforcers: 2, ..SIZES }.on_loopback());
+    let bgp = |port, community| {
+        format!("{{ kind = 'bgp', api = '127.0.0.1:{port}', flowspec.communities = ['{community}'] }}")
+    };
+    let (nftables, simulated) = ("{ kind = 'nftables' }".to_owned(), "{ kind = 'simulated' }".to_owned());
+    for (edges, is_valid) in [
+        ([nftables.clone(), nftables.clone()], false),
+        ([bgp(1, "1:1"), bgp(1, "1:2")], false),
+        ([bgp(1, "1:1"), bgp(2, "1:1")], true),
+        ([bgp(1, "1:1"), nftables], true),
+        ([simulated.clone(), simulated], true),
+    ] {
+        let text = edges.iter().enumerate().fold(config.source.text.clone(), |text, (index, edge)| {
+            let name = format!("name = \"enforcer-{index}\"");
+            text.replace(&name, &format!("{name}\nedge = {edge}"))
+        });
+        match Config::parse(Source { path: CONFIG_FILE.into(), text }) {
+            Ok(_) => assert!(is_valid, "{edges:?}"),
+            Err(error) => assert!(!is_valid && error.to_string().contains("enforcer-0 keeps"), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn a_limit_in_bits_that_lacks_its_g_or_m_is_refused() {
+    let read = |cell: &str| {
+        let text = format!("customer,prefix,host_bps\nacme,198.18.0.0/16,{cell}\n");
+        parse_customers(&Source { text, ..customers() }, &LimitTable::default())
+    };
+    for cell in ["2", "500", "500 bps"] {
+        assert!(read(cell).unwrap_err().to_string().contains("less than a packet"), "{cell}");
+    }
+    assert!(read("1k").is_ok());
+}
+
+#[test]
+fn a_new_cluster_does_not_overwrite_another_customer_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("customers.csv");
+    fs::write(&path, "the only copy").unwrap();
+    assert!(Config::create(folder.path(), &customers(), &SIZES.on_loopback(), 7000).is_err());
+    assert_eq!(fs::read_to_string(&path).unwrap(), "the only copy");
+    fs::write(&path, customers().text).unwrap();
+    Config::create(folder.path(), &customers(), &SIZES.on_loopback(), 7000).unwrap();
+}
+
+#[test]
 fn a_retired_name_is_not_reused_and_a_refused_change_writes_nothing() {
     let (folder, config) = create(&SIZES.on_loopback());
     let collector = Placement { role: Role::Collector, shard: None, machine: Machine::loopback() };

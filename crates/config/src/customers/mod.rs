@@ -76,16 +76,31 @@ fn remarks(source: &Source) -> Result<Remarks, Error> {
     Ok(Remarks { headings: under(&header.headings, Column::Remark), by_prefix: cells.collect() })
 }
 
-/// A blank row, a comment, or the header again. A row that names a prefix is never a comment, because a
-/// customer's name may start with `#`.
+/// A blank row, a comment, or the header again.
 fn is_filler(record: &StringRecord, header: &Header) -> bool {
     let cells = || record.iter().map(str::trim);
-    let comment = record.as_slice().trim_start().starts_with('#')
-        && !cells().skip(1).any(|cell| parse_network(cell).is_ok());
+    let comment = cells().next().and_then(|first| first.strip_prefix('#')).is_some_and(|rest| {
+        rest.chars().next().is_none_or(|next| next == '#' || next.is_whitespace())
+            || !cells().skip(1).any(|cell| parse_network(cell).is_ok())
+    });
     comment || cells().all(str::is_empty) || *record == header.headings
 }
 
+/// Whether a row starts with a `#` that may be meant to take it out. `#1 Hosting` is a name, and `#12` a note.
+fn may_be_comment(record: &StringRecord, header: &Header) -> bool {
+    record[0].trim().strip_prefix('#').is_some_and(|rest| {
+        let after_number = rest.trim_start_matches(|c: char| c.is_ascii_digit());
+        after_number == rest || (after_number.is_empty() && header.columns[0] == Column::Customer)
+    })
+}
+
 fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> Result<Row, String> {
+    if may_be_comment(record, header) {
+        let first = record[0].trim();
+        return Err(format!(
+            "{first:?} could be a comment or a name; put a space after the # for a comment, or ' before it"
+        ));
+    }
     // An unquoted `1,500` or `2,5G` shifts the cells after it, and each half would pass for a limit.
     let is_half = |cell: &str| cell.len() <= 3 && cell.parse::<u16>().is_ok();
     if record.len() > header.columns.len() && record.iter().skip(2).map(str::trim).any(is_half) {
@@ -100,9 +115,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         let read = match header.columns.get(index).unwrap_or(&Column::Blank) {
             Column::Customer => parse_name(cell).map(|name| customer = Some(name)),
             Column::Prefix => parse_network(cell).map(|network| prefix = Some(network)),
-            Column::Limit(name) => {
-                rate::parse(cell, name.unit, header.decimal).map(|to| limits.set(*name, to))
-            }
+            Column::Limit(name) => name.read(cell, header.decimal).map(|to| limits.set(*name, to)),
             Column::Action => parse_action(cell, header.decimal).map(|to| action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| alert_only = to),
             Column::Blackhole => parse_flag(cell).map(|to| blackhole = to),
@@ -130,7 +143,7 @@ fn parse_name(cell: &str) -> Result<String, String> {
     } else if cell.chars().count() > LONGEST_NAME {
         Err(format!("the name is longer than {LONGEST_NAME} characters"))
     } else {
-        Ok(write::from_text_cell(cell).into())
+        Ok(if cell.starts_with("'#") { &cell[1..] } else { write::from_text_cell(cell) }.into())
     }
 }
 

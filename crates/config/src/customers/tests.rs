@@ -102,3 +102,18 @@ fn a_written_file_keeps_the_old_ones_notes_however_often_it_is_written() {
         assert!(text.contains(",Notes,# phone\n") && row.ends_with(",call first,'+1 555"), "{text}");
     }
 }
+
+#[test]
+fn a_row_that_is_commented_out_is_never_in_force() {
+    for comment in ["# old", "## old", "#\told"] {
+        assert_eq!(read(format!("{PLAIN}{comment},10.0.0.0/8,1,\n")), read(PLAIN));
+    }
+    for doubtful in ["#old", "#64500"] {
+        let error = read(format!("{PLAIN}{doubtful},10.0.0.0/8,1,\n")).unwrap_err();
+        assert!(error.starts_with("FILE: line 4:") && error.contains("a comment or a name"), "{error}");
+    }
+    let named = read("customer,prefix\n'#old,10.0.0.0/8\n'# older,11.0.0.0/8\n").unwrap();
+    assert_eq!(named.rows().iter().map(|row| &row.customer).collect::<Vec<_>>(), ["#old", "# older"]);
+    assert_eq!(read(write_customers(named.rows(), None).unwrap()), Ok(named));
+    assert_eq!(read("ticket,customer,prefix\n#12,acme,10.0.0.0/8\n").unwrap().rows().len(), 1);
+}

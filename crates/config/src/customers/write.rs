@@ -52,7 +52,12 @@ pub fn write_customers(rows: &[Row], old: Option<&Source>) -> Result<String, Err
 }
 
 fn cells(row: &Row, subjects: &[&str]) -> Vec<String> {
-    let mut cells = vec![as_text_cell(&row.customer).into(), row.prefix.to_string()];
+    let name = if row.customer.starts_with('#') {
+        format!("'{}", row.customer)
+    } else {
+        as_text_cell(&row.customer).into()
+    };
+    let mut cells = vec![name, row.prefix.to_string()];
     for subject in subjects {
         let limit = named_limits(&row.limits).find(|(name, _)| name == subject);
         cells.extend(
