@@ -3,10 +3,10 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use floodwall_api::routes::cluster::Exporters;
 use floodwall_config::rate::{self, Unit};
-use floodwall_config::{Config, LimitTable, Source, ignored_columns, named_limits, parse_customers};
+use floodwall_config::{Config, LimitTable, Node, Source, ignored_columns, named_limits, parse_customers};
 use floodwall_model::{Customers, Limit, Role, Row};
 use serde_json::json;
 
@@ -43,7 +43,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
     } else {
         let config = Config::load(&args.path)?;
         let nodes = config.local_nodes()?;
-        nodes.iter().try_for_each(|node| config.secrets().credentials(node).map(drop))?;
+        for node in &nodes {
+            let Node { name, host, .. } = node;
+            let is_plain = node.http_listen().ip().is_loopback();
+            ensure!(
+                config.secrets().credentials(node)?.names_host(host)? || is_plain,
+                "{name}'s certificate is not for {host}; `floodwall replace DIR {host} {host}` makes one that is"
+            );
+        }
         if nodes.iter().all(|node| node.role != Role::Controller) {
             return report(&args, &config.site_risks(), &[]);
         }
@@ -52,11 +59,19 @@ pub(crate) fn run(args: Args) -> Result<()> {
         sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
         (source, customers, [config.site_risks(), floodwall_hooks::problems(&config)].concat())
     };
-    warnings.extend(
-        ignored_columns(&source)?.iter().map(|heading| format!("the column {heading:?} is not read")),
-    );
+    warnings.extend(unread_columns(&source)?);
     warnings.extend(too_small(&customers, sampling_rate.unwrap_or(USUAL_SAMPLING_RATE)));
     report(&args, &warnings, customers.rows())
+}
+
+fn unread_columns(customers: &Source) -> Result<impl Iterator<Item = String> + use<>> {
+    Ok(ignored_columns(customers)?.into_iter().map(|heading| format!("the column {heading:?} is not read")))
+}
+
+/// For the commands that put a customer file to use, since a setting under a heading of its own would do nothing.
+pub(crate) fn warn_of_unread_columns(customers: &Source) -> Result<()> {
+    unread_columns(customers)?.for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(())
 }
 
 /// Only the bundles of controllers' hosts have customers.

@@ -6,6 +6,8 @@ use anyhow::Result;
 use clap::value_parser;
 use floodwall_config::{Config, Sizes, Source, place};
 
+use crate::check;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The folder to write
@@ -39,7 +41,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Some(inventory) => place(&Source::read(inventory)?, controllers, shards)?,
         None => Sizes { controllers, shards: shards.unwrap_or(1), collectors, enforcers }.on_loopback(),
     };
-    let config = Config::create(&args.dir, &Source::read(&args.customers)?, &layout, args.base_port)?;
+    let customers = Source::read(&args.customers)?;
+    let config = Config::create(&args.dir, &customers, &layout, args.base_port)?;
     println!("Wrote {} with {} nodes.", config.source().path.display(), layout.nodes.len());
     if let Some(bundles) = config.refresh_bundles()? {
         println!(
@@ -52,5 +55,5 @@ pub(crate) fn run(args: Args) -> Result<()> {
     for risk in config.site_risks() {
         eprintln!("warning: {risk}");
     }
-    Ok(())
+    check::warn_of_unread_columns(&customers)
 }

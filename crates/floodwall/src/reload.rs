@@ -9,7 +9,7 @@ use floodwall_model::Time;
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster, Route};
-use crate::{output, units};
+use crate::{check, output, units};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -22,6 +22,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let customers = config.customers_source()?;
     // The controller checks them too, but its errors could not name these files.
     config.plan_with(&customers)?;
+    check::warn_of_unread_columns(&customers)?;
     let client = Client::new(&config)?;
     let files = Files { config: config.source().text.clone(), customers: customers.text };
     let reloaded: Reloaded = client.send(Method::POST, Route::new("reload"), &files)?;

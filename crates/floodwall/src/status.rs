@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use floodwall_api::routes::cluster::{Exporter, Exporters, Node, Status};
 use floodwall_api::routes::rules::Rules;
 use floodwall_api::traffic::Report;
-use floodwall_model::ExporterState;
+use floodwall_model::{ExporterCounters, ExporterHealth, ExporterState};
 use serde::Serialize;
 
 use crate::client::{Client, Cluster, Route};
@@ -70,6 +70,12 @@ fn problems(client: &Client, status: &Status, exporters: &[Exporter], rules: Opt
         if matches!(health.state, ExporterState::Silent | ExporterState::Gone) {
             let seconds = health.last_heard_ms_ago / 1000;
             problems.push(format!("router {} has sent {collector} nothing for {seconds} s", health.address));
+        } else if is_uncounted(health) {
+            problems.push(format!(
+                "router {} is not counted: {}",
+                health.address,
+                health.warnings.join("; ")
+            ));
         }
     }
     match client.get::<Report>(Route::new("windows/latest").with("by", "protocol")) {
@@ -80,6 +86,14 @@ fn problems(client: &Client, status: &Status, exporters: &[Exporter], rules: Opt
         Err(_) => problems.push("the latest window cannot be had; `floodwall top` says why".into()),
     }
     problems
+}
+
+/// It sends flows, and none has lately had a sampling rate to be counted by.
+fn is_uncounted(health: &ExporterHealth) -> bool {
+    let ExporterCounters { unknown_templates, unknown_rate_records, filtered_records, .. } = health.counters;
+    health.sampling_rates.is_empty()
+        && !health.warnings.is_empty()
+        && unknown_templates + unknown_rate_records + filtered_records > 0
 }
 
 fn state(node: &Node) -> &'static str {

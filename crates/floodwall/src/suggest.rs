@@ -4,11 +4,13 @@
 //! keeps its limits, as does one that had no traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use floodwall_api::routes::rule::{Rule, Source};
 use floodwall_api::routes::rules::{Alerts, History, Rules};
 use floodwall_api::routes::traffic::Peaks;
+use floodwall_config::rate::UNLIMITED;
 use floodwall_config::{Config, write_customers};
 use floodwall_model::{Customers, Epoch, Limit, Time, Volume};
 use ipnet::IpNet;
@@ -45,7 +47,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     ensure!((1.25..=1000.0).contains(&args.headroom), "--headroom is from 1.25 to 1000");
     let config = Config::load(&args.cluster.dir)?;
     let (customers, client) = (config.plan()?.customers, Client::new(&config)?);
-    let peaks = peaks(&client, args.from, args.to)?;
+    let peaks = peaks(args.from..args.to, |day| {
+        client.get(Route::new("peaks").with("from", day.start).with("to", day.end))
+    })?;
     let flooded = flooded(&client, &customers, args.from, args.to)?;
     let least = least_limit(sparsest_rate(&config).unwrap_or(USUAL_SAMPLING_RATE));
 
@@ -57,7 +61,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         for ((level, limit), peak) in
             LEVELS.into_iter().zip(limits).zip(peaks.get(&row.prefix).into_iter().flatten())
         {
-            let proposed = propose(*peak, args.headroom, least);
+            let proposed = unless_off(*limit, propose(*peak, args.headroom, least));
             let (before, after) = (units::limit((*limit).into()), units::limit(proposed.into()));
             table.row([
                 row.customer.clone(),
@@ -89,11 +93,20 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 /// Each row's peaks, in the order of [`LEVELS`].
-fn peaks(client: &Client, from: Epoch, to: Epoch) -> Result<BTreeMap<IpNet, [Volume; 3]>> {
+fn peaks(
+    period: Range<Epoch>,
+    of_day: impl Fn(Range<Epoch>) -> Result<Peaks>,
+) -> Result<BTreeMap<IpNet, [Volume; 3]>> {
+    ensure!(!period.is_empty(), "--from must be before --to");
     let mut rows = BTreeMap::<_, [Volume; 3]>::new();
-    for day in (from..to).step_by(DAY as usize) {
-        let Peaks { peaks } =
-            client.get(Route::new("peaks").with("from", day).with("to", to.min(day + DAY)))?;
+    for start in period.clone().step_by(DAY as usize) {
+        let day = start..period.end.min(start + DAY);
+        let Peaks { peaks } = of_day(day.clone())?;
+        // A new cluster's first quiet hour would otherwise pass for a week, and give limits that an ordinary day crosses.
+        if peaks.is_empty() && rows.is_empty() {
+            let [from, to] = [day.start, day.end].map(|epoch| units::moment(Time::start_of(epoch)));
+            bail!(Exit::NotFound(format!("no traffic is saved from {from} to {to}; give a later --from")));
+        }
         for peak in peaks {
             for (most, seen) in
                 rows.entry(peak.row).or_default().iter_mut().zip([peak.host, peak.subnet, peak.prefix])
@@ -102,9 +115,7 @@ fn peaks(client: &Client, from: Epoch, to: Epoch) -> Result<BTreeMap<IpNet, [Vol
             }
         }
     }
-    if rows.is_empty() {
-        bail!(Exit::NotFound("no saved minute of that period has any traffic".into()));
-    }
+
     Ok(rows)
 }
 
@@ -128,6 +139,12 @@ fn propose(peak: Volume, headroom: f64, least: Limit) -> Limit {
     Limit { pps: above(peak.packets, least.pps), bps: above(peak.bytes.saturating_mul(8), least.bps) }
 }
 
+/// A limit that the operator has turned off stays off.
+fn unless_off(present: Limit, proposed: Limit) -> Limit {
+    let pick = |present, proposed| if present == UNLIMITED { present } else { proposed };
+    Limit { pps: pick(present.pps, proposed.pps), bps: pick(present.bps, proposed.bps) }
+}
+
 /// Rounds up to two significant digits.
 fn round_up(rate: u64) -> u64 {
     let step = 10u64.pow(rate.max(1).ilog10().saturating_sub(1));
@@ -142,5 +159,24 @@ mod tests {
     fn a_proposal_is_round_has_its_headroom_and_can_be_resolved_by_sampling() {
         let peak = Volume { packets: 123_456, bytes: 1_000_000 };
         assert_eq!(propose(peak, 3.0, least_limit(1000)), Limit { pps: 380_000, bps: 600_000_000 });
+    }
+
+    #[test]
+    fn a_limit_that_is_turned_off_stays_off() {
+        let (present, proposed) = (Limit { pps: UNLIMITED, bps: 9 }, Limit { pps: 1, bps: 2 });
+        assert_eq!(unless_off(present, proposed), Limit { pps: UNLIMITED, bps: 2 });
+    }
+
+    #[test]
+    fn a_period_that_begins_before_the_saved_traffic_teaches_no_limits() {
+        let second = json!({ "packets": 1, "bytes": 100 });
+        let peak = json!({ "customer": "acme", "row": "10.0.0.0/8", "host": second, "subnet": second, "prefix": second });
+        let saved_on_the_seventh = |day: Range<Epoch>| {
+            Ok(serde_json::from_value(
+                json!({ "peaks": Vec::from_iter((day.start == 6 * DAY).then_some(&peak)) }),
+            )?)
+        };
+        assert!(peaks(0..7 * DAY, saved_on_the_seventh).unwrap_err().to_string().contains("a later --from"));
+        assert_eq!(peaks(6 * DAY..8 * DAY, saved_on_the_seventh).unwrap().len(), 1);
     }
 }

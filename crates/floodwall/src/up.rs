@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use floodwall_api::routes::cluster::Status;
 use floodwall_config::{Config, Node};
 use floodwall_model::Role;
@@ -127,19 +127,17 @@ async fn poll(
             request = request.header("Authorization", format!("Bearer {token}"));
         }
         let ask = || {
-            request
-                .call()
-                .ok()
-                .filter(|answer| answer.status().is_success())?
-                .body_mut()
-                .read_to_string()
-                .ok()
+            let mut answer = request.call()?;
+            ensure!(answer.status().is_success(), answer.status());
+            Ok(answer.body_mut().read_to_string()?)
         };
-        if spawn_blocking(ask).await?.is_some_and(|body| is_good(&body)) {
-            return Ok(());
-        }
+        let why = match spawn_blocking(ask).await? {
+            Ok(body) if is_good(&body) => return Ok(()),
+            Ok(_) => "some nodes are not ready".into(),
+            Err(error) => error.to_string(),
+        };
         if reminded.elapsed() > REMIND_EVERY {
-            output::line(format!("Waiting for /{path} on {}", node.name))?;
+            output::line(format!("Waiting for /{path} on {}: {why}", node.name))?;
             reminded = Instant::now();
         }
         sleep(POLL).await;

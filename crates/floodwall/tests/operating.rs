@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use floodwall_testkit::{Cluster, Spec, eventually};
+use floodwall_testkit::{Cluster, Spec, eventually, v5_datagram};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_floodwall");
@@ -180,4 +180,44 @@ fn nodes_and_a_shard_join_and_a_collector_retires_while_a_rule_stays() {
     wait_for_complete_window(&cluster, from + 2);
     eventually("a healthy status", || cluster.command(&["status"]).status.success().then_some(()));
     assert_eq!(json_of(&cluster, &["rules"])["rules"][0]["state"], "installed");
+}
+
+#[test]
+fn status_fails_while_nothing_that_a_router_sends_can_be_counted() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (started, mut sequence) = (std::time::Instant::now(), 0);
+    let status = eventually("the router to be a problem", || {
+        let mut datagram =
+            v5_datagram(sequence, started.elapsed().as_millis() as u32, &[(1, 0xc612_0007, 1)]);
+        datagram[22..24].fill(0);
+        router.send_to(&datagram, cluster.node("collector-0").flows.as_ref().unwrap()).unwrap();
+        sequence += 1;
+        let output = cluster.command(&["status"]);
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.contains("problem: router 127.0.0.1 is not counted: has not announced").then_some(output.status)
+    });
+    assert_eq!(status.code(), Some(4));
+}
+
+#[test]
+fn a_reload_names_a_column_that_it_does_not_read() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    fs::write(cluster.dir().join("customers.csv"), "customer,prefix,monitor_only\nacme,198.18.0.0/16,yes\n")
+        .unwrap();
+    let (code, warnings) = failure(&cluster, &["reload"]);
+    assert!(code == 0 && warnings.contains("the column \"monitor_only\" is not read"), "{warnings}");
+}
+
+#[test]
+fn check_refuses_a_host_that_was_changed_by_hand_and_its_advice_mends_that() {
+    let cluster = Cluster::init(BINARY, Spec::default());
+    let path = cluster.dir().join("floodwall.toml");
+    let collector = |host| format!("role = \"collector\"\nhost = \"{host}\"");
+    let text = fs::read_to_string(&path).unwrap().replace(&collector("127.0.0.1"), &collector("192.0.2.1"));
+    fs::write(path, text).unwrap();
+    let (code, error) = failure(&cluster, &["check"]);
+    assert!(code == 1 && error.contains("floodwall replace DIR 192.0.2.1 192.0.2.1"), "{error}");
+    cluster.succeed(&["replace", "192.0.2.1", "192.0.2.1"]);
+    cluster.succeed(&["check"]);
 }

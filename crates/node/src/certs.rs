@@ -101,6 +101,13 @@ impl Credentials {
         Ok(holder(&self.certificate()?))
     }
 
+    /// Whether HTTPS clients accept the certificate from this address or DNS name.
+    pub fn names_host(&self, host: &str) -> Result<bool, CertError> {
+        let certificate = self.certificate()?;
+        let parsed = rustls::server::ParsedCertificate::try_from(&certificate)?;
+        Ok(host.try_into().is_ok_and(|name| rustls::client::verify_server_name(&parsed, &name).is_ok()))
+    }
+
     /// For dialling other nodes.
     pub(crate) fn peer_client(&self) -> Result<ClientConfig, CertError> {
         let mut config = ClientConfig::builder_with_provider(provider())
