@@ -57,7 +57,17 @@ fn block() -> Block {
     let mut sketcher = Sketcher::new(plans());
     for dst in prefixes().map(|prefix| prefix.broadcast()) {
         let (class, start, end) = (Class::ALL[0], START, START);
-        sketcher.add(&Sample { dst, class, trusted: false, start, end, packets: 90, bytes: 9_000, rate: 10 });
+        sketcher.add(&Sample {
+            dst,
+            class,
+            trusted: false,
+            is_rest: false,
+            start,
+            end,
+            packets: 90,
+            bytes: 9_000,
+            rate: 10,
+        });
     }
     sketcher.take(Epoch::MAX).remove(0).1
 }

@@ -20,7 +20,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         for record in records {
             let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
             let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-            sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate });
+            sketcher.add(&Sample {
+                dst,
+                class,
+                trusted: false,
+                is_rest: false,
+                start,
+                end,
+                packets,
+                bytes,
+                rate,
+            });
         }
     };
     let mut now = 0;

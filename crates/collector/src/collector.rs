@@ -126,7 +126,17 @@ impl Sink {
                 let class =
                     Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
                 let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-                Sample { dst, class, trusted: is_trusted(record), start, end, packets, bytes, rate }
+                Sample {
+                    dst,
+                    class,
+                    trusted: is_trusted(record),
+                    is_rest: flows.is_rest,
+                    start,
+                    end,
+                    packets,
+                    bytes,
+                    rate,
+                }
             },
         );
         self.dealer.add(self.apart.place(flows), samples);

@@ -299,7 +299,20 @@ mod tests {
                 }
                 let (dst, class) = (IpAddr::from([10, 0, subnet, tick as u8 % 4]), Class::Udp);
                 let (start, end, trusted) = (time, time, false);
-                dealer.add(None, [Sample { dst, class, trusted, start, end, packets: 1, bytes: 1, rate: 1 }]);
+                dealer.add(
+                    None,
+                    [Sample {
+                        dst,
+                        class,
+                        trusted,
+                        is_rest: false,
+                        start,
+                        end,
+                        packets: 1,
+                        bytes: 1,
+                        rate: 1,
+                    }],
+                );
                 *owed.entry((time.epoch(), subnet_key(dst))).or_insert(0) += 1;
             }
             let release_through = time.plus_ms(-100).epoch() - 1;

@@ -8,7 +8,7 @@
 //! - Further on, placed time runs at most one part in [`RATIO`] slower than the stamps.
 //!
 //! A fall that is too large to be made up in that way is *cut*: that many stamps get no place, and their traffic is
-//! left out. If the clock stepped ahead, they are the ones that it skipped, and little is lost. If a delay ended,
+//! no evidence. If the clock stepped ahead, they are the ones that it skipped, and hold little. If a delay ended,
 //! they are the ones whose time was already filled. The chart need not know which.
 
 use floodwall_flow::Record;
@@ -29,7 +29,7 @@ const MAX_LEGS: usize = 256;
 #[derive(Clone, Copy)]
 pub(crate) struct Place {
     pub(crate) span: Span,
-    /// The part of its traffic that belongs there. The rest has no place.
+    /// The part of its traffic that belongs there. The rest is counted near it, and is no evidence.
     pub(crate) kept: f32,
 }
 
@@ -43,7 +43,7 @@ impl Place {
     }
 }
 
-/// Takes parts of records, in whole packets.
+/// Divides records, in whole packets.
 #[derive(Default)]
 pub(crate) struct Thinner {
     /// Turns by the golden ratio, so that rounding favours no destination, in whatever order they come.
@@ -51,12 +51,18 @@ pub(crate) struct Thinner {
 }
 
 impl Thinner {
-    #[cold]
-    pub(crate) fn thin(&mut self, record: &Record, kept: f32) -> Option<Record> {
+    /// Returns the part `kept` and the rest, which add up to the record. Neither is empty.
+    pub(crate) fn divide(&mut self, record: &Record, kept: f32) -> (Option<Record>, Option<Record>) {
         self.dither = (self.dither + 0.618_034).fract();
         let packets = (record.packets as f64 * f64::from(kept) + f64::from(self.dither)) as u64;
-        let bytes = (u128::from(record.bytes) * u128::from(packets)).checked_div(record.packets.into())?;
-        (packets > 0).then_some(Record { packets, bytes: bytes as u64, ..*record })
+        if packets == 0 {
+            return (None, Some(*record));
+        } else if packets >= record.packets {
+            return (Some(*record), None);
+        }
+        let bytes = (u128::from(record.bytes) * u128::from(packets) / u128::from(record.packets)) as u64;
+        let rest = Record { packets: record.packets - packets, bytes: record.bytes - bytes, ..*record };
+        (Some(Record { packets, bytes, ..*record }), Some(rest))
     }
 }
 

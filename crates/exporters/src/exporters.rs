@@ -39,6 +39,8 @@ pub struct Flows<'a> {
     pub rate: u32,
     /// If not, they may belong at another time. They are counted, but must cross no limit.
     pub is_evidence: bool,
+    /// They are the rest of records whose other parts were evidence, and add only packets and bytes.
+    pub is_rest: bool,
 }
 
 /// What another collector would also know of a record's datagram, if the router sent it there too.

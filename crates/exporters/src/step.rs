@@ -3,7 +3,7 @@
 //! A step ahead is a fall of the offset like any other, and the [`Chart`] cuts it. A step back uses stamps twice,
 //! so it begins a new chart, and a flow cache goes on exporting stamps of the former one. Either may have stamped a
 //! flow: some routers work out times of day only as they export. One reading wins if only it gives the flow a lag
-//! that is usual for its exporter. Otherwise the flow is left out, since either guess could pile it on others.
+//! that is usual for its exporter. Otherwise the flow is no evidence, since either guess could pile it on others.
 //!
 //! The two charts never share a moment. Each keeps the time that it was first to fill.
 
@@ -150,7 +150,7 @@ impl Charts {
     pub(crate) fn follow(&mut self, clock: &Clock, lean: Ms, now: Ms, lag: Ms) {
         self.former.take_if(|former| now - former.ended.to >= STEP_MEMORY);
         let offset = clock.offset() - lean;
-        // A coarse estimate was bound to fall, and nothing is left out for that.
+        // A coarse estimate was bound to fall, and nothing is cut for that.
         let tolerated = (self.coarseness + EXACT + lean).min(SECOND);
         if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
             if was_back {
@@ -258,7 +258,7 @@ impl Former {
         self.chart.place(stamps)
     }
 
-    /// Counts only what passed after the former chart's time, at the least rate that the flow can have had.
+    /// Keeps only what passed after the former chart's time, at the least rate that the flow can have had.
     fn place_new(&mut self, present: &mut Chart, flow: &Stamped) -> Place {
         let Place { span, kept } = present.place(flow.covered());
         let filled = self.chart.filled();

@@ -94,6 +94,7 @@ impl Lanes {
     pub(crate) fn add(&mut self, sample: &Sample) {
         let kind = Kind::new(sample.class, sample.trusted);
         if let Some(time) = sample.within_a_second()
+            && !sample.is_rest
             && let Some(piece) = self.amounts.small(kind, sample)
         {
             self.push(time, sample.dst, piece);
@@ -228,7 +229,7 @@ mod tests {
         (dst, 0..16usize, any::<bool>(), 900..1100i64, -5..80i64, near(PACKET_BITS), near(BYTE_BITS), rate)
             .prop_map(|(dst, class, trusted, start, span, packets, bytes, rate)| {
                 let (class, start, end) = (Class::ALL[class], Time(start), Time(start + span));
-                Sample { dst, class, trusted, start, end, packets, bytes, rate }
+                Sample { dst, class, trusted, is_rest: false, start, end, packets, bytes, rate }
             })
     }
 

@@ -13,6 +13,8 @@ pub struct Sample {
     pub class: Class,
     /// Its source is on the trusted list.
     pub trusted: bool,
+    /// It is the rest of a record that another sample counts, and adds only packets and bytes.
+    pub is_rest: bool,
     /// The caller caps the span: the work grows with each second in it.
     pub start: Time,
     pub end: Time,
@@ -36,9 +38,9 @@ impl Sample {
     #[inline]
     pub(crate) fn spread(&self, mut piece: impl FnMut(Epoch, Slices, Tally)) {
         let scale = |amount: u64| amount.saturating_mul(self.rate.into());
-        let (packets, bytes) = (scale(self.packets), scale(self.bytes));
+        let (records, packets, bytes) = (u64::from(!self.is_rest), scale(self.packets), scale(self.bytes));
         if let Some((epoch, slices)) = self.within_a_second() {
-            let tally = Tally { count: Count { records: 1, packets, bytes }, samples: self.packets };
+            let tally = Tally { count: Count { records, packets, bytes }, samples: self.packets };
             return piece(epoch, slices, tally);
         }
         let (start, end) = (self.start, self.end);
@@ -49,7 +51,7 @@ impl Sample {
             let (from, to) = (start.max(Time::start_of(epoch)), end.min(Time::start_of(epoch + 1)));
             let share = |amount| before(amount, to) - before(amount, from);
             let count = Count {
-                records: (epoch == end.epoch()).into(),
+                records: if epoch == end.epoch() { records } else { 0 },
                 packets: share(packets),
                 bytes: share(bytes),
             };
@@ -67,8 +69,17 @@ mod tests {
     fn a_long_flow_is_spread_in_proportion_and_its_record_counts_last() {
         let dst = IpAddr::from([10, 0, 0, 1]);
         let (start, end) = (Time(1500), Time(4500));
-        let sample =
-            Sample { dst, class: Class::Udp, trusted: false, start, end, packets: 10, bytes: 7, rate: 10 };
+        let sample = Sample {
+            dst,
+            class: Class::Udp,
+            trusted: false,
+            is_rest: false,
+            start,
+            end,
+            packets: 10,
+            bytes: 7,
+            rate: 10,
+        };
         let mut pieces = Vec::new();
         sample.spread(|epoch, slices, Tally { count, .. }| {
             pieces.push((epoch, slices.first, slices.last, count.records, count.packets, count.bytes));
@@ -76,5 +87,9 @@ mod tests {
         let expected =
             [(1, 10, 19, 0, 16, 11), (2, 0, 19, 0, 34, 24), (3, 0, 19, 0, 33, 23), (4, 0, 9, 1, 17, 12)];
         assert_eq!(pieces, expected);
+        for start in [start, end] {
+            Sample { is_rest: true, start, ..sample }
+                .spread(|_, _, tally| assert_eq!(tally.count.records, 0));
+        }
     }
 }

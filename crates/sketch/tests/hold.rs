@@ -27,7 +27,17 @@ fn sketcher(host_leeway: u64, subnet_leeway: u64) -> Sketcher {
 
 fn sample(dst: IpAddr, rate: u32) -> Sample {
     let (start, end) = (Time(500), Time(500));
-    Sample { dst, class: Class::Udp, trusted: false, start, end, packets: 1, bytes: 100, rate }
+    Sample {
+        dst,
+        class: Class::Udp,
+        trusted: false,
+        is_rest: false,
+        start,
+        end,
+        packets: 1,
+        bytes: 100,
+        rate,
+    }
 }
 
 /// The packets that the aggregators have not been told of, by host and by subnet.

@@ -108,7 +108,17 @@ fn long_flows(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Vec<Block>
     for number in times.iter().filter(|time| *time % 10 == 0 && path.others == 0) {
         let (dst, end) = (host(*number), start.plus_ms(2000));
         let (class, trusted) = (Class::Udp, false);
-        sketcher.add(&Sample { dst, class, trusted, start, end, packets: 2000, bytes: 200_000, rate: 1 });
+        sketcher.add(&Sample {
+            dst,
+            class,
+            trusted,
+            is_rest: false,
+            start,
+            end,
+            packets: 2000,
+            bytes: 200_000,
+            rate: 1,
+        });
     }
     sketcher.take(0).into_iter().map(|(_, block)| block).filter(|block| block.epoch == COVERED).collect()
 }

@@ -88,7 +88,17 @@ impl Rig {
         let (dst, class, packets) =
             (victim().addr(), Class::Udp, flood.map_or(self.packets, |flood| flood.1));
         let (start, end, bytes) = (time, time, 100 * packets);
-        self.sketcher.add(&Sample { dst, class, trusted: false, start, end, packets, bytes, rate: 1 });
+        self.sketcher.add(&Sample {
+            dst,
+            class,
+            trusted: false,
+            is_rest: false,
+            start,
+            end,
+            packets,
+            bytes,
+            rate: 1,
+        });
         let epoch = time.epoch() - 2;
         let close = Close { epoch, plan: 1, total: self.total_sent(epoch), gaps: Vec::new() };
         let delta = Delta {

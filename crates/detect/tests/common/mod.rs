@@ -41,7 +41,17 @@ pub fn plans(rows: Vec<Row>, collectors: usize, shards: ShardId) -> Plans {
 }
 
 pub fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
-    Sample { dst, class, trusted: false, start: at, end: at, packets: 1, bytes: 500, rate: RATE }
+    Sample {
+        dst,
+        class,
+        trusted: false,
+        is_rest: false,
+        start: at,
+        end: at,
+        packets: 1,
+        bytes: 500,
+        rate: RATE,
+    }
 }
 
 /// Compacts what is due, making the summaries here.

@@ -1,5 +1,6 @@
 //! One sequence of datagrams from an exporter: a line card, a process or an sFlow sub-agent.
 
+mod batch;
 mod outflow;
 
 use std::collections::{BTreeMap, VecDeque};

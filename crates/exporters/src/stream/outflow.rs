@@ -3,12 +3,13 @@
 use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
+use super::batch::{Batch, Oldest};
 use super::{Context, Stream};
 use crate::backlog::{LOOK, Standing};
-use crate::chart::{Place, Thinner};
-use crate::gaps::{Marks, Reason};
+use crate::chart::Place;
+use crate::gaps::Reason;
 use crate::margin::Margin;
-use crate::placer::{Placed, Placer};
+use crate::placer::Placed;
 use crate::span::{Ms, SECOND, Span};
 use crate::turns::Turns;
 use crate::{Flows, Sending};
@@ -72,12 +73,18 @@ impl Stream {
         }
     }
 
-    /// Leaves out the records that were waiting for a clock which is now gone, and will never be known.
-    pub(super) fn abandon_held<F>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
+    /// Counts the records that were waiting for a clock which is now gone, and will never be known.
+    pub(super) fn abandon_held<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
             *cx.outlet.held_records -= datagram.records.len();
-            cx.counters.unusable += datagram.records.len() as u64;
             self.marks.add(Reason::ClockStep, Span { from: arrived, to: now }, 1.0);
+            let sent = Span::at(arrived);
+            let nowhere =
+                |_: &Record| Placed { place: Place::nowhere(sent), is_timed: false, is_evidence: false };
+            let sending = self.sending(&datagram, sent, cx.outlet.windows.shift());
+            let (margin, marks, thinner) = (Margin::new(None, 0), &mut self.marks, &mut self.thinner);
+            Batch { datagram: &datagram, sending, sent, lag: 0, margin, marks, thinner }
+                .emit(false, nowhere, cx);
         }
     }
 
@@ -117,6 +124,15 @@ impl Stream {
         }
     }
 
+    fn sending(&self, datagram: &Datagram, sent: Span, shift: Ms) -> Sending {
+        Sending {
+            source: self.source,
+            sequence: datagram.header.sequence,
+            earliest: Time(sent.from + shift - self.timeline.clock_precision()),
+            latest: Time(sent.to + shift),
+        }
+    }
+
     fn place<F: FnMut(&Flows<'_>)>(
         &mut self,
         datagram: &Datagram,
@@ -126,13 +142,8 @@ impl Stream {
     ) {
         let (timeout, lag) = (self.active_timeout(cx.router), self.lag(cx.router));
         let sent = self.timeline.sent(&datagram.header, arrived);
-        let (shift, precision) = (cx.outlet.windows.shift(), self.timeline.clock_precision());
-        let sending = Sending {
-            source: self.source,
-            sequence: datagram.header.sequence,
-            earliest: Time(sent.from + shift - precision),
-            latest: Time(sent.to + shift),
-        };
+        let shift = cx.outlet.windows.shift();
+        let sending = self.sending(datagram, sent, shift);
         let play = self.timeline.play(self.pace.per_second().datagrams >= BUSY, shift);
         let mut placer = self.timeline.placer(datagram, arrived, timeout, lag, Margin::lean(play));
         let margin = Margin::new(play, placer.slew);
@@ -145,8 +156,14 @@ impl Stream {
             let placed = Time(placer.place_by_header(None).span.to + shift);
             placer.is_crowded |= !self.turns.admit(turn.to, placed);
         }
-        let batch = Batch { datagram, sending, margin, marks: &mut self.marks, thinner: &mut self.thinner };
-        let Oldest { start, end, was_late } = batch.emit(&mut placer, cx);
+        let (marks, thinner) = (&mut self.marks, &mut self.thinner);
+        let batch = Batch { datagram, sending, sent: placer.sent, lag, margin, marks, thinner };
+        let Oldest { start, end, was_late } = batch.emit(
+            placer.backlog.is_some(),
+            #[inline(always)]
+            |record| placer.place(record),
+            cx,
+        );
         let was_moved = placer.has_moved;
         if let Some(doubt) = placer.backlog.filter(|_| was_moved).and_then(|(stall, ..)| stall.doubt()) {
             self.marks.add(Reason::Stall, self.timeline.of_own(doubt), 0.0);
@@ -159,71 +176,5 @@ impl Stream {
             self.pace.observe_lag(lag, arrived);
             self.pace.delay.observe(sent.to - end, arrived);
         }
-    }
-}
-
-/// The records of one datagram, on their way out.
-struct Batch<'a> {
-    datagram: &'a Datagram,
-    sending: Sending,
-    margin: Margin,
-    marks: &'a mut Marks,
-    thinner: &'a mut Thinner,
-}
-
-/// The earliest start and end of some records, and whether any was for a window that had closed as complete.
-struct Oldest {
-    start: Ms,
-    end: Ms,
-    was_late: bool,
-}
-
-impl Batch<'_> {
-    fn emit<F: FnMut(&Flows<'_>)>(self, placer: &mut Placer<'_>, cx: &mut Context<'_, '_, F>) -> Oldest {
-        let Self { datagram, sending, margin, marks, thinner } = self;
-        let (stream, sending, sent, shift) =
-            (&datagram.header.stream, &sending, placer.sent, cx.outlet.windows.shift());
-        let (mut oldest, mut is_loose) = (Span::at(sent.to), false);
-        let (mut placed, mut untimed, mut late) = (0, 0, 0);
-        let may_have_changed =
-            datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        // Records with the same times have the same place, unless they are a backlog, which is judged by address.
-        let is_backlog = placer.backlog.is_some();
-        let are_alike = |a: &Record, b: &Record| a.times == b.times && a.sampling_rate == b.sampling_rate;
-        for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
-            let Some(mut rate) = records[0].sampling_rate else { continue };
-            let Placed { place: Place { span, kept }, is_timed, is_evidence } = placer.place(&records[0]);
-            let parts: Vec<_>;
-            let records = if kept < 1.0 {
-                marks.add(Reason::ClockStep, sent, 1.0);
-                parts = records.iter().filter_map(|record| thinner.thin(record, kept)).collect();
-                cx.counters.unusable += (records.len() - parts.len()) as u64;
-                if parts.is_empty() {
-                    continue;
-                }
-                &parts
-            } else {
-                records
-            };
-            is_loose |= margin.is_overstepped(span, shift);
-            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
-                marks.add(Reason::RateChange, span, 1.0);
-                rate = lowest;
-            }
-            oldest = Span { from: oldest.from.min(span.from), to: oldest.to.min(span.to) };
-            let (start, end, first) = (Time(span.from + shift), Time(span.to + shift), placed == 0);
-            let flows = Flows { stream, sending, first, records, start, end, rate: rate.get(), is_evidence };
-            let count = records.len() as u64;
-            untimed += count * u64::from(!is_timed);
-            late += count * u64::from(cx.outlet.emit(&flows));
-            placed += count;
-        }
-        if is_loose {
-            marks.add(Reason::LooseClock, Span { from: sent.from - margin.late(), ..sent }, 0.0);
-        }
-        cx.counters.records += placed;
-        cx.counters.untimed_records += untimed;
-        cx.counters.late_records += late;
-        Oldest { start: oldest.from, end: oldest.to, was_late: late > 0 }
     }
 }

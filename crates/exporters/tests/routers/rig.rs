@@ -15,7 +15,7 @@ use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
 pub(crate) const FLOW_FORMATS: [Format; 3] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix];
-const START: i64 = 1_800_000_000_000;
+pub(crate) const START: i64 = 1_800_000_000_000;
 /// Each router samples a packet this often.
 const SAMPLE_MS: i64 = 5;
 
@@ -146,6 +146,8 @@ pub(crate) struct Counted {
     pub(crate) at: i64,
     pub(crate) is_for_victim: bool,
     pub(crate) is_evidence: bool,
+    pub(crate) is_rest: bool,
+    pub(crate) packets: u64,
 }
 
 pub(crate) struct Rig {
@@ -261,6 +263,8 @@ impl Rig {
                     rate: flows.rate,
                     at: now,
                     is_evidence: flows.is_evidence,
+                    is_rest: flows.is_rest,
+                    packets: record.packets,
                     is_for_victim: record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
                 });
             }

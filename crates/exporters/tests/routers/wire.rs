@@ -16,6 +16,8 @@ pub(crate) struct Head {
     pub(crate) agent_drops: u32,
     /// Start and end elements, with their width, in place of the format's usual ones.
     pub(crate) times: Option<(u64, u64, u64)>,
+    /// v9 and IPFIX: the packets in each record, if not one.
+    pub(crate) packets: Option<u64>,
     /// sFlow: added to the usual destination.
     pub(crate) victim: u64,
 }
@@ -97,7 +99,8 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
     }
     let mut data = Bytes::default();
     for item in items {
-        data.put(&[(item.number.into(), 4), (VICTIM, 4), (17, 1), (1, 4), (100, 4)]);
+        let packets = head.packets.unwrap_or(1);
+        data.put(&[(item.number.into(), 4), (VICTIM, 4), (17, 1), (packets, 4), (100 * packets, 4)]);
         data.each(time as usize, &[item.start as u64, item.end as u64]);
         data.put(&[(item.input.into(), 2), (item.egress.into(), 1), (head.rate.into(), 4)]);
     }
