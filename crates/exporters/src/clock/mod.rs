@@ -254,9 +254,17 @@ impl Clock {
         let residual = self.dial.residual(stamps.map(|stamps| stamps.latest_end));
 
         let stepped = stepped_back || (residual.value < self.offset && self.fall(residual, arrived));
-        let step = stepped.then(|| Span::between(arrived - pause - self.grain(), arrived));
+        let delay = self.rounds.delay(self.offset).filter(|_| stepped_back);
+        let sent = arrived - delay.unwrap_or(0);
+        let step = stepped.then(|| Span::between(sent - pause - self.grain(), arrived));
         if let Some(when) = step {
-            self.begin_era(residual, when, stepped_back, stepped_back && order == Order::Restart);
+            let to = delay.map_or(residual, |delay| self.less_delay(residual, delay, reading));
+            self.begin_era(
+                to,
+                Span { to: sent, ..when },
+                stepped_back,
+                stepped_back && order == Order::Restart,
+            );
             self.settling = Some(Settling::new(arrived, self.offset));
         }
         self.watch_front(stamps, ticks, residual, arrived);
@@ -282,6 +290,13 @@ impl Clock {
         self.unsure_since.take_if(|since| is_silent || now - *since >= LONGEST_WAIT);
         self.settling.take_if(|settling| settling.is_over(&self.dial, now));
         self.end_trial(now)
+    }
+
+    /// A delay that is known is no part of a step back. No prompter datagram will soon lower the estimate, so the
+    /// flows must say how far into its second this one was written.
+    fn less_delay(&self, residual: Residual, delay: Ms, reading: &Reading) -> Residual {
+        let into_second = reading.stamps.map_or(0, |stamps| (stamps.latest_end - reading.header).max(0));
+        Residual { value: (residual.value - delay - into_second).max(self.offset), ..residual }
     }
 
     /// Whether a flow may have been stamped before the last step, and so says nothing of the clock now.

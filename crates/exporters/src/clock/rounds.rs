@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::dial::{Dial, Residual};
 use super::{EXACT, STEP};
-use crate::span::{Ms, SECOND, Span};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// The offset is the least residual of this many rounds, each a second or longer.
 const ROUNDS: usize = 3;
@@ -62,11 +62,13 @@ pub(super) struct Rounds {
     ended: VecDeque<Round>,
     doubt: Option<Doubt>,
     last_age: Option<Ms>,
+    /// The least that the last datagram's residual can have been.
+    last: Ms,
 }
 
 impl Rounds {
     pub(super) fn new(now: Ms) -> Self {
-        Self { current: Round::new(now), ended: VecDeque::new(), doubt: None, last_age: None }
+        Self { current: Round::new(now), ended: VecDeque::new(), doubt: None, last_age: None, last: LONG_AGO }
     }
 
     pub(super) fn doubted_since(&self) -> Option<Ms> {
@@ -76,6 +78,12 @@ impl Rounds {
     /// Whether its datagrams are late, and not because its clock stepped.
     pub(super) fn is_delayed(&self) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.is_like_delay)
+    }
+
+    /// How long the next datagram is surely held up. The delay may drain by as much as the router pauses.
+    pub(super) fn delay(&self, offset: Ms) -> Option<Ms> {
+        let usual_pause = self.ended.iter().map(|round| round.longest_pause).min().unwrap_or(SECOND);
+        Some(self.last - offset - usual_pause).filter(|delay| *delay > 0 && self.is_delayed())
     }
 
     /// In the last second or two.
@@ -98,6 +106,7 @@ impl Rounds {
         if residual.least() - offset <= STEP {
             self.doubt = None;
         }
+        self.last = residual.least();
         let round = &mut self.current;
         round.datagrams += 1;
         (round.low, round.longest_pause) = (round.low.lower(residual), round.longest_pause.max(pause));

@@ -52,7 +52,8 @@ pub(crate) fn check_all_count(rig: &Rig) -> Result<(), String> {
     }
     let doubtful = rig.counted.iter().filter(|flow| !flow.is_evidence);
     let mut windows = doubtful.flat_map(|flow| flow.start.div_euclid(1_000)..=flow.end.div_euclid(1_000));
-    let was_complete = |window: &i64| rig.verdicts.get(window).into_iter().flatten().any(|(_, gaps)| gaps.is_empty());
+    let was_complete =
+        |window: &i64| rig.verdicts.get(window).into_iter().flatten().any(|(_, gaps)| gaps.is_empty());
     windows.find(was_complete).map_or(Ok(()), |window| Err(format!("window {window} was complete")))
 }
 
