@@ -23,6 +23,26 @@ For softflowd's v9 and IPFIX, nfcapd first reported 2,180 packets against our 21
 sampled one in ten: nfcapd had not applied the sampling options. It is now given the rate, and packets and bytes
 agree exactly in every case. Debian's nfdump has no sfcapd, so pmacct's sfacctd checks sFlow.
 
+## nfprobe's totals came out low
+
+The IPFIX case lost 14% of its packets in 2 of 60 runs on a busy machine. The guess was an imagined step, and was wrong:
+`clock_steps` was 0. The captured datagrams showed first flows that lagged by 750 ms, and a next datagram 1.23 s later, just
+after the wait for a tick had ended. The first estimate was therefore 750 ms late. Its correction cut about 600 ms from the
+chart, and the flood's one long record was thinned by that share. No counter showed it, since the record itself was counted.
+
+| option | against |
+| --- | --- |
+| Wait longer for the tick | It delays a new router's first block, and every other cut still loses traffic. |
+| Count a record across a cut whole, as no evidence | A flood in records of a minute would wait for the next one. |
+| Count it whole, as evidence | Its rate is raised by the share that was cut. |
+| **Divide it, and count what has no place as no evidence** | Kept. A partial window can now be high as well as low. |
+
+An existing test then showed 3.6 s of traffic as no evidence, most of which had been left out unseen. A step of 150 ms that turned
+the header back during a known delay of 2 s was taken to include that delay. It no longer is.
+
+Flows that only [recede](squeezing.md#doubt-without-proof) were first treated the same way. But one late record recedes too, and
+must revise its own window, so those keep their places.
+
 ## Ports of zero
 
 Flow caches report a later fragment as UDP with both ports zero, and a flood from port 0 looks the same. Calling

@@ -90,10 +90,10 @@ impl Placer<'_> {
             BELIEVABLE.contains(to).then_some(Place::whole(Span { from: end - length, to: end }))
         };
         let clear_from = scale.charts.as_ref().map_or(LONG_AGO, |charts| charts.overlaps_through());
-        let timed = |place: Place| {
-            let is_clear = place.span.from > clear_from || length > LONG_FLOW;
-            let place = if is_clear { place } else { Place::nowhere(place.span) };
-            Placed { place, is_timed: true, is_evidence: true }
+        let timed = |place: Place| Placed {
+            place,
+            is_timed: true,
+            is_evidence: place.span.from > clear_from || length > LONG_FLOW,
         };
         place.map_or_else(|| self.ending_now(record, length), timed)
     }

@@ -42,7 +42,6 @@ fn a_long_record_across_a_corrected_estimate_counts_once_and_whole_and_is_eviden
     assert_eq!(rig.health().counters.records, 8);
 }
 
-/// Every record counts once, and one that is no evidence counts in a window that never was complete.
 pub(crate) fn check_all_count(rig: &Rig) -> Result<(), String> {
     let mut counts = vec![0; rig.truth.len()];
     rig.counted.iter().for_each(|flow| counts[flow.number] += 1);
@@ -50,6 +49,10 @@ pub(crate) fn check_all_count(rig: &Rig) -> Result<(), String> {
     if let Some((number, sent)) = arrived.find(|(number, _)| counts[*number as usize] != 1) {
         return Err(format!("a record sent at {sent} counted {} times", counts[*number as usize]));
     }
+    Ok(())
+}
+
+pub(crate) fn check_doubts_are_partial(rig: &Rig) -> Result<(), String> {
     let doubtful = rig.counted.iter().filter(|flow| !flow.is_evidence);
     let mut windows = doubtful.flat_map(|flow| flow.start.div_euclid(1_000)..=flow.end.div_euclid(1_000));
     let was_complete =
@@ -66,5 +69,6 @@ fn records_that_wait_for_a_clock_which_steps_back_again_are_counted() {
             (router.wall, router.uptime) = (router.wall - 60_000, router.uptime - 60_000);
         }
         assert_eq!(check_all_count(rig.run_to(25_000)), Ok(()), "{format:?}");
+        assert_eq!(check_doubts_are_partial(&rig), Ok(()), "{format:?}");
     }
 }

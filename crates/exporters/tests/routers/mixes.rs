@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
-use crate::doubts::check_all_count;
+use crate::doubts::{check_all_count, check_doubts_are_partial};
 use crate::rig::{FORMATS, Rig, noise};
 
 /// Faults begin in here, and every one is over by `END`.
@@ -263,13 +263,18 @@ fn with_no_fault_no_clock_is_taken_to_step_and_every_record_counts_where_it_is()
 }
 
 #[test]
-fn faults_never_lose_a_flow_or_put_a_doubtful_one_in_a_complete_window() {
+fn faults_never_lose_a_flow_or_put_one_without_a_place_in_a_complete_window() {
     for_each_seed(0..400, |dice| {
         let mut mix = Mix::draw(dice);
         if mix.format == Format::Sflow {
             return Ok(());
         }
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
-        check_all_count(&mix.run(dice, |_| 1)).map_err(|why| format!("{why}: {mix:?}"))
+        let rig = mix.run(dice, |_| 1);
+        // IPFIX flows that recede may only be late, so they keep their places although they are no evidence.
+        let steps = mix.faults.iter().any(|(_, fault)| matches!(fault, Fault::Step { .. }));
+        let may_recede = mix.format == Format::Ipfix && (steps || mix.disorder > 0);
+        let partial = if may_recede { Ok(()) } else { check_doubts_are_partial(&rig) };
+        check_all_count(&rig).and(partial).map_err(|why| format!("{why}: {mix:?}"))
     });
 }

@@ -81,12 +81,18 @@ fn a_step_among_flows_stamped_in_whole_seconds_is_no_burst() {
 }
 
 #[test]
-fn a_step_leaves_out_only_flows_whose_stamps_it_used_twice_or_may_have() {
+fn a_step_takes_as_no_evidence_only_flows_whose_stamps_it_used_twice_or_may_have() {
     for step in STEPS {
         for at in (10_000..11_000).step_by(100) {
             let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = 1_000);
             rig.run_to(at).router().wall += step;
-            let counted: BTreeSet<_> = rig.run_to(26_000).counted.iter().map(|flow| flow.number).collect();
+            let counted: BTreeSet<_> = rig
+                .run_to(26_000)
+                .counted
+                .iter()
+                .filter(|flow| flow.is_evidence)
+                .map(|flow| flow.number)
+                .collect();
             // The step's moment is known to within the second between two ticks.
             let reach = step.abs().min(1_000) + 1_000;
             for (number, time) in rig.truth.iter().enumerate().filter(|(_, time)| **time < 24_000) {
