@@ -119,6 +119,7 @@ impl Load {
             dst,
             class,
             trusted: false,
+            is_rest: false,
             start: end,
             end,
             packets: 1,
