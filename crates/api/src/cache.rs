@@ -3,6 +3,8 @@
 //! A value is served as it is while fresh. After that it is still served for a short while, during which one
 //! background task loads its successor. Only a value older than that makes its readers wait, and they all
 //! wait for the same load. Loads run as tasks of their own, so a reader who hangs up cancels nothing.
+//!
+//! Only so many run at once, and it is the readers who wait for a turn. So those who give up leave no backlog.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -10,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// How long a value serves, counted from the end of its load.
@@ -31,6 +34,7 @@ impl Life {
 
 pub(crate) struct Cache<K, V> {
     capacity: usize,
+    turns: Arc<Semaphore>,
     slots: Mutex<BTreeMap<K, Arc<Mutex<Slot<V>>>>>,
 }
 
@@ -43,8 +47,8 @@ struct Slot<V> {
 }
 
 impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
-    pub(crate) fn new(capacity: usize) -> Self {
-        Self { capacity, slots: Mutex::default() }
+    pub(crate) fn new(capacity: usize, loads_at_once: usize) -> Self {
+        Self { capacity, turns: Semaphore::new(loads_at_once).into(), slots: Mutex::default() }
     }
 
     /// The value for `key`. `load` is given the value that it replaces.
@@ -67,8 +71,9 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
     {
         let shared = self.slot(key);
         let begun_before = shared.lock().unwrap().loads;
+        let mut turn = None;
         loop {
-            let (loading, number) = {
+            let loading = {
                 let mut slot = shared.lock().unwrap();
                 slot.read_at = Instant::now();
                 let held = slot.loaded.clone();
@@ -79,13 +84,24 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
                 if let Some(value) = within(|life| life.fresh) {
                     return value;
                 }
-                slot.loads += u64::from(slot.loading.is_none());
-                let previous = held.clone().map(|(value, ..)| value);
-                let loading = slot.loading.get_or_insert_with(|| start(shared.clone(), load(previous)));
+                let (previous, turn) = (held.clone().map(|(value, ..)| value), turn.take());
+                if slot.loading.is_none() {
+                    if let Some(value) = previous.clone().filter(|_| slot.loads > begun_before) {
+                        return value;
+                    }
+                    if let Some(turn) = turn.or_else(|| self.turns.clone().try_acquire_owned().ok()) {
+                        slot.loads += 1;
+                        slot.loading = Some(start(shared.clone(), load(previous), turn));
+                    }
+                }
                 if let Some(value) = within(|life| life.usable) {
                     return value;
                 }
-                (loading.clone(), slot.loads)
+                slot.loading.clone().map(|loading| (loading, slot.loads))
+            };
+            let Some((loading, number)) = loading else {
+                turn = self.turns.clone().acquire_owned().await.ok();
+                continue;
             };
             let value = loading.await;
             if number > begun_before || may_reuse(&value) {
@@ -125,9 +141,11 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
 fn start<V: Clone + Send + Sync + 'static>(
     slot: Arc<Mutex<Slot<V>>>,
     load: impl Future<Output = (V, Life)> + Send + 'static,
+    turn: OwnedSemaphorePermit,
 ) -> Shared<BoxFuture<'static, V>> {
     let loading = async move {
         let (value, life) = load.await;
+        drop(turn);
         let mut slot = slot.lock().unwrap();
         (slot.loaded, slot.loading) = (Some((value.clone(), life, Instant::now())), None);
         value
@@ -155,7 +173,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn readers_share_a_load_and_wait_only_when_the_value_is_too_old() {
-        let cache = Cache::new(4);
+        let cache = Cache::new(4, 1);
         assert_eq!(join_all((0..50).map(|_| read(&cache, 0))).await, [1; 50]);
         sleep(Duration::from_millis(150)).await;
         assert_eq!(read(&cache, 0).await, 1);
@@ -167,7 +185,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_full_cache_keeps_what_is_being_read() {
-        let cache = Cache::new(4);
+        let cache = Cache::new(4, 1);
         for key in 1..20 {
             read(&cache, 0).await;
             read(&cache, key).await;

@@ -40,7 +40,10 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     })
     .await?;
     let monitor = env.monitor.clone();
-    let serve_http = |routes| http::serve(node.http_listen(), &credentials, monitor.clone(), routes);
+    let serve_http = |routes| {
+        let (address, monitor) = (node.http_listen(), monitor.clone());
+        async move { http::serve(address, &credentials, monitor, routes).await }
+    };
     match node.role {
         Role::Collector => {
             let address = node.flows_listen().context("a collector needs a flows_port")?;
@@ -62,10 +65,9 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
             floodwall_hooks::start(controller.clone(), config, &monitor)?;
             let api = floodwall_api::Api::new(controller, config.clone());
-            serve_http(
-                api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router()),
-            )
-            .await?;
+            let routes =
+                api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router());
+            process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
         }

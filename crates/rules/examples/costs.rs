@@ -17,8 +17,10 @@ const LIMIT: Limit = Limit { pps: 100_000, bps: u64::MAX };
 const START: Time = Time(1_800_000_000_000);
 
 fn main() {
-    for (rules, packets) in [(1000, 1000), (1000, 0), (3000, 1000)] {
-        decide(rules, packets);
+    for (rules, packets, lag) in
+        [(1000, 1000, 0), (1000, 0, 0), (3000, 1000, 0), (1000, 0, 10), (1000, 0, 40)]
+    {
+        decide(rules, packets, lag);
     }
     for (floods, addresses) in [(4000, 1 << 21), (10_000, 1 << 21), (4000, 1 << 16), (10_000, 1 << 16)] {
         cover(floods, addresses);
@@ -67,8 +69,9 @@ fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
     offsets.filter(|offset| taken.insert(*offset)).take(count).map(crossing).collect()
 }
 
-/// A minute in which every edge drops `packets` a second for every rule, after five seconds of flood.
-fn decide(rules: usize, packets: u64) {
+/// A minute in which every edge drops `packets` a second for every rule, after five seconds of flood. From
+/// then on their reports come late, each edge's by its own part of `lag` seconds.
+fn decide(rules: usize, packets: u64, lag: usize) {
     let (plan, mut ledger, mut decider) = (plan(), Ledger::default(), Decider::default());
     ledger.apply(&Command::Answer(floods(rules, 1 << 21)), START, &plan).expect("evidence is never refused");
     let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
@@ -91,8 +94,11 @@ fn decide(rules: usize, packets: u64) {
             filters: filters.filter(|_| rate.packets > 0).collect(),
             uncounted: Vec::new(),
         };
-        let report = EdgeReport { drops: Some(drops), ..EdgeReport::default() };
-        for edge in &plan.members {
+        let mut report = EdgeReport { drops: Some(drops), ..EdgeReport::default() };
+        let is_heard = |(index, _): &(usize, _)| !(5..5 + index % (lag + 1)).contains(&(tenth as usize / 10));
+        for (index, edge) in plan.members.iter().enumerate().filter(is_heard) {
+            let late_by = if tenth < 50 { 0 } else { index % (lag + 1) };
+            report.drops.iter_mut().for_each(|drops| drops.epoch = now.epoch() - 1 - late_by as Epoch);
             timed(&mut || decider.handle_edge(&edge.name, &report, context));
         }
         for replica in ["a", "b", "c"].map(NodeName::from) {
@@ -112,7 +118,7 @@ fn decide(rules: usize, packets: u64) {
         }
     }
     println!(
-        "{rules} rules, {packets} drops a second at each edge: {:.1?} a second, longest call {longest:.1?}",
+        "{rules} rules, {packets} drops a second at each edge, up to {lag} s late: {:.1?} a second, longest call {longest:.1?}",
         busy / 60
     );
 }

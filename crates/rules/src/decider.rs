@@ -18,9 +18,9 @@ use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::budget::{self, Span};
-use crate::edges::{Edge, Edges};
+use crate::edges::Edges;
 use crate::quiet::{Look, REVISABLE_SECONDS, Tally};
-use crate::silence::{Listener, Unheard};
+use crate::silence::Listener;
 use crate::verdict::Verdict;
 use crate::{Command, Ledger, Rule, is_fresh};
 
@@ -339,19 +339,8 @@ impl Decider {
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
             let is_inherited = watch.is_inherited(self.since);
             let (known_since, lost_touch) = (watch.known_since.epoch(), watch.lost_touch);
-            let listener = Listener { rule, known_since, is_inherited, lost_touch, now };
-            // Edges are mostly silent for many seconds on end, so the last answer is usually the next.
-            let mut last = (Epoch::MIN, &[][..], Unheard::default());
-            watch.tally.recount(rule, context.plan, now, |tally, epoch| {
-                let silent = silences.get(&epoch)?;
-                let index = |(_, edge): &(_, &Edge)| edge.index;
-                if std::mem::replace(&mut last.0, epoch) != epoch - 1
-                    || !silent.iter().map(index).eq(last.1.iter().map(index))
-                {
-                    last = (epoch, silent, listener.unheard(silent, epoch, tally));
-                }
-                Some(last.2.clone())
-            });
+            let listener = Listener { rule, known_since, is_inherited, lost_touch, now, silences: &silences };
+            watch.tally.recount(&listener, context.plan);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What one controller has heard from each enforcer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Plan, Role, Time};
@@ -66,15 +67,31 @@ impl Edge {
         self.reported.contains(&epoch)
     }
 
-    /// Whether it reported a whole one of these seconds. The first after a silence may be only a part.
-    pub(crate) fn has_reported_whole(&self, epochs: std::ops::RangeInclusive<Epoch>) -> bool {
-        !epochs.is_empty() && self.reported.range(epochs).any(|epoch| self.has_reported(epoch - 1))
+    /// Its silences among `epochs`, in order.
+    fn silences<'a>(&'a self, name: &'a NodeName, epochs: Range<Epoch>) -> impl Iterator<Item = Silence<'a>> {
+        let (mut last_report, mut last_whole) = (None, None);
+        self.reported.iter().copied().map(Some).chain([None]).filter_map(move |next_report| {
+            let from = last_report.map_or(epochs.start, |last: Epoch| epochs.start.max(last + 1));
+            let seconds = from..next_report.map_or(epochs.end, |next| epochs.end.min(next));
+            let silence = Silence { name, edge: self, seconds, last_report, last_whole, next_report };
+            if last_report.is_some_and(|last| Some(last + 1) == next_report) {
+                last_whole = next_report;
+            }
+            last_report = next_report;
+            (!silence.seconds.is_empty()).then_some(silence)
+        })
     }
+}
 
-    /// The nearest seconds before and after a silent one for which it reported.
-    pub(crate) fn reports_around(&self, epoch: Epoch) -> (Option<Epoch>, Option<Epoch>) {
-        (self.reported.range(..epoch).next_back().copied(), self.reported.range(epoch..).next().copied())
-    }
+/// Seconds in a row for which an edge has not said what it dropped.
+pub(crate) struct Silence<'a> {
+    pub(crate) name: &'a NodeName,
+    pub(crate) edge: &'a Edge,
+    pub(crate) seconds: Range<Epoch>,
+    pub(crate) last_report: Option<Epoch>,
+    /// The last second that it reported whole. The first after a silence may be only a part.
+    pub(crate) last_whole: Option<Epoch>,
+    pub(crate) next_report: Option<Epoch>,
 }
 
 /// The enforcers of the newest plan.
@@ -127,23 +144,16 @@ impl Edges {
     }
 
     /// Whether some edge was heard in every one of `epochs`, or there are none to hear.
-    pub(crate) fn were_heard_throughout(&self, epochs: std::ops::Range<Epoch>) -> bool {
+    pub(crate) fn were_heard_throughout(&self, epochs: Range<Epoch>) -> bool {
         let was_heard = |edge: &Edge| epochs.clone().all(|epoch| edge.has_reported(epoch));
         self.by_name.is_empty() || self.by_name.values().any(was_heard)
     }
 
-    /// For each of `epochs`, the edges that have not said what they dropped in it.
-    pub(crate) fn silences(
-        &self,
-        epochs: std::ops::Range<Epoch>,
-    ) -> BTreeMap<Epoch, Vec<(&NodeName, &Edge)>> {
-        let mut silences = BTreeMap::<_, Vec<_>>::new();
-        for (name, edge) in &self.by_name {
-            let mut reported = edge.reported.range(epochs.clone()).peekable();
-            for epoch in epochs.clone().filter(|epoch| reported.next_if_eq(&epoch).is_none()) {
-                silences.entry(epoch).or_default().push((name, edge));
-            }
-        }
+    /// Every edge's silences among `epochs`, by their first seconds.
+    pub(crate) fn silences(&self, epochs: Range<Epoch>) -> Vec<Silence<'_>> {
+        let each = self.by_name.iter().flat_map(|(name, edge)| edge.silences(name, epochs.clone()));
+        let mut silences: Vec<_> = each.collect();
+        silences.sort_by_key(|silence| silence.seconds.start);
         silences
     }
 

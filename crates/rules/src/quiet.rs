@@ -25,7 +25,7 @@ use floodwall_wire::edge::Dropped;
 use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
-use crate::silence::Unheard;
+use crate::silence::Listener;
 use crate::{Change, Origin, Rule};
 
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
@@ -137,7 +137,9 @@ pub(crate) struct Tally {
     /// The most that all edges have dropped in a second.
     pub(crate) peak_drops: Volume,
     /// By the edge's index.
-    pub(crate) shares: Vec<Share>,
+    shares: Vec<Share>,
+    /// What all edges have dropped.
+    pub(crate) dropped: Volume,
     /// The newest second with a reading, and the traffic seen in it.
     pub(crate) seen: (Epoch, Volume),
     /// The drops of the recent seconds that had any, oldest first. The newest is still being added up.
@@ -161,8 +163,8 @@ impl Tally {
 
     /// Forgets every second, because true time has stepped. The edges' shares still hold.
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
-        *self =
-            Self { shares: std::mem::take(&mut self.shares), peak_drops: self.peak_drops, ..Self::default() };
+        let Self { shares, dropped, peak_drops, .. } = std::mem::take(self);
+        *self = Self { shares, dropped, peak_drops, ..Self::default() };
         self.handle_proof(epoch);
     }
 
@@ -211,6 +213,7 @@ impl Tally {
     pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped) {
         let share = self.share_mut(edge);
         (share.peak, share.total) = (share.peak.zip(dropped.rate, u64::max), share.total + dropped.added);
+        self.dropped += dropped.added;
         if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);
             self.drops.push_back((epoch, Volume::ZERO));
@@ -247,15 +250,8 @@ impl Tally {
         self.drops.iter().rfind(|(epoch, _)| *epoch == now - 2).map_or(Volume::ZERO, |(_, sum)| *sum)
     }
 
-    /// Counts again. `unheard` names the silent edges that may have been dropping the flood in a second, and
-    /// the most that they dropped. It gives `None` if no edge was silent.
-    pub(crate) fn recount(
-        &mut self,
-        rule: &Rule,
-        plan: &Plan,
-        now: Epoch,
-        mut unheard: impl FnMut(&Self, Epoch) -> Option<Unheard>,
-    ) {
+    pub(crate) fn recount(&mut self, listener: &Listener<'_>, plan: &Plan) {
+        let &Listener { rule, now, .. } = listener;
         if rule.is_lifted() != self.lifted_at.is_some() {
             self.lifted_at = rule.is_lifted().then_some(now);
             self.handle_proof(now);
@@ -276,14 +272,20 @@ impl Tally {
         let mut run = (self.banked_until - self.floor) as u32;
         let counted = |run: u32, last: Epoch| last.saturating_sub(counted_after).clamp(0, run.into()) as u32;
         let mut quiet = counted(run, self.banked_until - 1);
+        let read =
+            self.seconds.iter().rposition(|second| second.bare_room.is_some()).map_or(0, |last| last + 1);
+        let mut unheard =
+            listener.unheard(self.banked_until..self.banked_until + read as Epoch, self).into_iter();
+        let mut last_blind = None;
         for epoch in self.banked_until..now {
+            let unheard = unheard.next().flatten();
             let second = self.seconds.get((epoch - self.banked_until) as usize);
             let verdict = match second.filter(|second| second.bare_room.is_some()) {
                 None => Err(Held::NoReading),
                 Some(second) if !second.has_room(Volume::ZERO) => Err(Held::Missing(Vec::new())),
-                Some(second) => match unheard(self, epoch) {
+                Some(second) => match unheard {
                     None => Ok(()),
-                    Some((names, peak)) if !second.has_room(peak) => Err(Held::SilentEdges(names)),
+                    Some(peak) if !second.has_room(peak) => Err(Held::SilentEdges(Vec::new())),
                     // A silent edge may lack the filter, so what was seen need not be what the others dropped.
                     Some(_) if !second.has_room(second.matched) => Err(Held::Flood),
                     Some(_) => Ok(()),
@@ -292,7 +294,7 @@ impl Tally {
             match verdict {
                 Ok(()) => (run, self.held) = (run + 1, None),
                 Err(_) if quiet >= hold || run >= long_hold || epoch > now - DUE_SECONDS => break,
-                Err(why) => (run, self.held) = (0, Some(why)),
+                Err(why) => (run, self.held, last_blind) = (0, Some(why), Some(epoch)),
             }
             quiet = counted(run, epoch);
             if epoch < oldest {
@@ -300,8 +302,12 @@ impl Tally {
                 self.forget_before(epoch + 1);
             }
         }
-        if let Some(Held::Missing(missing)) = &mut self.held {
-            missing.clone_from(&self.missing);
+        match (&self.held, last_blind) {
+            (Some(Held::Missing(_)), _) => self.held = Some(Held::Missing(self.missing.clone())),
+            (Some(Held::SilentEdges(_)), Some(epoch)) => {
+                self.held = Some(Held::SilentEdges(listener.names(epoch, self)))
+            }
+            _ => {}
         }
         (self.quiet_seconds, self.look) = (quiet, (run >= long_hold).then_some(Look::Due));
         if let Some(since) = self.lifted_at {

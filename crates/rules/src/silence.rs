@@ -3,11 +3,17 @@
 //! A silent edge counts for the most that it has dropped for the rule. That needs a report from a whole second
 //! in which it had the filter. Without one it counts for the whole flood, unless it cannot have had the filter:
 //! then what passed it was exported.
+//!
+//! To a controller that is behind with their reports, all edges are silent, each from another second. Counting must
+//! stay cheap even then, or it would keep the controller behind. So each silence is valued once, and not second by
+//! second.
+
+use std::ops::Range;
 
 use floodwall_model::{Epoch, NodeName, Time, Volume};
 
 use crate::Rule;
-use crate::edges::Edge;
+use crate::edges::Silence;
 use crate::quiet::Tally;
 
 /// The seconds that news of a rule may take to reach an edge or a controller, and an edge to measure its share.
@@ -16,9 +22,6 @@ const SLACK: Epoch = 2;
 const BENEFIT_OF_DOUBT: Epoch = 600;
 /// How many silent edges are named as the reason why a rule is held.
 const EDGES_NAMED: usize = 4;
-
-/// Silent edges, and the most that they may have dropped in a second.
-pub(crate) type Unheard = (Vec<NodeName>, Volume);
 
 /// One rule, and how much of its life this controller has seen.
 pub(crate) struct Listener<'a> {
@@ -30,32 +33,72 @@ pub(crate) struct Listener<'a> {
     /// When it first lost touch with another controller, since it learned of the rule.
     pub(crate) lost_touch: Option<Epoch>,
     pub(crate) now: Epoch,
+    /// By their first seconds.
+    pub(crate) silences: &'a [Silence<'a>],
 }
 
 impl Listener<'_> {
-    /// Those of the `silent` edges that may have been dropping the flood in a second.
-    pub(crate) fn unheard(&self, silent: &[(&NodeName, &Edge)], epoch: Epoch, tally: &Tally) -> Unheard {
-        let (mut names, mut most) = Unheard::default();
-        for (name, edge) in silent {
-            let share = tally.share(edge.index);
-            let mut peak = share.peak;
-            if share.was_uncounted || self.is_share_unknown(edge, epoch) {
-                peak = peak.zip(self.rule.measured(), u64::max);
+    /// For each of `epochs`, the most that silent edges may have dropped in it. `None` if no edge was silent.
+    pub(crate) fn unheard(&self, epochs: Range<Epoch>, tally: &Tally) -> Vec<Option<Volume>> {
+        let place = |epoch: Epoch| (epoch.clamp(epochs.start, epochs.end) - epochs.start) as usize;
+        // By how much the silent edges, their packets and their bytes differ from those of the second before.
+        let mut steps = vec![[0_i128; 3]; place(epochs.end) + 1];
+        for silence in self.silences_in(epochs.clone()) {
+            let Volume { packets, bytes } = self.worth(silence, tally);
+            for (unit, amount) in [1, packets, bytes].map(i128::from).into_iter().enumerate() {
+                steps[place(silence.seconds.start)][unit] += amount;
+                steps[place(silence.seconds.end)][unit] -= amount;
             }
-            names.extend((peak != Volume::ZERO && names.len() < EDGES_NAMED).then(|| NodeName::clone(name)));
-            most += peak;
         }
-        (names, most)
+        let mut sums = [0; 3];
+        let second = |step: &[i128; 3]| {
+            sums = std::array::from_fn(|unit| sums[unit] + step[unit]);
+            let [edges, packets, bytes] = sums.map(|sum| u64::try_from(sum).unwrap_or(u64::MAX));
+            (edges > 0).then_some(Volume { packets, bytes })
+        };
+        steps[..place(epochs.end)].iter().map(second).collect()
     }
 
-    /// The answer is the same for every second of one silence.
-    fn is_share_unknown(&self, edge: &Edge, epoch: Epoch) -> bool {
+    /// Some of the silent edges that may have been dropping the flood in a second.
+    pub(crate) fn names(&self, epoch: Epoch, tally: &Tally) -> Vec<NodeName> {
+        let suspects =
+            self.silences_in(epoch..epoch + 1).filter(|silence| self.worth(silence, tally) != Volume::ZERO);
+        suspects.take(EDGES_NAMED).map(|silence| silence.name.clone()).collect()
+    }
+
+    fn silences_in(&self, epochs: Range<Epoch>) -> impl Iterator<Item = &Silence<'_>> {
+        let begun = self
+            .silences
+            .iter()
+            .take_while(move |silence| epochs.start.max(silence.seconds.start) < epochs.end);
+        begun.filter(move |silence| epochs.start < silence.seconds.end)
+    }
+
+    fn worth(&self, silence: &Silence<'_>, tally: &Tally) -> Volume {
+        let share = tally.share(silence.edge.index);
+        if share.was_uncounted || self.is_share_unknown(silence) {
+            share.peak.zip(self.rule.measured(), u64::max)
+        } else {
+            share.peak
+        }
+    }
+
+    fn is_share_unknown(
+        &self,
+        &Silence { edge, last_report, last_whole, next_report, .. }: &Silence<'_>,
+    ) -> bool {
         let rule = self.rule;
-        let (last_report, next_report) = edge.reports_around(epoch);
-        if self.now - last_report.unwrap_or(Epoch::MIN).max(self.known_since) >= BENEFIT_OF_DOUBT {
+        let shows_share =
+            |installed: Time| last_whole.is_some_and(|whole| installed.epoch() + SLACK <= whole);
+        if rule.installed_at.is_some_and(shows_share)
+            || self.now - last_report.unwrap_or(Epoch::MIN).max(self.known_since) >= BENEFIT_OF_DOUBT
+        {
             return false;
         }
         let installed = edge.installed_at(rule.first_version).into_iter().chain(rule.installed_at).min();
+        if installed.is_some_and(shows_share) {
+            return false;
+        }
         let installed = installed.map(Time::epoch);
         // An edge that comes back and only then installs the filter did not have it meanwhile.
         let is_known_to_have_had_it =
@@ -71,7 +114,6 @@ impl Listener<'_> {
         // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard.
         let is_vouched_for =
             self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
-        let has_shown_share = installed.is_some_and(|at| edge.has_reported_whole(at + SLACK..=last_report));
-        !has_shown_share && (is_known_to_have_had_it || !was_gone_before || !is_vouched_for)
+        is_known_to_have_had_it || !was_gone_before || !is_vouched_for
     }
 }

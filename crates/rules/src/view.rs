@@ -151,8 +151,9 @@ impl Decider {
         let rule = &rule;
         let behind = versions.partition_point(|version| *version < rule.version);
         let installed_at = rule.installed_at.or_else(|| {
-            let at = self.edges.installed_at(rule.first_version).filter(|_| self.edges.is_known())?;
-            Some(at.max(rule.acknowledged_at))
+            let all_have_it =
+                self.edges.is_known() && versions.first().is_none_or(|least| *least >= rule.first_version);
+            Some(all_have_it.then(|| self.edges.installed_at(rule.first_version))??.max(rule.acknowledged_at))
         });
         let is_everywhere =
             (behind == 0 && self.edges.is_known()) || rule.version <= context.ledger.installed_version();
@@ -168,7 +169,7 @@ impl Decider {
             limit: quiet::limits(rule, context.plan).first().map(|overall| overall.limit),
             seen: tally.map_or(rule.measured(), |tally| tally.seen.1),
             dropping: tally.map_or(Volume::ZERO, |tally| tally.drop_rate(context.now.epoch())),
-            dropped: tally.iter().flat_map(|tally| &tally.shares).map(|share| share.total).sum(),
+            dropped: tally.map_or(Volume::ZERO, |tally| tally.dropped),
             quiet_seconds: self.quiet_seconds(rule, context.instant),
             held: match rule.hold_seconds {
                 None => Some(Held::Operator),

@@ -28,7 +28,7 @@ pub(super) struct Latest {
 
 impl Default for Latest {
     fn default() -> Self {
-        Self { view: Cache::new(1), watched_until: Mutex::default() }
+        Self { view: Cache::new(1, 1), watched_until: Mutex::default() }
     }
 }
 

@@ -23,7 +23,6 @@ use std::sync::Arc;
 
 use floodwall_model::{Epoch, Time};
 use futures_util::future::join_all;
-use tokio::sync::Semaphore;
 
 pub use self::history::Peak;
 pub use self::replicas::Aggregators;
@@ -56,18 +55,16 @@ pub struct Traffic<A> {
     latest: latest::Latest,
     asked: ahead::Asked,
     points: Cache<(Breakdown, Epoch), Arc<Point>>,
-    loads: Semaphore,
 }
 
 impl<A: Aggregators> Traffic<A> {
     pub fn new(aggregators: A) -> Arc<Self> {
         Arc::new(Self {
             replicas: Replicas::new(aggregators),
-            views: Cache::new(VIEWS),
+            views: Cache::new(VIEWS, LOADS),
             latest: latest::Latest::default(),
             asked: ahead::Asked::default(),
-            points: Cache::new(series::POINTS),
-            loads: Semaphore::new(LOADS),
+            points: Cache::new(series::POINTS, series::POINT_LOADS),
         })
     }
 
@@ -116,7 +113,6 @@ impl<A: Aggregators> Traffic<A> {
     }
 
     async fn load(&self, period: Period, previous: Option<Arc<View>>) -> Loaded {
-        let _turn = self.loads.acquire().await;
         let plan = self.replicas.plans()?.at(period.end().epoch() - 1).clone();
         let shards = 0..plan.shards;
         let mut parts = join_all(shards.map(|shard| self.part(shard, period, previous.as_deref()))).await;

@@ -17,6 +17,8 @@ use crate::cache::Life;
 
 /// Points held at once: two minutes of some sixty different charts.
 pub(super) const POINTS: usize = 8192;
+/// Points being loaded at once: one for each chart.
+pub(super) const POINT_LOADS: usize = 256;
 /// Seconds of one series being loaded at once. It leaves room for other requests' loads.
 const AT_ONCE: usize = 3;
 const UNSETTLED_LIFE: Life = Life::millis(400, 1200);

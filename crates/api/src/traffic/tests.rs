@@ -587,3 +587,17 @@ async fn a_client_that_follows_the_windows_waits_for_no_summary_and_one_that_hur
         assert_eq!((waited, script.summarised.lock().unwrap().len()), (waits, 2 * 21));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_were_given_up_leave_no_backlog() {
+    let script = Script::default();
+    let traffic = Traffic::new(script.clone());
+    for epoch in 5000..6000 {
+        _ = tokio::time::timeout(Duration::from_millis(50), traffic.view(Period::Window(epoch))).await;
+    }
+    script.set("0a 0b 0c", Reply::Part(part(0, Status::Complete, 10)));
+    script.set("1a 1b 1c", Reply::Part(part(1, Status::Complete, 20)));
+    let began = Instant::now();
+    assert!(traffic.view(WINDOW).await.is_ok());
+    assert!(began.elapsed() < Duration::from_millis(2500), "it took {:?}", began.elapsed());
+}

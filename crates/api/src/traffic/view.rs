@@ -14,6 +14,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
@@ -28,6 +29,7 @@ const COMPLETE_FROM_MS: i64 = 2000;
 const CLOCK_DOUBT_MS: i64 = 200;
 /// How many different breakdowns of one view are kept.
 const BREAKDOWNS: usize = 32;
+const BREAKDOWNS_AT_ONCE: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Period {
@@ -146,7 +148,7 @@ impl Counts {
             Ok([only]) => only.unwrap_or_default(),
             Err(several) => offload(|| Summary::sum(several.into_iter().flatten())).await,
         };
-        Ok(Self { summary, totals, made_at, breakdowns: Cache::new(BREAKDOWNS) })
+        Ok(Self { summary, totals, made_at, breakdowns: Cache::new(BREAKDOWNS, BREAKDOWNS_AT_ONCE) })
     }
 }
 
@@ -332,13 +334,16 @@ pub(super) fn as_json(rows: impl Iterator<Item = (String, Count)>) -> Arc<RawVal
     to_raw_value(&rows.map(Row::from).collect::<Vec<_>>()).expect("rows have a JSON form").into()
 }
 
-/// Runs work that is too long for an async thread. A runtime of one thread is a simulation's, whose seed
-/// would not replay with a second.
+/// Runs work that is too long for an async thread, unless the future is dropped before it begins. A runtime of one
+/// thread is a simulation's, whose seed would not replay with a second.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return work();
     }
-    tokio::task::spawn_blocking(work)
+    let mut task = JoinSet::new();
+    task.spawn_blocking(work);
+    task.join_next()
         .await
+        .and_then(Result::ok)
         .expect("the work does not panic, and the runtime outlives its tasks")
 }

@@ -27,7 +27,7 @@ use crate::certs::{CertError, Credentials};
 use crate::net::Mesh;
 use crate::{Clock, Disk, Env, Monitor, Peer};
 
-/// A controller's API and its rules get separate threads. Every other role runs on one.
+/// A controller's rules, log and connections share these. Every other role runs on one thread.
 const CONTROLLER_THREADS: usize = 4;
 /// Threads for offloaded work. More work than this waits its turn.
 const BLOCKING_THREADS: usize = 16;
@@ -125,6 +125,19 @@ pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Resul
     });
     runtime.shutdown_timeout(STOP_PATIENCE);
     outcome
+}
+
+/// Runs `work`, and all that it starts, on threads of their own for as long as the process lives. A controller serves its
+/// API there, so that queries take neither the threads that answer floods and write the log, nor all of the cores.
+pub async fn apart<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> io::Result<T> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_name("api")
+        .worker_threads((cores / 4).clamp(1, CONTROLLER_THREADS))
+        .max_blocking_threads((cores / 2).clamp(1, BLOCKING_THREADS))
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).spawn(work).await?)
 }
 
 /// Waking a thread costs sender and receiver more than the message that wakes it, and an aggregator gets

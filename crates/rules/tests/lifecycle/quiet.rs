@@ -1,6 +1,6 @@
 //! When a rule goes, and what holds it.
 
-use floodwall_model::{Action, Class, ClassLimit, ClassSet, Crossing, Role};
+use floodwall_model::{Action, Class, ClassLimit, ClassSet, Crossing, Member, Role};
 use floodwall_rules::{Decider, EndedBy, Held, State};
 
 use crate::rig::*;
@@ -421,4 +421,32 @@ fn a_controller_that_restarts_after_the_drops_have_stopped_still_knows_how_large
     rig.decider = Decider::default();
     let told = Some(Told { seen: vec![], allowance: 100, missing_part: 0.3 });
     assert_held(&mut rig, &Second { replicas: [told, None, None], ..Second::quiet() });
+}
+
+/// A controller that is behind with the edges' reports stays behind if that makes counting dear.
+#[test]
+fn counting_costs_no_more_when_edges_fell_silent_in_many_different_seconds() {
+    let cost = |different_seconds: usize| {
+        let mut rig = Rig::new();
+        let edges: Vec<_> = (2..400).map(|index| format!("edge-{index}")).collect();
+        rig.replan(|plan| {
+            let like = plan.members[0].clone();
+            plan.members
+                .extend(edges.iter().map(|name| Member { name: name.as_str().into(), ..like.clone() }));
+        });
+        (0..20).for_each(|host| rig.flood(&format!("10.0.0.{host}/32"), Class::Udp));
+        for second in 0..100 {
+            rig.pass(1, &Second::quiet());
+            let heard = edges.iter().enumerate().filter(|(index, _)| second <= index % different_seconds);
+            heard.for_each(|(_, edge)| rig.report_provisional_drops(edge, VICTIM));
+        }
+        let second = |_| {
+            let began = std::time::Instant::now();
+            rig.pass(1, &Second::quiet());
+            began.elapsed()
+        };
+        (0..20).map(second).min().unwrap()
+    };
+    let (together, apart) = (cost(1), cost(50));
+    assert!(apart < 2 * together, "{apart:?} against {together:?}");
 }

@@ -54,8 +54,8 @@ impl Default for Live {
     fn default() -> Self {
         Self {
             feeds: Feeds::default(),
-            readings: Cache::new(1),
-            exporters: Cache::new(1),
+            readings: Cache::new(1, 4),
+            exporters: Cache::new(1, 1),
             filling: Mutex::new(()),
         }
     }
