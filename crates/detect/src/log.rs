@@ -16,38 +16,39 @@ use ipnet::IpNet;
 use memchr::memchr_iter;
 use prefetch_index::prefetch_index;
 
-use crate::packed::Packed;
+use crate::packed::{Head, Notes, Origin, Packed, Tables};
 
 const SHELF_CELLS: usize = 256;
 /// A run and the entries that it is made of fit in the second cache together.
-const RUN_SLOTS: usize = 2048;
-/// The most runs kept for later windows, which is 64 MiB.
-const SPARE_RUNS: usize = 2048;
+const RUN_SLOTS: usize = 4096;
+/// The most slots that one entry takes.
+const ENTRY_SLOTS: usize = 4;
+/// The most runs kept for later windows, which is 32 MiB.
+const SPARE_RUNS: usize = 1024;
 
 #[derive(Clone, Default)]
 pub(crate) struct Log {
     shelves: Vec<Shelf>,
-    /// The tallies that do not fit in a slot.
-    large: Vec<Tally>,
+    pub(crate) tables: Tables,
 }
 
 #[derive(Clone, Default)]
 struct Shelf {
     runs: Vec<Arc<Run>>,
     /// What is in no run yet, and the cell of each slot, counted from the shelf's first.
-    slots: Vec<Packed>,
+    slots: Vec<u64>,
     cells: Vec<u8>,
 }
 
 struct Run {
     /// Where each cell's slots start, and where the last one's end.
     starts: [u16; SHELF_CELLS + 1],
-    slots: Vec<Packed>,
+    slots: Vec<u64>,
 }
 
 impl Run {
     #[inline]
-    fn of(&self, cell: u8) -> &[Packed] {
+    fn of(&self, cell: u8) -> &[u64] {
         &self.slots[self.starts[usize::from(cell)].into()..self.starts[usize::from(cell) + 1].into()]
     }
 }
@@ -55,7 +56,7 @@ impl Run {
 /// The memory of full runs, on its way from one window to another. Left to the allocator, thousands of these among
 /// the deltas' buffers make every large allocation slow.
 #[derive(Default)]
-pub(crate) struct Spare(Vec<Vec<Packed>>);
+pub(crate) struct Spare(Vec<Vec<u64>>);
 
 impl Spare {
     /// Keeps those of a log's runs that no snapshot still reads.
@@ -69,9 +70,9 @@ impl Spare {
 impl Shelf {
     /// Sorts the newest entries into a run. `slots` is only memory.
     #[inline(never)]
-    fn seal(&mut self, mut slots: Vec<Packed>) {
+    fn seal(&mut self, mut slots: Vec<u64>) {
         slots.clear();
-        slots.resize(self.slots.len(), Packed::default());
+        slots.resize(self.slots.len(), 0);
         // Until the slots have been dealt, each cell's start is kept in the next one's place.
         let mut starts = [0; SHELF_CELLS + 1];
         self.cells.iter().for_each(|cell| starts[usize::from(*cell) + 1] += 1);
@@ -91,36 +92,39 @@ impl Log {
         self.shelves.resize_with(self.shelves.len().max(cell as usize / SHELF_CELLS + 1), Shelf::default);
     }
 
-    /// How many slots it has. An entry takes one, and another for an IPv6 address.
+    /// How many slots it has. An entry takes one or two, and two more for an IPv6 address.
     pub(crate) fn len(&self) -> usize {
         let sorted = self.shelves.iter().flat_map(|shelf| &shelf.runs).map(|run| run.slots.len());
         sorted.chain(self.shelves.iter().map(|shelf| shelf.slots.len())).sum()
     }
 
-    /// `large` is the list that the entry refers to. `address` may be left out if the cell has only one.
+    /// `address` may be left out if the cell has only one.
     #[inline(always)]
     pub(crate) fn push(
         &mut self,
         cell: u32,
         entry: Packed,
-        large: &[Tally],
+        notes: &Notes,
         address: Option<Ipv6Addr>,
         spare: &mut Spare,
     ) {
-        let entry = entry.moved(large, &mut self.large);
+        let (head, amounts) = self.tables.take_in(entry, notes);
         let shelf = &mut self.shelves[cell as usize / SHELF_CELLS];
-        if shelf.slots.len() + 2 > RUN_SLOTS {
+        if shelf.slots.len() + ENTRY_SLOTS > RUN_SLOTS {
             shelf.seal(spare.0.pop().unwrap_or_else(|| Vec::with_capacity(RUN_SLOTS)));
         }
         let Shelf { cells, slots, .. } = shelf;
-        if let Some(address) = address {
-            slots.extend(entry.with_address(address));
-            cells.extend([cell as u8; 2]);
-        } else {
-            slots.push(entry);
+        slots.push(if address.is_some() { head.addressed() } else { head }.0);
+        cells.push(cell as u8);
+        if let Some(amounts) = amounts {
+            slots.push(amounts);
             cells.push(cell as u8);
         }
-        prefetch_index(&*slots, slots.len() + 16);
+        if let Some(address) = address {
+            slots.extend([(address.to_bits() >> 64) as u64, address.to_bits() as u64]);
+            cells.extend([cell as u8; 2]);
+        }
+        prefetch_index(&*slots, slots.len() + 32);
     }
 
     /// The same entries, all in runs.
@@ -141,7 +145,7 @@ impl Log {
                 slots.clear();
                 shelf.runs.iter().for_each(|run| slots.extend_from_slice(run.of(cell)));
                 if !slots.is_empty() {
-                    each(first + u32::from(cell), Slots { slots: &slots, large: &self.large });
+                    each(first + u32::from(cell), Slots { slots: &slots, tables: &self.tables });
                 }
             }
         }
@@ -151,18 +155,18 @@ impl Log {
 /// One cell's entries, side by side.
 #[derive(Clone, Copy)]
 pub(crate) struct Slots<'a> {
-    slots: &'a [Packed],
-    large: &'a [Tally],
+    slots: &'a [u64],
+    tables: &'a Tables,
 }
 
 impl<'a> Slots<'a> {
     /// `target` is the cell's.
     #[inline]
     pub(crate) fn entries(self, target: IpNet) -> impl Iterator<Item = Logged<'a>> + Clone {
-        let (Self { mut slots, large }, neighbour) = (self, target.addr());
+        let (Self { mut slots, tables }, neighbour) = (self, target.addr());
         std::iter::from_fn(move || {
-            let (entry, (first, rest)) = (Logged { slots, large, neighbour }, slots.split_first()?);
-            slots = if first.has_address() { &rest[1..] } else { rest };
+            let entry = Logged { head: Head(*slots.first()?), slots, tables, neighbour };
+            slots = &slots[entry.words()..];
             Some(entry)
         })
     }
@@ -177,7 +181,7 @@ pub(crate) struct Trail<'a> {
 }
 
 impl<'a> Trail<'a> {
-    /// At least how many entries there are, and at most twice that.
+    /// At least how many entries there are, and at most four times that.
     pub(crate) fn len(&self) -> usize {
         let (shelf, cell) = self.place();
         shelf.runs.iter().map(|run| run.of(cell).len()).sum::<usize>()
@@ -186,17 +190,16 @@ impl<'a> Trail<'a> {
 
     #[inline]
     pub(crate) fn for_each(&self, mut each: impl FnMut(Logged<'a>)) {
-        let ((shelf, cell), large) = (self.place(), &self.log.large[..]);
+        let ((shelf, cell), tables) = (self.place(), &self.log.tables);
         shelf.runs.iter().for_each(|run| prefetch_index(run.of(cell), 0));
         for run in &shelf.runs {
-            Slots { slots: run.of(cell), large }.entries(self.target).for_each(&mut each);
+            Slots { slots: run.of(cell), tables }.entries(self.target).for_each(&mut each);
         }
         let mut places = memchr_iter(cell, &shelf.cells);
         while let Some(at) = places.next() {
-            if shelf.slots[at].has_address() {
-                places.next();
-            }
-            each(Logged { slots: &shelf.slots[at..], large, neighbour: self.target.addr() });
+            let head = Head(shelf.slots[at]);
+            (1..head.words()).for_each(|_| _ = places.next());
+            each(Logged { head, slots: &shelf.slots[at..], tables, neighbour: self.target.addr() });
         }
     }
 
@@ -208,19 +211,20 @@ impl<'a> Trail<'a> {
 /// An entry in a log. Each field is unpacked when it is asked for.
 #[derive(Clone, Copy)]
 pub(crate) struct Logged<'a> {
+    head: Head,
     /// From its own slot on.
-    slots: &'a [Packed],
-    large: &'a [Tally],
+    slots: &'a [u64],
+    tables: &'a Tables,
     /// The first address of its cell.
     neighbour: IpAddr,
 }
 
 impl Deref for Logged<'_> {
-    type Target = Packed;
+    type Target = Head;
 
     #[inline]
-    fn deref(&self) -> &Packed {
-        &self.slots[0]
+    fn deref(&self) -> &Head {
+        &self.head
     }
 }
 
@@ -231,14 +235,23 @@ impl Logged<'_> {
             IpAddr::V4(neighbour) => {
                 Ipv4Addr::from_bits(neighbour.to_bits() & !0xff | u32::from(self.bucket())).into()
             }
-            IpAddr::V6(_) if self.has_address() => self.slots[1].as_address().into(),
+            IpAddr::V6(_) if self.has_address() => {
+                let end = self.words();
+                Ipv6Addr::from_bits(u128::from(self.slots[end - 2]) << 64 | u128::from(self.slots[end - 1]))
+                    .into()
+            }
             only => only,
         }
     }
 
     #[inline]
     pub(crate) fn tally(self) -> Tally {
-        self.slots[0].tally(self.large)
+        self.tables.tally(self.slots)
+    }
+
+    #[inline]
+    pub(crate) fn origin(self) -> Origin {
+        self.tables.origin(self.head)
     }
 
     #[inline]
@@ -255,11 +268,10 @@ impl Logged<'_> {
 #[cfg(test)]
 mod tests {
     use floodwall_model::{Count, Time};
-    use floodwall_sketch::{Entry, Kind, Slices};
+    use floodwall_sketch::{Entry, Kind, Slices, Unscaled};
     use rand::prelude::*;
 
     use super::*;
-    use crate::packed::Origin;
 
     #[test]
     fn each_cell_gets_back_its_own_entries_whether_or_not_they_have_been_shared() {
@@ -268,13 +280,14 @@ mod tests {
         // The last cell is rare, and has the first one's byte on another shelf.
         let (places, mut log, mut rng) = ([0, 1, 255, 512], Log::default(), SmallRng::seed_from_u64(1));
         places.into_iter().for_each(|place| log.admit(place));
-        let (mut expected, mut spare): ([Vec<Line>; 4], Spare) = Default::default();
+        let (mut expected, mut spare): ([Vec<(Line, Origin)>; 4], Spare) = Default::default();
         // Runs that have held other entries must come back empty.
         let mut earlier = log.clone();
-        (0..3 * RUN_SLOTS).for_each(|_| earlier.push(0, Packed::default(), &[], None, &mut spare));
+        (0..3 * RUN_SLOTS / 2)
+            .for_each(|_| earlier.push(0, Packed::default(), &Notes::default(), None, &mut spare));
         spare.salvage(earlier);
         assert_eq!(spare.0.len(), 3);
-        for packets in 0..20_000 {
+        for turn in 0..60_000 {
             let cell = if rng.random_ratio(1, 1000) { 3 } else { rng.random_range(0..3) };
             let host = rng.random::<u8>();
             let (address, stored) = match (cell, targets[cell].addr()) {
@@ -287,25 +300,31 @@ mod tests {
                 }
                 (_, only) => (only, None),
             };
-            let count = Count { records: 1, packets, bytes: 1 << rng.random_range(0..35) };
-            let (kind, tally) = (Kind::from_index(rng.random_range(0..32)), Tally { count, samples: 1 });
-            let (entry, mut large) =
-                (Entry { address, listed: true, kind, slices: Slices::WHOLE, tally }, Vec::new());
-            let packed = Packed::new(&entry, Origin::new(0, 0, Time(0)), &mut large);
-            log.push(places[cell], packed, &large, stored, &mut spare);
-            if packets % 7000 == 6999 {
+            let mut amount = |bits| rng.random_range(0..2u64 << rng.clone().random_range(0..bits));
+            let (records, samples, unscaled, rate) = (amount(9), amount(9), amount(17), amount(20));
+            let count = Count { records, packets: samples * rate, bytes: unscaled * rate };
+            let (kind, tally) = (Kind::from_index(rng.random_range(0..32)), Tally { count, samples });
+            let entry = Entry { address, listed: true, kind, slices: Slices::WHOLE, tally };
+            let unscaled = Some(Unscaled { slot: turn % 4, rate, bytes: unscaled }).filter(|_| turn % 5 != 0);
+            let origin = Origin::new(rng.random_range(0..2048), 0, Time(rng.random_range(0..300_000)));
+            let mut notes = Notes { origin, may_shorten: log.tables.has_room(), ..Notes::default() };
+            let packed = Packed::new(&entry, unscaled, &mut notes);
+            log.tables.begin(&notes);
+            log.push(places[cell], packed, &notes, stored, &mut spare);
+            if turn % 7000 == 6999 {
                 log.share();
             }
-            expected[cell].push(Line { host: Some(address), kind, tally });
+            expected[cell].push((Line { host: Some(address), kind, tally }, origin));
         }
-        let mut searched: [Vec<Line>; 4] = Default::default();
+        assert!(!log.tables.has_room(), "the stamps are to run out on the way");
+        let mut searched: [Vec<(Line, Origin)>; 4] = Default::default();
         for ((lines, cell), target) in searched.iter_mut().zip(places).zip(targets) {
-            Trail { log: &log, cell, target }.for_each(|entry| lines.push(entry.line()));
+            Trail { log: &log, cell, target }.for_each(|entry| lines.push((entry.line(), entry.origin())));
         }
-        let mut sorted: [Vec<Line>; 4] = Default::default();
+        let mut sorted: [Vec<(Line, Origin)>; 4] = Default::default();
         log.share().for_each_cell(|place, slots| {
             let cell = places.binary_search(&place).unwrap();
-            sorted[cell].extend(slots.entries(targets[cell]).map(Logged::line));
+            sorted[cell].extend(slots.entries(targets[cell]).map(|entry| (entry.line(), entry.origin())));
         });
         assert!(searched == expected && sorted == expected && !expected[3].is_empty());
     }

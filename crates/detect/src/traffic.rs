@@ -23,10 +23,10 @@ const LATE_MS: i64 = 15_000;
 /// Resends come to that from many collectors in turn, and each compaction costs about as much as the first.
 const REST_MS: i64 = 300;
 const MENDED_MS: i64 = 1000;
-/// Up to this many entries, memory allows it.
-const LINGER_BUDGET: usize = 4 << 20;
-/// Past this many entries (of 16 bytes), windows that may still grow are compacted too, the largest first.
-const ENTRY_BUDGET: usize = 16 << 20;
+/// Up to this many bytes in live windows, memory allows it.
+const LINGER_BYTES: usize = 64 << 20;
+/// Past this many, windows that may still grow are compacted too, the largest first.
+const MAX_BYTES: usize = 256 << 20;
 /// Evidence older than this starts no rule.
 const EVIDENCE_MS: i64 = 10_000;
 /// How soon a unit is judged again: while it waits for suspects, and while it is over a limit.
@@ -122,7 +122,8 @@ impl Traffic {
         collector: u16,
         arrived_at: Time,
     ) -> Result<usize, MalformedBlock> {
-        self.batch.decode(block, Origin::new(collector, block.epoch, arrived_at))?;
+        let may_shorten = self.live(block.epoch).is_none_or(Live::has_room_for_stamps);
+        self.batch.decode(block, Origin::new(collector, block.epoch, arrived_at), may_shorten)?;
         self.add_batch(block.epoch, arrived_at);
         let window = self.windows.entry(block.epoch).or_default();
         window.total += block.total;
@@ -322,17 +323,17 @@ impl Traffic {
         let age_ms = |epoch| now.ms_since(Time::start_of(epoch));
         let mut largest = None;
         for (epoch, own) in sizes.iter().copied().filter(|(epoch, _)| age_ms(*epoch) >= LIVE_MS) {
-            let lingers = size <= LINGER_BUDGET && age_ms(epoch) < LATE_MS;
+            let lingers = size <= LINGER_BYTES && age_ms(epoch) < LATE_MS;
             let window = &self.windows[&epoch];
             let summary = window.summary.clone().filter(Snapshot::is_ready);
             if let Some(summary) = summary.filter(|_| !lingers && self.is_done(epoch, window, now)) {
                 self.compact(epoch, summary);
                 size -= own;
             } else {
-                largest = largest.max(Some((own >> 20, -epoch)));
+                largest = largest.max(Some((own >> 24, -epoch)));
             }
         }
-        if let Some((_, epoch)) = largest.filter(|_| size > ENTRY_BUDGET)
+        if let Some((_, epoch)) = largest.filter(|_| size > MAX_BYTES)
             && let Some(summary) = self.windows.get_mut(&-epoch).and_then(|window| window.snapshot(4))
         {
             self.compact(-epoch, summary);

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::varint::{put, put_if, put_word, spell, take, take_or};
 use crate::{Entry, Kind, Slices, Tally};
 
-const RATE_SLOTS: usize = 4;
+/// How many sampling rates a block can name.
+pub const RATE_SLOTS: usize = 4;
 /// Forms 0 to 3: one record of one sample. Bytes follow.
 const SINGLE: u8 = 0;
 /// Forms 4 to 7: as many records as samples. Samples and bytes follow.
@@ -53,16 +54,30 @@ pub struct Block {
 #[error("a sketch block is malformed")]
 pub struct MalformedBlock;
 
+/// What an entry was made of, if its packets are its samples times one of its block's rates.
+#[derive(Clone, Copy, Debug)]
+pub struct Unscaled {
+    /// Which of the block's rates that is.
+    pub slot: usize,
+    pub rate: u64,
+    pub bytes: u64,
+}
+
 impl Block {
     /// Calls `each` with the entries in turn. After an error, those that it was given must be discarded.
+    pub fn decode(&self, mut each: impl FnMut(Entry)) -> Result<(), MalformedBlock> {
+        self.decode_with_rates(|entry, _| each(entry))
+    }
+
+    /// The same, for a reader that stores entries unscaled.
     #[inline]
-    pub fn decode(&self, each: impl FnMut(Entry)) -> Result<(), MalformedBlock> {
+    pub fn decode_with_rates(&self, each: impl FnMut(Entry, Option<Unscaled>)) -> Result<(), MalformedBlock> {
         if decode(&self.entries, each) == Some(self.total) { Ok(()) } else { Err(MalformedBlock) }
     }
 }
 
 #[inline]
-fn decode(input: &[u8], mut each: impl FnMut(Entry)) -> Option<Count> {
+fn decode(input: &[u8], mut each: impl FnMut(Entry, Option<Unscaled>)) -> Option<Count> {
     let mut reader = Reader { input, rates: [0; RATE_SLOTS], known_rates: 0, total: Count::ZERO };
     while let [head, first, last, ref rest @ ..] = *reader.input {
         (head >= RUN_HEAD && first <= last && usize::from(last) < SLICES).then_some(())?;
@@ -85,7 +100,11 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// Reads entries up to the next run.
     #[inline(always)]
-    fn run<const IPV6: bool>(&mut self, slices: Slices, each: &mut impl FnMut(Entry)) -> Option<()> {
+    fn run<const IPV6: bool>(
+        &mut self,
+        slices: Slices,
+        each: &mut impl FnMut(Entry, Option<Unscaled>),
+    ) -> Option<()> {
         let (input, mut position, mut low) = (&mut self.input, 0u64, 0);
         while let [head @ ..RUN_HEAD, ref rest @ ..] = **input {
             *input = rest;
@@ -105,19 +124,24 @@ impl Reader<'_> {
             } else {
                 IpAddr::V4(Ipv4Addr::from_bits(position as u32))
             };
-            let tally = if form < GENERAL {
-                let rate = self.rates[usize::from(form) % RATE_SLOTS];
+            let (tally, unscaled) = if form < GENERAL {
+                let slot = usize::from(form) % RATE_SLOTS;
                 let records = take_or(input, form >= SAMPLES, 1)?;
                 let samples = if form < FLOWS { records } else { take(input)? };
-                let (packets, bytes) = (samples.checked_mul(rate)?, take(input)?.checked_mul(rate)?);
-                Tally { count: Count { records, packets, bytes }, samples }
+                let unscaled @ Unscaled { rate, bytes, .. } =
+                    Unscaled { slot, rate: self.rates[slot], bytes: take(input)? };
+                let (packets, bytes) = (samples.checked_mul(rate)?, bytes.checked_mul(rate)?);
+                (Tally { count: Count { records, packets, bytes }, samples }, Some(unscaled))
             } else {
                 let (records, samples) = (take(input)?, take(input)?);
-                Tally { count: Count { records, packets: take(input)?, bytes: take(input)? }, samples }
+                (
+                    Tally { count: Count { records, packets: take(input)?, bytes: take(input)? }, samples },
+                    None,
+                )
             };
             self.total += tally.count;
             let kind = Kind::from_index(usize::from(head & 15) | usize::from(form == TRUSTED) << 4);
-            each(Entry { address, listed: step & 1 == 0, kind, slices, tally });
+            each(Entry { address, listed: step & 1 == 0, kind, slices, tally }, unscaled);
         }
         Some(())
     }

@@ -18,7 +18,7 @@ mod sketcher;
 mod summary;
 mod varint;
 
-pub use block::{Block, MalformedBlock};
+pub use block::{Block, MalformedBlock, RATE_SLOTS, Unscaled};
 pub use entry::{ByKind, Entry, Kind, Slices, Tally};
 pub use sample::Sample;
 pub use sketcher::Sketcher;

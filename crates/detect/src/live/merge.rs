@@ -7,14 +7,14 @@
 use std::net::IpAddr;
 
 use floodwall_model::{NO_ROW, RowId, subnet_key};
-use floodwall_sketch::{Slices, Tally};
+use floodwall_sketch::Slices;
 use prefetch_index::prefetch_index;
 
 use super::{Live, NOWHERE, Unit, hash};
 use crate::batch::Batch;
 use crate::hosts::Berth;
 use crate::log::Spare;
-use crate::packed::Packed;
+use crate::packed::{Notes, Packed};
 use crate::room::Weight;
 use crate::watch::{Alarm, Quarters};
 
@@ -50,26 +50,27 @@ impl Live {
 
     /// Adds a block's entries to the log, and takes them off the rooms.
     pub(crate) fn add(&mut self, batch: &Batch, work: &mut Workspace) {
-        self.add_family::<true>(&batch.v4, &batch.large, work);
-        self.add_family::<true>(&batch.v6, &batch.large, work);
+        self.log.tables.begin(&batch.notes);
+        self.add_family::<true>(&batch.v4, &batch.notes, work);
+        self.add_family::<true>(&batch.v6, &batch.notes, work);
     }
 
     /// Takes a block of the second before off the rooms, since the spans that end in this one cover it too.
     pub(crate) fn add_earlier(&mut self, batch: &Batch, work: &mut Workspace) {
-        self.add_family::<false>(&batch.v4, &batch.large, work);
-        self.add_family::<false>(&batch.v6, &batch.large, work);
+        self.add_family::<false>(&batch.v4, &batch.notes, work);
+        self.add_family::<false>(&batch.v6, &batch.notes, work);
     }
 
     fn add_family<const OWN_SECOND: bool>(
         &mut self,
         entries: &[(impl Copy + Into<IpAddr>, Packed)],
-        large: &[Tally],
+        notes: &Notes,
         work: &mut Workspace,
     ) {
         for entries in entries.chunks(CHUNK) {
             self.plan.customers.owners().find(entries, |entry| entry.0.into(), &mut work.places);
             self.guess_cells(entries, &mut work.places);
-            let takes = self.enter_cells::<OWN_SECOND>(entries, large, work);
+            let takes = self.enter_cells::<OWN_SECOND>(entries, notes, work);
             self.take_beyond_cells(takes);
         }
     }
@@ -93,7 +94,7 @@ impl Live {
     fn enter_cells<'a, const OWN_SECOND: bool>(
         &mut self,
         entries: &[(impl Copy + Into<IpAddr>, Packed)],
-        large: &[Tally],
+        notes: &Notes,
         Workspace { places, takes, spare }: &'a mut Workspace,
     ) -> &'a [Take] {
         let (mut slices, mut shares, mut taken) = (None::<Slices>, Quarters::default(), 0);
@@ -109,29 +110,30 @@ impl Live {
             let has_hosts = cell.hosts != Berth::NONE;
             if OWN_SECOND {
                 let address = match address {
-                    IpAddr::V6(address) if entry.listed() && has_hosts => Some(address),
+                    IpAddr::V6(address) if entry.head.listed() && has_hosts => Some(address),
                     _ => None,
                 };
                 cell.is_used = true;
-                self.log.push(place, entry, large, address, spare);
-                if slices != Some(entry.slices()) {
-                    (slices, shares) = (Some(entry.slices()), Quarters::shares(entry.slices()));
+                self.log.push(place, entry, notes, address, spare);
+                if slices != Some(entry.head.slices()) {
+                    (slices, shares) = (Some(entry.head.slices()), Quarters::shares(entry.head.slices()));
                 }
             }
-            if entry.kind().trusted() {
+            if entry.head.kind().trusted() {
                 continue;
             }
-            let weight = entry.weight(large);
+            let weight = entry.weight(notes);
             let (mut load, mut host_load) = (cell.watch.scale.load(weight), cell.host_scale.load(weight));
             if self.has_class_limits {
                 let by_class = &self.plan.customers.row(row).limits.by_class;
-                host_load = cell.host_scale.host_load(by_class, entry.kind().class(), weight);
+                host_load = cell.host_scale.host_load(by_class, entry.head.kind().class(), weight);
                 load = if has_hosts { load } else { host_load };
             }
             if !cell.watch.take(load, shares) && cell.watch.raise(Alarm::Own) {
                 self.alarms.push(Unit::Cell(place));
             }
-            let (hosts, bucket) = (if entry.listed() { cell.hosts } else { Berth::NONE }, entry.bucket());
+            let (hosts, bucket) =
+                (if entry.head.listed() { cell.hosts } else { Berth::NONE }, entry.head.bucket());
             self.hosts.prefetch(hosts, bucket);
             prefetch_index(&self.rows, std::hint::select_unpredictable(has_hosts, cell.wide as usize, 0));
             // A branch here would be mispredicted for every other entry.

@@ -145,9 +145,13 @@ impl Live {
         used
     }
 
-    /// Its memory, in slots of the log. A cell takes as much as eight.
+    /// Roughly its memory, in bytes.
     pub(crate) fn size(&self) -> usize {
-        self.log.len() + 8 * self.cells.len() + self.hosts.size() / 16
+        8 * self.log.len() + 128 * self.cells.len() + self.hosts.size()
+    }
+
+    pub(crate) fn has_room_for_stamps(&self) -> bool {
+        self.log.tables.has_room()
     }
 
     fn find(&self, row: RowId, subnet: u64) -> Option<u32> {
