@@ -113,6 +113,8 @@ pub(crate) struct Window {
     pub(crate) ends_at: Instant,
     pub(crate) contributions: BTreeMap<StreamId, Contribution>,
     pub(crate) counts: Counts,
+    /// The sibling's was complete, so some replica has judged all those deltas together.
+    pub(crate) copied_whole: bool,
     /// Whose copy of each source a sibling had counted, if the counts began as its.
     pub(crate) copied_sources: BTreeSet<(Source, CollectorId)>,
     pub(crate) total: Count,
@@ -138,6 +140,7 @@ impl Window {
             ends_at,
             contributions: BTreeMap::new(),
             counts: Counts::Live,
+            copied_whole: false,
             copied_sources: BTreeSet::new(),
             total: Count::ZERO,
             detected: Count::ZERO,
@@ -160,6 +163,10 @@ impl Window {
 
     pub(crate) fn back(&mut self, backing: Backing) {
         self.backing = self.backing.max(backing);
+    }
+
+    pub(crate) fn has_copied(&self, stream: StreamId, sequence: u64) -> bool {
+        self.copied(stream).is_some_and(|included| included.contains(&sequence))
     }
 
     /// A stream's deltas that came with a sibling's counts.

@@ -145,6 +145,12 @@ impl Judge<'_> {
 
     /// Reports a host's crossing. False if it is not yet believed, so the host's next record must be looked at.
     fn host_over_limit(&mut self, host: IpAddr, pieces: &[Piece], limits: &[ClassLimit]) -> bool {
+        // A flood that is still exported is judged several times a second, and nearly always ends here.
+        let matched = self.rules.get(&host.into()).copied().unwrap_or_default().as_matched();
+        let left = pieces.iter().filter(|piece| !matched.contains(piece.class));
+        if !matched.is_empty() && !is_over(highest_load(left, limits, SPANS)) {
+            return true;
+        }
         let past = self.view.host_pieces(host, 0..SPAN_SECONDS.start);
         let profile = past.iter().chain(pieces).collect();
         self.report(host.into(), Level::Host, &profile, limits, |_| true) || self.is_filtered(host.into())

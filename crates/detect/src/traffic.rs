@@ -184,7 +184,11 @@ impl Traffic {
         (self.now, self.seen_through) = (now, seen_through);
         let mut due = Vec::new();
         for epoch in std::mem::take(&mut self.touched) {
-            due.extend(self.take_alarms(epoch).into_iter().map(|unit| (epoch, unit)));
+            // Old resends can start no rule. Their alarms stay on, in case newer records come to the same spans.
+            let mut spanned = self.windows.range(epoch.saturating_sub(1)..=epoch);
+            if spanned.any(|(_, window)| now.ms_since(window.newest) <= EVIDENCE_MS) {
+                due.extend(self.take_alarms(epoch).into_iter().map(|unit| (epoch, unit)));
+            }
         }
         // A time over a second ahead was set before a step of the clock.
         let is_due = |at: Time| !(1..=1000).contains(&at.ms_since(now));

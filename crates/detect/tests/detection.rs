@@ -325,3 +325,19 @@ fn a_flood_under_a_lifted_rule_is_proved_just_as_with_no_rule() {
         assert_eq!(with, without, "{flooded}");
     }
 }
+
+#[test]
+fn resends_too_old_for_a_rule_still_count_when_a_fresh_record_comes_to_their_span() {
+    let plans = plans(vec![row("10.1.0.0/16", [100, 1000, 10_000])], 1, 1);
+    let (mut traffic, mut sketcher) =
+        (floodwall_detect::Traffic::new(plans.clone()), floodwall_sketch::Sketcher::new(plans));
+    let now = START.plus_ms(12_000);
+    let mut crossings = |samples, arrived_at| {
+        (0..samples).for_each(|_| sketcher.add(&sample(victim()[0], Udp, START)));
+        for (_, block) in sketcher.take(START.epoch()) {
+            traffic.merge(&block, 0, arrived_at).unwrap();
+        }
+        traffic.poll_crossings(now, now).len()
+    };
+    assert_eq!((crossings(120, START), crossings(1, now)), (0, 1));
+}

@@ -95,6 +95,7 @@ impl Replica {
                 self.metrics.delta_bytes.inc_by(block.entries.len() as u64);
                 self.metrics.records.inc_by(block.total.records);
             }
+            Merged::Needless => {}
             Merged::TooOld => {
                 self.metrics.blocks_too_old.inc();
                 let resent = now.instant - now.instant_of(origin.read_at) > SILENCE;

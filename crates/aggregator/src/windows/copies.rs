@@ -75,7 +75,7 @@ impl Windows {
             copied.insert(id, stream.included);
             window.contributions.insert(id, stream.contribution);
         }
-        window.counts = Counts::Copied(copied);
+        (window.counts, window.copied_whole) = (Counts::Copied(copied), copy.complete);
         window.copied_sources =
             copy.sources.iter().map(|(source, name)| (*source, streams.id(name))).collect();
         window.total = total;

@@ -1,6 +1,6 @@
 //! The recent windows of one shard: their counts, their ledgers, and how long they stay.
 //!
-//! Counts live in two places. `live` has every delta that reached this replica, once, and detection runs on
+//! Counts live in two places. `live` has each delta that reached this replica at most once, and detection runs on
 //! it. `apart` has the windows whose counts are not that: those taken from a sibling, and those in which
 //! detection has seen a stray. So no copy can ever make detection see a record twice, nor a stray be added up.
 
@@ -41,6 +41,8 @@ pub(crate) enum Merged {
         entries: usize,
         revises: bool,
     },
+    /// It is in a complete window that was copied.
+    Needless,
     TooOld,
     Refused,
 }
@@ -149,6 +151,10 @@ impl Windows {
             return if block.epoch < now.time.epoch() { Merged::TooOld } else { Merged::Refused };
         }
         let window = self.ledgers.get_mut(&block.epoch).expect("opened above");
+        // A replica that fell behind would otherwise do all that it missed, on top of the present.
+        if window.copied_whole && origin.sequence.is_some_and(|at| window.has_copied(origin.stream, at)) {
+            return Merged::Needless;
+        }
         let stray = self.routes.is_stray(block.epoch, block.plan);
         if stray {
             set_apart(&mut self.live, &mut self.apart, block.epoch, window);
@@ -275,7 +281,7 @@ fn count(window: &mut Window, apart: &mut Traffic, origin: Origin, block: &Block
     // A sibling may have counted another collector's copy. The window then falls short, and is copied again.
     let is_in_copy = matches!(window.counts, Counts::Copied(_))
         && sequence.is_none_or(|sequence| {
-            window.copied(stream).is_some_and(|included| included.contains(&sequence))
+            window.has_copied(stream, sequence)
                 || folded.is_some_and(|folded| {
                     folded.sources.iter().any(|source| window.has_other_copy(*source, stream.0))
                 })

@@ -81,3 +81,25 @@ async fn a_wiped_replica_is_ready_before_it_has_every_minute_and_wiping_each_in_
     let part = shard.part("c", Minute(start)).await;
     assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
 }
+
+#[tokio::test(start_paused = true)]
+async fn resends_for_windows_that_were_copied_complete_are_not_merged_again() {
+    let mut shard = Shard::start().await;
+    let first = shard.epoch() + 1;
+    shard.collectors[0].reaches = vec!["b", "c"];
+    shard.run(10.0).await;
+    shard.collectors[0].reaches = REPLICAS.to_vec();
+    shard.run(6.0).await;
+    let merged = |shard: &Shard| -> u64 {
+        let metrics = shard.monitor("a").metrics();
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("floodwall_aggregator_records_total ")?.parse().ok())
+            .unwrap()
+    };
+    let before = merged(&shard);
+    shard.collectors[0].resend_all();
+    shard.run(1.0).await;
+    assert!(merged(&shard) - before < 2 * BACKGROUND, "{} records", merged(&shard) - before);
+    assert_complete(&mut shard, "a", first..first + 10).await;
+}
