@@ -96,22 +96,27 @@ seeds, both in code that was under an hour old.
 | R481 | The same, by one sample, 3 s after the last loss. | The simulated agent pauses around every edge. Those pauses were chained into one long stall, whose samples may cross windows. | Only what is still owed makes a stall long. The first two tests passed without the fix: it takes a backlog that is made up just before the next pause. |
 | 2002521 | **A rule went 29 s after its flood.** | The only collector was dead and the flood had changed vector. The controller had restarted, and forgotten what the edge used to drop. | A flood is at least the second that proved it. |
 | S2001609 | **A rule went 58 s after its flood.** | A restarted controller heard an edge for 200 ms of a second, and took that for its share when it died again. | The first report after a silence shows no share. |
+| 2009865 | **A rule went 57 s after its flood.** | A collector with two thirds of it was cut off, delivered a moment of its backlog and died. Replicas looked for its share in the four seconds before their first reading, and it was older. | Shares are noted at the proof. See [quiet counting](quiet-counting.md). |
+| S2010600 | Two rules outlasted the run. A collector doubted true time for 18 s after congestion had ended. | The congested path was shorter than the calm one. Its narrow intersection outranked every later one, and stayed in doubt until drift had widened it. | An estimate that is in doubt gives way to a calm path. |
+| S2001489 | True time was two hours off. | Every controller restarted. Two could meet, and the only node in reach had just started with the wrong one's time. | See [true time](true-time.md#remembering-which-clock-was-wrong). |
+| 2007479 | One window was `partial`, "counted under another configuration". | The leader lost power 240 ms into a reload. The next one committed it 3.4 s after it was proposed, and its lead was 2 to 3 s. | See below. |
+
+### A reload that the next leader commits
+
+A plan's first window is fixed before it is committed, and any commit can be late.
+
+| option | result |
+| --- | --- |
+| commit the plan, and then its first window | The second entry can be as late as the first. |
+| withhold a late plan, and commit a later date | Not built. A leader that is cut off may have handed it out in time, and its windows would then be counted under a plan that nobody has. That risks wrong counts to save one partial window. |
+| **a lead of six seconds** | At least five, which is also how long a read waits for an election. Every reload takes three seconds longer. Two failovers in a row can still make it late. |
+
+Edited files that controllers start with keep three seconds, since they must serve within ten. For the same reason a
+controller that restarts during a reload no longer waits for that plan before it serves.
 
 ## Still open
 
-**No range of 10,000 has passed whole.** The last had three failures, and the storms beside it three. None was a false or late block or a
-wrong count. These five, of which S2010600 is from a later range, replay on edb9e2f:
-
-| seed | what happens | why it stands |
-| --- | --- | --- |
-| 2009865 | **A rule goes 57 s after its flood.** A collector with two thirds of it was cut off, delivered a moment of its backlog and died. The flood had changed vector. | Replicas look for each collector's share in the four seconds before their first reading, and this one's was older. It then counts as a collector that was dead from the start. |
-| S2010600 | Two rules are still there when the run ends. | After 47 s of congestion a collector doubted true time for over 15 s more, and their quiet count began only then. |
-| S2001489 | True time is two hours off. | Every controller restarted. Two could meet, one of them wrong, and the only other node in reach had just started with the same wrong clock. The check excuses only a power cut everywhere. |
-| 2007479 | One window is `partial`, "counted under another configuration". | The leader lost power 240 ms into a reload, which was committed after the election and so too late. The answer is right, but the check allows it only without a majority. |
-| S2000582 | A saved minute is a 503. | The check is wrong. One replica lost power while saving it, a second was wiped 3 s later and the third was cut off. The check takes the first to have had time, since the minute could have been saved earlier. It is left as it is. |
-
-The fix for 2002521 is only a lower bound. A proof is often little over the limit, so a restarted controller still undervalues a dead
-collector that had half of a large flood. No seed has shown that. Enforcers would have to report their peaks.
+No seed that is known fails on the present code. The [runs](#runs) say how many were tried.
 
 ## Checks that were wrong
 
@@ -133,6 +138,8 @@ collector that had half of a large flood. No seed has shown that. Enforcers woul
 | The latest window is fresh (S2945) | A controller cannot learn of a new shard without a majority. | That one 503 is allowed then. |
 | A rule stays for 60 s (S140804) | The flood changed vector, and half of it went to a collector that was dead from its start. By the definition, those seconds are quiet. | Counted from the change. |
 | The same (S1072, S1585) | The simulated edge reported a long flow's drops only at its end, and zero until then. | It reports them as it goes. |
+| A saved minute is in reach (S2000582) | A replica was taken to have had time to copy a minute from two seconds after its end. Long flows held the save back to the moment at which it lost power. | Its time runs from when its shard first saved. |
+| An undisturbed window is complete (S3001616) | A collector restarted beside one restarted controller, and saw no second one for 44 s. The check allowed its doubt only if a clock was also wrong, which it cannot know. | Also allowed until it has seen a majority run together for a second. |
 
 ## Runs
 
@@ -184,6 +191,7 @@ collector that had half of a large flood. No seed has shown that. Enforcers woul
 | S2010000 to S2010999 | 1 | the same. It fails on 823f0e9 too |
 | 2020000 to 2020599 | 0 | 69a110a, with the fix for S2001609 |
 | 2030000 to 2031999, and S2020000 to S2020999 | 0 | the same |
+| S3000000 to S3001999 | 1 | 8dacc1d. A wrong check, S3001616 |
 
 ## It can fail
 

@@ -99,6 +99,24 @@ wiped replica vouch for the last two hours. Its start is now dated again when tr
 Seed 102000 was a tie broken the wrong way. The higher of two votes had to be nearer to the nodes' belief by 200 ms,
 but a belief is always late, so from 50 ms away a clock that was 300 ms slow won. The nearer vote wins now.
 
+## Remembering which clock was wrong
+
+In seed 1002001489 two restarted controllers met behind a partition, two hours apart. The only other node in reach had just
+started with the wrong one's time, so that one won.
+
+| option | why not, or what it costs |
+| --- | --- |
+| no time until a node that has had it is heard | A majority of controllers would block nothing after a power cut. |
+| the lowest clock that is not before the last time on disk | It needs no other node, and never names a future second. But a clock that is slow by less than the outage always wins, even against sixty right ones. |
+| every node stores its own error | A clock that is set right at boot is then wrong by as much. |
+| **controllers store all their errors, and use them if the mended clocks agree** | Two clocks that still differ as they did are good evidence that neither has changed. If one has, they disagree and the nodes decide as before. |
+
+Storing errors had been rejected above, because a wiped disk or a jump defeats it. With every controller holding every
+error, one disk is enough, and the agreement shows a jump. A cluster whose clocks are right never writes to the file.
+
+What is left cannot be decided by anyone: a clock that goes wrong while every controller is down, against one right
+clock, with only wrong ones to ask.
+
 ## Kernel timestamps
 
 The kernel stamps datagrams with the wall clock, which can step while they wait in the socket. Reading the gap
