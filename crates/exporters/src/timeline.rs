@@ -180,7 +180,13 @@ impl Timeline {
     }
 
     /// Takes in a datagram's header. If a clock in use stepped, returns the sending times that it affects.
-    pub(crate) fn observe(&mut self, datagram: &Datagram, arrived: Ms, order: Order) -> Option<Span> {
+    pub(crate) fn observe(
+        &mut self,
+        datagram: &Datagram,
+        arrived: Ms,
+        order: Order,
+        skips: bool,
+    ) -> Option<Span> {
         self.observe_stamps(datagram);
         let (uses_uptime, uses_wall) = self.in_use();
         let header = &datagram.header;
@@ -192,7 +198,7 @@ impl Timeline {
                 FlowTimes::Uptime { start_ms, end_ms } => Some(uptimes(start_ms, end_ms, uptime)),
                 _ => None,
             });
-            let step = clock.observe(&Reading { header, stamps, arrived, order });
+            let step = clock.observe(&Reading { header, stamps, arrived, order, skips });
             steps[0] = step.filter(|_| uses_uptime);
         }
         if let (Some(clock), Some(header)) = (&mut self.wall, header.unix_ms) {
@@ -205,7 +211,7 @@ impl Timeline {
                 _ => None,
             };
             let stamps = if uses_wall { stamps(clock, header, datagram, times) } else { None };
-            let step = clock.observe(&Reading { header, stamps, arrived, order });
+            let step = clock.observe(&Reading { header, stamps, arrived, order, skips });
             steps[1] = step.filter(|_| uses_wall);
         }
         self.after_steps(steps)

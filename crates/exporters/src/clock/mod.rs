@@ -61,6 +61,8 @@ pub(crate) struct Reading {
     pub(crate) stamps: Option<Stamps>,
     pub(crate) arrived: Ms,
     pub(crate) order: Order,
+    /// Those just before it are missing.
+    pub(crate) skips: bool,
 }
 
 /// A tick that came while the front was behind. A prompt datagram can still show that the clock is right.
@@ -242,8 +244,15 @@ impl Clock {
             return None;
         }
         let (pause, ticks) = (arrived - self.dial.newest_arrived, header > self.dial.newest);
-        if let Some(settling) = self.settling.as_mut().filter(|_| header != self.dial.newest) {
-            settling.handle_tick(arrived, pause > STEP && !self.has_seen_flows);
+        if let Some(settling) = &mut self.settling {
+            let is_unseen =
+                (pause > STEP && (reading.skips || !self.has_seen_flows)) || settling.is_outage(pause);
+            if header != self.dial.newest {
+                settling.handle_tick(arrived, is_unseen);
+            }
+            if self.has_seen_flows {
+                settling.handle_pause(pause);
+            }
         }
         if pause > STEP {
             self.burst_began = arrived;

@@ -2,7 +2,8 @@
 //! would pile up on those that follow.
 
 use super::dial::Dial;
-use super::{CALM, CREEP, LONGEST_TICK, LONGEST_WAIT};
+use super::front::BURST;
+use super::{CALM, CREEP, LONGEST_TICK, LONGEST_WAIT, STEP};
 use crate::span::{Ms, SECOND};
 
 pub(super) struct Settling {
@@ -11,14 +12,34 @@ pub(super) struct Settling {
     fell_to: Ms,
     ticked: bool,
     last_tick: Option<Ms>,
+    /// For how long flows have been coming, and their longest pause.
+    flowing: Ms,
+    longest_pause: Ms,
 }
 
 impl Settling {
     pub(super) fn new(now: Ms, offset: Ms) -> Self {
-        Self { since: now, fell_at: now, fell_to: offset, ticked: false, last_tick: None }
+        Self {
+            since: now,
+            fell_at: now,
+            fell_to: offset,
+            ticked: false,
+            last_tick: None,
+            flowing: 0,
+            longest_pause: 0,
+        }
     }
 
-    /// A tick pins nothing if it fell `unseen`, somewhere in the silence before a lagging router's first records.
+    /// Whether a pause is a loss or a stall, and not how this router sends.
+    pub(super) fn is_outage(&self, pause: Ms) -> bool {
+        self.flowing > BURST && pause > STEP + 2 * self.longest_pause
+    }
+
+    pub(super) fn handle_pause(&mut self, pause: Ms) {
+        (self.flowing, self.longest_pause) = (self.flowing + pause, self.longest_pause.max(pause));
+    }
+
+    /// A tick pins nothing if it fell `unseen`, in an outage or in the silence before a lagging router's first records.
     pub(super) fn handle_tick(&mut self, arrived: Ms, unseen: bool) {
         // Nor does one in a backlog, which comes at once or too soon after the last.
         let too_soon = self.last_tick.is_some_and(|last| arrived - last < SECOND - CALM);
@@ -36,6 +57,7 @@ impl Settling {
         let waited = now - self.since;
         let pinned = dial.runs && (self.ticked || !dial.whole_seconds);
         let calm = now - self.fell_at >= CALM;
-        waited >= LONGEST_WAIT || (calm && (pinned || (!dial.runs && waited >= LONGEST_TICK)))
+        let stands = !dial.runs && waited >= LONGEST_TICK && !self.is_outage(now - dial.newest_arrived);
+        waited >= LONGEST_WAIT || (calm && (pinned || stands))
     }
 }

@@ -140,7 +140,7 @@ impl Stream {
             self.abandon_held(arrived, cx);
         }
         let had_stepped_back = self.timeline.has_stepped_back();
-        if let Some(affected) = self.timeline.observe(datagram, arrived, order)
+        if let Some(affected) = self.timeline.observe(datagram, arrived, order, self.sequence.skips(&numbers))
             && order != Order::Restart
         {
             self.note_step(affected, arrived, cx.counters);

@@ -38,3 +38,24 @@ fn lagging_records_that_cannot_be_held_are_no_burst() {
     let rig = started(1_000_000, 100, 700);
     rig.assert_no_burst_of(5_000);
 }
+
+#[test]
+fn a_tick_that_is_lost_with_a_routers_first_datagrams_is_waited_for_again() {
+    for lag in [0, 700] {
+        for (lost_from, phase) in
+            [450, 600, 800].into_iter().flat_map(|from| (0..10).map(move |n| (from, n * 100)))
+        {
+            let mut rig = Rig::with(Format::Ipfix, |router| {
+                (router.packets, router.period, router.lag) = (10, 10, lag);
+                (router.wall, router.sending, router.most_at_once) = (router.wall + phase, false, 20);
+            });
+            let lost = lost_from + lag..lost_from + lag + 400;
+            let recovered = lost.end;
+            rig.network(move |sent| if lost.contains(&sent) { vec![] } else { vec![1] });
+            // It starts behind, as after a power cut, and catches up once the loss is over.
+            rig.run_to(830).router().sending = true;
+            rig.run_to(recovered).router().most_at_once = 60;
+            assert_in_place(rig.run_to(5_000));
+        }
+    }
+}
