@@ -57,9 +57,10 @@ pub(crate) struct Judged {
 struct Group {
     /// Its usual samples in a millisecond.
     rate: f32,
-    /// Its samples since the first silence, and since the last.
+    /// Its samples since the first silence, since the last, and since `rush` began.
     come: f32,
     come_lately: f32,
+    rushed: f32,
     /// A sample stays at its stamp whenever this passes one.
     staying: f32,
     /// Evidence that it has in the last silence, and that it has room for at the stamps.
@@ -98,6 +99,8 @@ pub(crate) struct Stall {
     stretch: (Ms, f32),
     /// The least that the backlog has been, and when.
     gained: (Ms, f32),
+    /// Since when samples have come at a flood's pace on average, and `samples` then.
+    rush: (Ms, f32),
     moved_at: Option<Ms>,
 }
 
@@ -118,6 +121,7 @@ impl Stall {
             rate: habits.rate_of(index),
             come: 0.0,
             come_lately: 0.0,
+            rushed: 0.0,
             staying: 0.0,
             spread: 0.0,
             room: 0.0,
@@ -144,6 +148,7 @@ impl Stall {
             phase: Phase::Unproved,
             stretch: (silence.to, 0.0),
             gained: (silence.to, 0.0),
+            rush: (silence.to, 0.0),
             moved_at: None,
         };
         stall.fall_silent_again(silence, hidden);
@@ -153,7 +158,8 @@ impl Stall {
     /// `hidden` is how much longer the silence may have been. That is owed too, but nothing is spread over it.
     pub(super) fn fall_silent_again(&mut self, silence: Span, hidden: Ms) {
         let now = silence.to;
-        (self.silence, self.newest, self.look_began, self.judged.0) = (silence, now, now, now);
+        (self.silence, self.newest, self.judged.0) = (silence, now, now);
+        self.begin_look(now);
         // However far ahead it seemed to be, it owes this silence.
         self.progress = self.progress.min((silence.from - self.first.from) as f32);
         self.resumed_at = self.progress;
@@ -221,15 +227,29 @@ impl Stall {
         habits.learn(samples, self.numbers, made_up.max(self.newest - self.first.to));
     }
 
+    fn begin_look(&mut self, now: Ms) {
+        self.look_began = now;
+        if self.samples - self.rush.1 <= self.flood_through(now) {
+            self.rush = (now, self.samples);
+            self.groups.iter_mut().for_each(|group| group.rushed = 0.0);
+        }
+    }
+
+    /// The fewest samples that a flood would have had since the rush began.
+    fn flood_through(&self, now: Ms) -> f32 {
+        FLOOD_PACE * self.rate * (now - self.rush.0) as f32
+    }
+
     pub(super) fn observe(&mut self, records: &[Record], numbers: u32, now: Ms) {
         if !self.is_looking(now) {
-            self.look_began = now;
+            self.begin_look(now);
         }
         (self.newest, self.numbers) = (now, self.numbers + numbers as f32);
         self.samples += records.len() as f32;
         for record in records {
             let group = &mut self.groups[group_of(record)];
             (group.come, group.come_lately) = (group.come + 1.0, group.come_lately + 1.0);
+            group.rushed += 1.0;
         }
     }
 
@@ -295,11 +315,11 @@ impl Stall {
     }
 
     pub(crate) fn judge(&mut self, record: &Record) -> Judged {
-        let (age, elapsed) = (self.age(), self.newest - self.first.to);
+        let age = self.age();
+        let flood = self.flood_through(self.newest).max((self.samples - self.rush.1) / 2.0);
         let group = &mut self.groups[group_of(record)];
         // Nothing tells a backlog from a flood at the one destination of an agent, and no block may wait longer.
-        let flood = (FLOOD_PACE * self.rate * elapsed as f32).max(self.samples / 2.0);
-        if elapsed > FLOOD_PATIENCE && group.come > flood {
+        if self.newest - self.rush.0 > FLOOD_PATIENCE && group.rushed > flood {
             let ends_a_silence = self.look_began == self.silence.to;
             return Judged { moved: ends_a_silence.then_some(self.spread_over), is_evidence: true };
         }

@@ -315,3 +315,14 @@ fn jitter_on_the_path_does_not_hide_a_stall_behind_a_longer_usual_pause() {
     rig.run_to(10_360).router().sending = true;
     rig.run_to(15_000).assert_no_burst();
 }
+
+#[test]
+fn a_flood_that_begins_late_in_a_slow_drain_shows_within_two_seconds_and_a_half() {
+    let mut rig = Rig::with(Format::Sflow, |_| ());
+    rig.run_to(10_000).router().sending = false;
+    let router = rig.run_to(18_000).router();
+    (router.sending, router.most_at_once) = (true, 5);
+    let router = rig.run_to(28_000).router();
+    (router.packets, router.most_at_once) = (3, 12);
+    assert!(most_in_a_second(rig.run_to(30_500), 28_000) > 300);
+}
