@@ -71,7 +71,7 @@ once, at the carrier load, 6 s after a minute had ended and 3 s after it was fir
 | X | `dual-long-flows`, 9001 | 12 of 20 floods were missed. | fixed in dfa4bfa |
 | Y | `bgp-edge`, 9002 | `counts` was a 503 for a /28 row with no traffic. | fixed in fe5ec8e |
 | Z | `overload`, 9001 | One flood of 60 was missed. Since 2e391d8 none has been, but on three seeds of four, 3 to 5 took up to 3.8 s. | **open**, as `Late` |
-| AA | the power cut everywhere | Four partial windows were 0.03% above the truth while the routers warmed up. One router was placed late at first, and then slewed. | **open**; see [routers](../docs/routers.md#limits) |
+| AA | the power cut everywhere | Four partial windows were 0.03% above the truth while the routers warmed up. One router was placed late at first, and then slewed. | reproduced in simulated time, and [fixed there](router-clocks.md#the-first-records-after-a-restart) |
 | AB | run 5 | One shard reached a whole core before any fault, and a second followed when a host was replaced. Both stayed there for 440 s, until the floods ended. A new layout of cells had made reading one dearer, which is the likely cause. | **open**. 1b240f9 and 956351d helped, and run 6 had none of it. But in run 8, on other machines, the busiest replica averaged 1.07 cores. About half of its last 485 windows were complete, and 2,382 rules went late: 293 s after their floods at the median, and 650 s at most. |
 | AC | runs 6 to 8 | Floods that began within 3 s before a host was destroyed kept their rules until a minute after it was replaced. That fits the documented hold for an edge whose share is unknown, which the checker does not excuse. | **open** |
 | AD | runs 6 and 7 | A few rules went 1 to 3 s late, beside seeded faults. Untraced. | **open** |

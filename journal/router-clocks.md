@@ -318,8 +318,22 @@ bound before and none after.
 | leave out what cannot wait | At 4 M records a second that is most of a second, though a prompt router's could be placed exactly. |
 
 After a power cut of all 60 collectors, one router still began 0.4 s late, at a collector whose socket overflowed in its
-first second. Why was not traced. Taking that back left four partial windows 0.03% high. Cutting the 0.4 s out would have kept
-them under the truth, but could hide a one-second flood, so the time is still taken back.
+first second. Taking that back left four partial windows 0.03% high. Only complete windows promise a bound, but placing is
+promised to be exact after five seconds, and 0.4 s takes over six to make up.
+
+The run itself was not traced. A sweep in simulated time gave the same 0.4 s: the clock's first tick fell among the lost
+datagrams, and was taken to have pinned it. That does no harm to a prompt router, whose flows pin it, but these routers had
+just started too and were behind. A tick now pins nothing if it follows a hole in the sequence, or a pause far longer than
+the stream has made so far. Those records wait up to 2 s.
+
+| starts with 0.4 s missing, 50 each | a record over 50 ms off, before | after |
+| --- | --- | --- |
+| lost, and the router begins behind | 2, by up to 392 ms | 0 |
+| the same with 700 ms of lag | 12, and 3 still after five seconds | 0 |
+| lost, with 700 ms of lag | 3 | 0 |
+| stalled, with 700 ms of lag | 3 | 2, by up to 234 ms, and made up within five seconds |
+
+The last two stalled 10 ms after their first records, which is also how a timer looks.
 
 ## Timers again
 
