@@ -193,7 +193,7 @@ pub(super) fn surges(setting: &Setting) -> Result<Report> {
     }
     let mut run = Run::start(setting, plan)?;
     run.cluster.edit_settings("never_block = []", r#"never_block = ["172.23.255.255/32"]"#)?;
-    output(&mut run.at(30.0).cluster.command("reload"))?;
+    output(&mut run.at(27.0).cluster.command("reload"))?;
     run.at(49.0).pause("collector-0")?;
     run.at(50.5).resume("collector-0")?;
     run.finish()

@@ -176,3 +176,30 @@ pub(super) fn widening(setting: &Setting) -> Result<Report> {
     }
     run.finish()
 }
+
+/// The leader is killed or cut off at some moment in the first 50 ms of a reload. Whether or not that takes effect,
+/// every node follows the same plan.
+pub(super) fn reload_failover(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 82.0);
+    let moments = [10.0, 28.0, 46.0, 64.0].map(|time| (time, plan.phase(0.0) / 20.0));
+    for (time, _) in moments {
+        plan.host_flood(time + 5.0, 82.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    for (turn, (time, delay)) in moments.into_iter().enumerate() {
+        let [leader, ..] = run.at(time - 1.0).controllers::<3>()?;
+        run.cluster.edit_settings("never_block = [", &format!("never_block = ['172.23.255.{turn}', "))?;
+        let mut reload = run.at(time).cluster.command("reload").spawn()?;
+        run.at(time + delay);
+        if turn % 2 == 0 {
+            run.kill(&leader)?;
+            run.at(time + 10.0).restart(&leader, Disk::Own)?;
+        } else {
+            run.isolate(&leader)?;
+            run.at(time + 10.0).heal(&leader)?;
+        }
+        run.comes_back(&leader);
+        reload.wait()?;
+    }
+    run.finish()
+}

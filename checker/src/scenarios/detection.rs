@@ -248,3 +248,19 @@ pub(super) fn thousand_floods(setting: &Setting) -> Result<Report> {
     }
     Run::start(setting, plan)?.finish()
 }
+
+/// Targets that are already busy rise to 1.25 times their limit for one second, or to twice it for good.
+pub(super) fn rising_floods(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 26.0);
+    for usual in [0.75, 0.8, 0.85, 0.89] {
+        for second in 12..18 {
+            let (brief, lasting, from) = (plan.victim(), plan.victim(), plan.phase(second.into()));
+            for target in [brief, lasting] {
+                plan.traffic(target, UDP, HOST_LIMIT * usual, 0.0..26.0);
+            }
+            plan.flood(brief, HOST_LIMIT * (1.25 - usual), from..from + 1.0).due = Some(from + 4.0);
+            plan.flood(lasting, HOST_LIMIT * (2.05 - usual), from..26.0).prompt = true;
+        }
+    }
+    Run::start(setting, plan)?.finish()
+}

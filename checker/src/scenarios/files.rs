@@ -144,7 +144,9 @@ const DIALECTS: [&str; 9] = [
 ];
 
 /// Third lines that must be refused, after `customer,prefix,host_pps,host_bps` and a good row.
-const BAD_ROWS: [&str; 11] = [
+const BAD_ROWS: [&str; 13] = [
+    "#acme,198.19.0.0/16,200k,2G",
+    "acme,198.19.0.0/16,200k,2",
     "Total,,400k,4G",
     ",198.19.0.0/16,200k,2G",
     "acme,198.19.0.1/16,200k,2G",

@@ -199,15 +199,15 @@ pub(super) fn new_limits(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 34.0);
     let [over, under] = [(); 2].map(|()| plan.victim());
     let block = plan.flood(over, HOST_LIMIT * 0.8, 0.0..34.0);
-    // A plan takes effect three seconds after it is given, at a boundary.
-    (block.not_before, block.due) = (18.0, Some(25.0));
+    // A plan takes effect six seconds after it is given, at a boundary.
+    (block.not_before, block.due) = (21.0, Some(25.0));
     plan.traffic(under, UDP, HOST_LIMIT * 0.4, 0.0..34.0);
     let mut run = Run::start(setting, plan)?;
     run.cluster.edit_settings("host_pps = \"200k\"", "host_pps = \"100k\"\nhost_ppps = 1")?;
     let reloaded = output(&mut run.at(10.0).cluster.command("reload"));
     run.expect(reloaded.is_err(), "a bad file is refused", "host_ppps was taken");
     run.cluster.edit_settings("host_ppps = 1", "")?;
-    output(&mut run.at(18.0).cluster.command("reload"))?;
+    output(&mut run.at(15.0).cluster.command("reload"))?;
     run.finish()
 }
 

@@ -22,7 +22,7 @@ pub(super) fn retire(setting: &Setting) -> Result<Report> {
         router.moves = Some(if router.collectors == [3] { (10.0, 0) } else { (32.0, 1) });
     }
     let (held, pending) = (plan.victim(), plan.host_flood(31.0, 116.0));
-    plan.flood(held, HOST_LIMIT * 2.05, 22.0..31.0).during.end = 38.0;
+    plan.flood(held, HOST_LIMIT * 2.05, 22.0..31.0).during.end = 41.0;
     plan.last_stream().routers = vec![4, 5];
     for from in [9.0, 13.0, 38.0, 41.0] {
         plan.host_flood(from, 116.0);
