@@ -6,6 +6,9 @@
 //!
 //! Once there is some answer, the rest get a short grace. A replica that lets that pass is not waited for
 //! again for a while, so a paused process costs one query some time and the next ones none.
+//!
+//! A replica's answers queue behind one another, and are sent even if their asker has given up. So one whose answer
+//! has come too late is asked for no counts until another comes in time, or retries would keep that queue full.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -58,11 +61,12 @@ pub(super) enum Approach {
 pub(super) struct Replicas<A> {
     pub(super) aggregators: A,
     slow_until: Mutex<BTreeMap<NodeName, Instant>>,
+    clogged_until: Mutex<BTreeMap<NodeName, Instant>>,
 }
 
 impl<A: Aggregators> Replicas<A> {
     pub(super) fn new(aggregators: A) -> Self {
-        Self { aggregators, slow_until: Mutex::default() }
+        Self { aggregators, slow_until: Mutex::default(), clogged_until: Mutex::default() }
     }
 
     pub(super) fn plans(&self) -> Result<Plans, Error> {
@@ -101,11 +105,7 @@ impl<A: Aggregators> Replicas<A> {
             replicas: silent.len(),
             excuses: Vec::new(),
         };
-        let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
-        let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
-        let ask = |name: NodeName| async {
-            (self.aggregators.ask(&name, request.clone(), give_up_after).await, name)
-        };
+        let ask = |name: NodeName| async { (self.ask_one(&name, request).await, name) };
         let (mut asked, mut unasked) = (FuturesUnordered::new(), silent.clone());
         let mut next = None;
         if let Approach::OneFirst { patience, replica } = approach {
@@ -136,6 +136,24 @@ impl<A: Aggregators> Replicas<A> {
             }
         }
         Ok(heard)
+    }
+
+    async fn ask_one(&self, name: &NodeName, request: &Request) -> Reply {
+        let began = Instant::now();
+        let is_clogged = self.clogged_until.lock().unwrap().get(name).is_some_and(|until| began < *until);
+        if is_clogged && matches!(request, Request::Window(_) | Request::Minute(_)) {
+            return Reply::Unavailable(format!("{name} did not answer in time"));
+        }
+        let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
+        let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
+        let reply = self.aggregators.ask(name, request.clone(), give_up_after).await;
+        let mut clogged_until = self.clogged_until.lock().unwrap();
+        if began.elapsed() < give_up_after {
+            clogged_until.remove(name);
+        } else {
+            clogged_until.insert(name.clone(), Instant::now() + SLOW_FOR);
+        }
+        reply
     }
 
     /// The next reply, unless the deadline comes first. Then the replicas that were `awaited` are slow.

@@ -601,3 +601,16 @@ async fn requests_that_were_given_up_leave_no_backlog() {
     assert!(traffic.view(WINDOW).await.is_ok());
     assert!(began.elapsed() < Duration::from_millis(2500), "it took {:?}", began.elapsed());
 }
+
+/// Answers queue behind one another, so a minute that is given up delays all that come after it.
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_answers_come_too_late_is_asked_for_nothing_large_until_one_is_in_time() {
+    let script = Script::default();
+    let traffic = Traffic::new(script.clone());
+    assert!(traffic.view(MINUTE).await.is_err());
+    assert_eq!(*script.summarised.lock().unwrap(), [""; 0]);
+    script.set("0a 0b 0c", Reply::Part(Part { saved: true, ..part(0, Status::Complete, 10) }));
+    script.set("1a 1b 1c", Reply::Part(Part { saved: true, ..part(1, Status::Complete, 20) }));
+    sleep(Duration::from_millis(100)).await;
+    assert!(traffic.view(MINUTE).await.is_ok());
+}
