@@ -13,29 +13,40 @@ use ipnet::IpNet;
 use crate::policy::{self, Permit};
 use crate::{Ledger, Origin, Rule};
 
-/// How far a cover for hosts may reach.
+/// Which rules may be paired. A log entry must have the same effect whenever it is applied, so those of earlier
+/// versions keep their reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Span {
-    /// As in version 0.1.0, whose log entries must have the same effect whenever they are applied.
+    /// As in 0.1.0: adjacent rules, and hosts only within their subnet.
     Subnet,
+    /// As in 0.2.0: adjacent rules, so not two with a nested row's rule between them.
+    Adjacent,
     Row,
 }
 
-/// The prefix that frees a place for a rule on `target`, or answers that flood itself. Only the `reach`
-/// rules on each side of the target are looked at.
-pub(crate) fn cover(
-    ledger: &Ledger,
-    plan: &Plan,
-    target: IpNet,
-    reach: usize,
-    span: Span,
-    now: Time,
-) -> Option<IpNet> {
-    let automatic = |rule: &Rule| is_automatic(&rule.origin).then_some(rule.target());
-    let before: Vec<_> = ledger.rules_in(..target).rev().filter_map(automatic).take(reach).collect();
-    let after = ledger.rules_in(target..).filter_map(automatic).take(reach);
-    let targets: Vec<_> = before.into_iter().rev().chain([target]).chain(after).collect();
-    covers(ledger, plan, &targets, Some(target), span, now).next().map(|(cover, _)| cover.target)
+/// The prefix that frees a place for a rule on `target`, or answers that flood itself.
+pub(crate) fn cover(ledger: &Ledger, plan: &Plan, target: IpNet, span: Span, now: Time) -> Option<IpNet> {
+    let (before, after) = (automatic(ledger.rules_in(..target)), automatic(ledger.rules_in(target..)));
+    let targets = before.chain([target]).chain(after).collect();
+    covers(ledger, plan, targets, Some(target), span, now).next().map(|(cover, _)| cover.target)
+}
+
+/// Whether a flood on `target` could share a cover with the nearest rule of its row on either side.
+pub(crate) fn has_neighbour(ledger: &Ledger, plan: &Plan, target: IpNet, span: Span, now: Time) -> bool {
+    let Some(row) = plan.customers.covering(target) else { return false };
+    let prefix = plan.customers.row(row).prefix;
+    let nearest = |rules: &mut dyn Iterator<Item = &Rule>| {
+        automatic(rules.take_while(|rule| prefix.contains(&rule.target())))
+            .find(|other| span != Span::Row || plan.customers.covering(*other) == Some(row))
+    };
+    let (before, after) =
+        (nearest(&mut ledger.rules_in(..target).rev()), nearest(&mut ledger.rules_in(target..)));
+    let targets = before.into_iter().chain([target]).chain(after).collect();
+    covers(ledger, plan, targets, Some(target), span, now).next().is_some()
+}
+
+fn automatic<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Iterator<Item = IpNet> {
+    rules.filter(|rule| is_automatic(&rule.origin)).map(Rule::target)
 }
 
 /// The next cover to make, if there are more than `rules`. Each range that a rule spares takes a route, so one
@@ -44,10 +55,9 @@ pub(crate) fn cover_to_fit(ledger: &Ledger, plan: &Plan, rules: u32, now: Time) 
     if ledger.rules().len() <= rules as usize {
         return None;
     }
-    let targets: Vec<_> =
-        ledger.rules().filter(|rule| is_automatic(&rule.origin)).map(|rule| rule.target()).collect();
+    let targets = automatic(ledger.rules_in(..)).collect();
     let spared = |target: &IpNet| ledger.rule(*target).map_or(0, |rule| rule.filter.except.len());
-    covers(ledger, plan, &targets, None, Span::Row, now)
+    covers(ledger, plan, targets, None, Span::Row, now)
         .find(|(cover, pair)| cover.except.len() <= pair.iter().map(spared).sum())
         .map(|(cover, _)| cover.target)
 }
@@ -57,17 +67,22 @@ pub(crate) fn cover_to_fit(ledger: &Ledger, plan: &Plan, rules: u32, now: Time) 
 fn covers<'a>(
     ledger: &Ledger,
     plan: &'a Plan,
-    targets: &'a [IpNet],
+    mut targets: Vec<IpNet>,
     flood: Option<IpNet>,
     span: Span,
     now: Time,
-) -> impl Iterator<Item = (Permit<'a>, &'a [IpNet])> {
-    let mut pairs: Vec<_> =
-        targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1], span)?, pair))).collect();
+) -> impl Iterator<Item = (Permit<'a>, [IpNet; 2])> {
+    if span == Span::Row {
+        targets.sort_by_cached_key(|target| plan.customers.covering(*target));
+    }
+    let mut pairs: Vec<_> = targets
+        .windows(2)
+        .filter_map(|pair| Some((enclosing(pair[0], pair[1], span)?, [pair[0], pair[1]])))
+        .collect();
     // The number of addresses would put any IPv4 row ahead of an IPv6 subnet.
     let subnets = |cover: &IpNet| subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
     pairs.sort_by_key(|(cover, _)| {
-        let subnets = if span == Span::Row { subnets(cover) } else { 0 };
+        let subnets = if span == Span::Subnet { 0 } else { subnets(cover) };
         let holds_flood = flood.is_some_and(|flood| cover.contains(&flood));
         (subnets, cover.max_prefix_len() - cover.prefix_len(), !holds_flood)
     });
@@ -84,7 +99,7 @@ pub(crate) fn is_automatic(origin: &Origin) -> bool {
     matches!(origin, Origin::Automatic | Origin::Cover)
 }
 
-/// The narrowest prefix that holds two targets, `left` sorting first, if they may share a rule.
+/// The narrowest prefix that holds two targets, if they may share a rule.
 fn enclosing(left: IpNet, right: IpNet, span: Span) -> Option<IpNet> {
     let shared_bits = match (left, right) {
         (IpNet::V4(left), IpNet::V4(right)) => {
@@ -98,6 +113,6 @@ fn enclosing(left: IpNet, right: IpNet, span: Span) -> Option<IpNet> {
     let length = left.prefix_len().min(shared_bits as u8);
     let subnet = subnet_of(left.addr()).prefix_len();
     let leaves_subnet = length < subnet && left.prefix_len().max(right.prefix_len()) > subnet;
-    (span == Span::Row || length == left.prefix_len() || !leaves_subnet)
+    (span != Span::Subnet || length == left.prefix_len() || !leaves_subnet)
         .then(|| IpNet::new_assert(left.addr(), length).trunc())
 }

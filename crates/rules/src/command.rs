@@ -40,8 +40,8 @@ pub enum Command {
     Unseen(Vec<(IpNet, RuleId, u64)>),
     /// These rules were committed at these times, well after they were proposed.
     Acknowledged(Vec<(IpNet, RuleId, Time)>),
-    /// Starts or widens a rule, or raises an alert, for each.
-    Answer(Vec<Crossing>),
+    /// `Answer` as version 0.2.0 logged it, when only adjacent rules shared a cover.
+    AnswerAdjacent(Vec<Crossing>),
     /// Takes these rules' filters off the edges. The rules stay in force.
     Lift(Vec<(IpNet, RuleId, u64)>),
     /// Puts lifted filters back, because too much is missing to see their floods.
@@ -50,6 +50,8 @@ pub enum Command {
     Fit(u32),
     /// The edges have dropped this much for these rules in a second, which a controller that restarts must know.
     Peaked(Vec<(IpNet, RuleId, Volume)>),
+    /// Starts or widens a rule, or raises an alert, for each.
+    Answer(Vec<Crossing>),
 }
 
 /// An operator's own rule.

@@ -58,12 +58,9 @@ impl Ledger {
     /// log. For an operator's block or withdrawal, returns the rule.
     pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
         match command {
-            Command::Answer(crossings) => {
-                crossings.iter().for_each(|crossing| self.answer(crossing, Span::Row, at, plan))
-            }
-            Command::AnswerWithinSubnets(crossings) => {
-                crossings.iter().for_each(|crossing| self.answer(crossing, Span::Subnet, at, plan))
-            }
+            Command::Answer(crossings) => self.answer_each(crossings, Span::Row, at, plan),
+            Command::AnswerAdjacent(crossings) => self.answer_each(crossings, Span::Adjacent, at, plan),
+            Command::AnswerWithinSubnets(crossings) => self.answer_each(crossings, Span::Subnet, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),

@@ -70,7 +70,7 @@ impl Ledger {
         // The ledger has looked everywhere for this one. Only a new neighbour could have changed that.
         let was_tried =
             self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(Unblocked::Budget));
-        if was_tried && budget::cover(self, plan, target, 1, span, now).is_none() {
+        if was_tried && !budget::has_neighbour(self, plan, target, span, now) {
             Verdict::Nothing
         } else {
             Verdict::Crowded

@@ -20,7 +20,11 @@ const ALERTS: usize = 20_000;
 const COVERS: usize = 250;
 
 impl Ledger {
-    pub(super) fn answer(&mut self, crossing: &Crossing, span: Span, at: Time, plan: &Plan) {
+    pub(super) fn answer_each(&mut self, crossings: &[Crossing], span: Span, at: Time, plan: &Plan) {
+        crossings.iter().for_each(|crossing| self.answer(crossing, span, at, plan));
+    }
+
+    fn answer(&mut self, crossing: &Crossing, span: Span, at: Time, plan: &Plan) {
         match self.judge(crossing, plan, span, at) {
             Verdict::Nothing => {}
             Verdict::Start(permit) => {
@@ -28,7 +32,7 @@ impl Ledger {
                 self.start(self.automatic(filter, Origin::Automatic, crossing, plan, at));
             }
             Verdict::Widen(target) => self.widen(target, crossing, at),
-            Verdict::Crowded => match budget::cover(self, plan, crossing.target, usize::MAX, span, at) {
+            Verdict::Crowded => match budget::cover(self, plan, crossing.target, span, at) {
                 Some(cover) => {
                     self.cover(cover, Some(crossing), at, plan);
                     // The cover either holds the target or left one rule fewer, so this ends.

@@ -108,3 +108,23 @@ fn an_edge_that_is_short_of_routes_has_the_closest_neighbours_share_rules() {
     rig.pass(2, &Second { room_for: Some(1), ..Second::quiet() });
     assert_eq!(rig.targets(), ["10.0.0.0/24", "10.0.9.1/32"]);
 }
+
+#[test]
+fn a_nested_rows_rule_between_two_neighbours_does_not_keep_them_from_sharing() {
+    let rig = with_budget(2, &["10.0.1.1/32", "10.0.1.129/32", "10.0.3.1/32"]);
+    assert_eq!(rig.targets(), ["10.0.0.0/22", "10.0.1.129/32"]);
+    assert_eq!(rig.rule("10.0.0.0/22").filter.except, [net("10.0.1.128/25")]);
+}
+
+#[test]
+fn an_answer_that_the_second_release_logged_still_pairs_only_adjacent_rules() {
+    let mut rig = with_budget(2, &["10.0.1.1/32", "10.0.1.129/32"]);
+    let crossings = vec![rig.crossing("10.0.3.1/32", Class::Ntp)];
+    let logged = postcard::to_stdvec(&(12_u8, crossings)).unwrap();
+    rig.apply(postcard::from_bytes(&logged).unwrap()).unwrap();
+    assert_eq!(rig.unblocked("10.0.3.1/32"), Some(Origin::Alert(Unblocked::Budget)));
+
+    rig.pass(1, &Second::quiet());
+    rig.flood("10.0.3.1/32", Class::Ntp);
+    assert_eq!(rig.unblocked("10.0.3.1/32"), None);
+}
