@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_detect::Traffic;
-use floodwall_model::{Crossing, Epoch, Instant, Missing, ShardId, Volume};
+use floodwall_model::{Crossing, Epoch, Instant, ShardId, Volume};
 use floodwall_wire::delta::Sighting;
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::replica::FloodShares;
@@ -58,12 +58,33 @@ impl Sources<'_> {
     fn awaits_siblings(&self, window: &Window) -> bool {
         window.lacks.iter().any(|lack| self.is_unconfirmed(lack))
     }
+
+    /// Whether all that a window lacks is from collectors whose shares this replica has had the chance to see.
+    fn can_bound(&self, window: &Window) -> bool {
+        !is_copied(window)
+            && window.lacks.iter().all(|lack| lost_from(lack).is_none() && !self.is_unconfirmed(lack))
+    }
+}
+
+/// Readings come from what detection has seen, which a copy from a sibling does not add to.
+fn is_copied(window: &Window) -> bool {
+    !window.total.within(window.detected)
+}
+
+/// The collector, if the lack is of deltas that it has sent.
+fn lost_from(lack: &Lack) -> Option<CollectorId> {
+    match lack {
+        Lack::Unclosed(collector, Unclosed::Lost) | Lack::Short(collector) => Some(*collector),
+        _ => None,
+    }
 }
 
 struct Read {
     version: u64,
     /// Replicas notice a death at about the same moment, and hear each other say so only a beat later.
     awaited_siblings: bool,
+    /// It has had a bound. A replica only ever gains records, so that is never taken back.
+    was_bounded: bool,
     at: Instant,
 }
 
@@ -186,13 +207,11 @@ impl Readings {
         match self.read.get(&epoch) {
             None if window.is_pending() => now - window.ends_at >= READ_OPEN,
             None => now - window.ends_at >= READ_SETTLED,
+            Some(read) if read.was_bounded && is_copied(window) => false,
+            Some(read) if read.awaited_siblings && !sources.awaits_siblings(window) => true,
             // The first reading allowed for what was missing, and windows that are being mended change all the time.
             Some(_) if window.is_pending() || sources.is_behind => false,
-            Some(read) => {
-                now - read.at >= READ_AGAIN
-                    && (read.version != window.version
-                        || (read.awaited_siblings && !sources.awaits_siblings(window)))
-            }
+            Some(read) => now - read.at >= READ_AGAIN && read.version != window.version,
         }
     }
 
@@ -211,18 +230,15 @@ impl Readings {
         let mut evidence = Vec::new();
         for epoch in due.into_iter().rev() {
             let window = &ledgers[&epoch];
-            let first_time = self
-                .read
-                .insert(
-                    epoch,
-                    Read {
-                        version: window.version,
-                        awaited_siblings: sources.awaits_siblings(window),
-                        at: sources.now,
-                    },
-                )
-                .is_none();
-            let mut readings = Vec::new();
+            let (first_time, mut sheet) =
+                (!self.read.contains_key(&epoch), self.sheet(epoch, window, sources));
+            let read = Read {
+                version: window.version,
+                awaited_siblings: sources.awaits_siblings(window),
+                was_bounded: sheet.was_bounded || sources.can_bound(window),
+                at: sources.now,
+            };
+            self.read.insert(epoch, read);
             for (target, watch) in &mut self.watches {
                 if watch.first_read.is_none() && first_time {
                     watch.first_read = Some(epoch);
@@ -231,7 +247,7 @@ impl Readings {
                         watch.raise_peaks(&live.reading(*target, earlier).collectors);
                     }
                 }
-                readings.push(read(*target, watch, (epoch, window), live, sources));
+                sheet.add(*target, watch, live);
                 if watch.take_late_has_fallen() {
                     let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
                     for (epoch, _) in open {
@@ -239,59 +255,82 @@ impl Readings {
                     }
                 }
             }
-            evidence.extend((!readings.is_empty()).then_some(Evidence::Readings { epoch, readings }));
+            evidence.extend(sheet.finish());
         }
         for _ in 0..SECONDS_PER_POLL {
             let Some((epoch, targets)) = self.second_looks.pop_first() else { break };
             let Some(window) = ledgers.get(&epoch) else { continue };
-            let readings = targets
-                .into_iter()
-                .filter_map(|target| {
-                    Some(read(target, self.watches.get_mut(&target)?, (epoch, window), live, sources))
-                })
-                .collect();
-            evidence.push(Evidence::Readings { epoch, readings });
+            let mut sheet = self.sheet(epoch, window, sources);
+            for target in targets {
+                self.watches.get_mut(&target).into_iter().for_each(|watch| sheet.add(target, watch, live));
+            }
+            evidence.extend(sheet.finish());
         }
         evidence
     }
-}
 
-fn read(
-    target: IpNet,
-    watch: &mut Watch,
-    (epoch, window): (Epoch, &Window),
-    traffic: &Traffic,
-    sources: &Sources,
-) -> Reading {
-    let seen = traffic.reading(target, epoch);
-    watch.raise_peaks(&seen.collectors);
-    watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
-    watch.note_absences(epoch, &window.lacks);
-    let (allowance, missing) = allowance(watch, (epoch, window), sources);
-    let missing_part = watch.missing_part(&window.lacks);
-    Reading { target, seen: seen.classes, allowance, missing_part, missing, detail: watch.take_detail(epoch) }
-}
-
-/// What the records that a window lacks could have carried of one flood, and which lacks those are.
-fn allowance(
-    watch: &Watch,
-    (epoch, window): (Epoch, &Window),
-    sources: &Sources,
-) -> (Option<Volume>, Vec<Missing>) {
-    // Readings come from what detection has seen, which a copy from a sibling does not add to.
-    let mut sum = window.total.within(window.detected).then_some(Volume::ZERO);
-    let mut missing = Vec::new();
-    let mut late = Some(watch.late());
-    for lack in &window.lacks {
-        let worth = match lack {
-            Lack::Unclosed(_, Unclosed::Waiting) => late.take().unwrap_or(Some(Volume::ZERO)),
-            _ if sources.is_unconfirmed(lack) => None,
-            _ => watch.worth(lack, epoch, sources.streams),
-        };
-        if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {
-            missing.push(lack.describe(sources.streams, sources.shard));
-        }
-        sum = sum.zip(worth).map(|(sum, worth)| sum + worth);
+    fn sheet<'a>(&self, epoch: Epoch, window: &'a Window, sources: &'a Sources) -> Sheet<'a> {
+        let was_bounded = self.read.get(&epoch).is_some_and(|read| read.was_bounded);
+        Sheet { epoch, window, sources, was_bounded, readings: Vec::new(), named: Vec::new() }
     }
-    (sum, missing)
+}
+
+/// One second's readings, as they are made.
+struct Sheet<'a> {
+    epoch: Epoch,
+    window: &'a Window,
+    sources: &'a Sources<'a>,
+    was_bounded: bool,
+    readings: Vec<Reading>,
+    /// The lacks that the readings name, by their places in the window's.
+    named: Vec<usize>,
+}
+
+impl Sheet<'_> {
+    fn add(&mut self, target: IpNet, watch: &mut Watch, traffic: &Traffic) {
+        let Self { epoch, window, .. } = *self;
+        let seen = traffic.reading(target, epoch);
+        watch.raise_peaks(&seen.collectors);
+        watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
+        watch.note_absences(epoch, &window.lacks);
+        let (allowance, missing) = self.allowance(watch);
+        let (missing_part, detail) = (watch.missing_part(&window.lacks), watch.take_detail(epoch));
+        self.readings.push(Reading { target, seen: seen.classes, allowance, missing_part, missing, detail });
+    }
+
+    /// What the records that the window lacks could have carried of one flood, and which lacks those are.
+    fn allowance(&mut self, watch: &Watch) -> (Option<Volume>, Vec<u16>) {
+        let Self { epoch, window, sources, .. } = *self;
+        let mut sum = (!is_copied(window)).then_some(Volume::ZERO);
+        let mut missing = Vec::new();
+        let mut late = Some(watch.late());
+        for (place, lack) in window.lacks.iter().enumerate() {
+            let worth = match (lack, lost_from(lack).filter(|_| self.was_bounded)) {
+                (Lack::Unclosed(_, Unclosed::Waiting), _) => late.take().unwrap_or(Some(Volume::ZERO)),
+                (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
+                _ if sources.is_unconfirmed(lack) => None,
+                _ => watch.worth(lack, epoch, sources.streams),
+            };
+            if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {
+                missing.extend(self.name(place));
+            }
+            sum = sum.zip(worth).map(|(sum, worth)| sum + worth);
+        }
+        (sum, missing)
+    }
+
+    fn name(&mut self, place: usize) -> Option<u16> {
+        let index = self.named.iter().position(|named| *named == place).unwrap_or_else(|| {
+            self.named.push(place);
+            self.named.len() - 1
+        });
+        index.try_into().ok()
+    }
+
+    fn finish(self) -> Option<Evidence> {
+        let Self { epoch, window, sources, readings, named, .. } = self;
+        let missing =
+            named.into_iter().map(|place| window.lacks[place].describe(sources.streams, sources.shard));
+        (!readings.is_empty()).then(|| Evidence::Readings { epoch, missing: missing.collect(), readings })
+    }
 }

@@ -177,13 +177,12 @@ impl Watch {
         self.witnessed || streams.ever_heard(collector)
     }
 
-    /// The part of the flood that came through collectors which a window lacks altogether.
+    /// The part of the flood that came through collectors which a window lacks, or lacks deltas of.
     pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
         let flood = |share: &Share| share.peak.packets.saturating_sub(share.usual.packets) as f32;
         let missing = lacks.iter().filter_map(|lack| match lack {
-            Lack::Unclosed(collector, why) if *why != Unclosed::Waiting => {
-                self.shares.get(collector).map(flood)
-            }
+            Lack::Unclosed(_, Unclosed::Waiting) => None,
+            Lack::Unclosed(collector, _) | Lack::Short(collector) => self.shares.get(collector).map(flood),
             _ => None,
         });
         missing.sum::<f32>() / self.shares.values().map(flood).sum::<f32>().max(1.0)
@@ -233,10 +232,19 @@ impl Watch {
             Lack::Gap(collector, gap) => self.worth_of_gap(*collector, gap),
             Lack::Unclosed(_, Unclosed::Waiting) | Lack::Alone => Some(Volume::ZERO),
             Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
-                self.knows_peak(*collector, epoch, streams).then(|| self.collector_peak(*collector))
+                self.worth_of_collector(*collector, epoch, streams)
             }
             Lack::Unclosed(_, Unclosed::Lost) | Lack::Short(_) | Lack::OtherPlan(_) => None,
         }
+    }
+
+    pub(crate) fn worth_of_collector(
+        &self,
+        collector: CollectorId,
+        epoch: Epoch,
+        streams: &Streams,
+    ) -> Option<Volume> {
+        self.knows_peak(collector, epoch, streams).then(|| self.collector_peak(collector))
     }
 
     fn collector_peak(&self, collector: CollectorId) -> Volume {

@@ -113,7 +113,11 @@ fn decide(rules: usize, packets: u64, lag: usize) {
                     detail,
                 }
             });
-            let evidence = Evidence::Readings { epoch: now.epoch() - 3, readings: readings.collect() };
+            let evidence = Evidence::Readings {
+                epoch: now.epoch() - 3,
+                missing: Vec::new(),
+                readings: readings.collect(),
+            };
             timed(&mut || decider.handle_evidence(&replica, evidence.clone(), context));
         }
     }

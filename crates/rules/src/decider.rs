@@ -19,7 +19,8 @@ use ipnet::IpNet;
 
 use crate::budget::{self, Span};
 use crate::edges::Edges;
-use crate::quiet::{Look, REVISABLE_SECONDS, Tally};
+use crate::exposure::Exposure;
+use crate::quiet::{Look, REVISABLE_SECONDS, Source, Tally};
 use crate::silence::Listener;
 use crate::verdict::Verdict;
 use crate::{Command, Ledger, Rule, is_fresh};
@@ -88,6 +89,8 @@ pub(crate) struct Watch {
     known_since: Time,
     lost_touch: Option<Epoch>,
     pub(crate) tally: Tally,
+    exposure: Exposure,
+    /// That of the heaviest second so far.
     pub(crate) detail: Detail,
 }
 
@@ -110,10 +113,9 @@ impl Decider {
             Evidence::Crossings(crossings) => {
                 crossings.into_iter().for_each(|crossing| self.handle_crossing(crossing, context));
             }
-            Evidence::Readings { epoch, readings } if epoch <= context.now.epoch() => {
-                readings
-                    .into_iter()
-                    .for_each(|reading| self.handle_reading(replica, epoch, reading, context));
+            Evidence::Readings { epoch, missing, readings } if epoch <= context.now.epoch() => {
+                let source = Source { replica, epoch, missing: missing.into() };
+                readings.into_iter().for_each(|reading| self.handle_reading(&source, reading, context));
             }
             Evidence::Readings { .. } => {}
         }
@@ -272,11 +274,14 @@ impl Decider {
         }
     }
 
-    fn handle_reading(&mut self, replica: &NodeName, epoch: Epoch, reading: Reading, context: Context<'_>) {
+    fn handle_reading(&mut self, source: &Source<'_>, reading: Reading, context: Context<'_>) {
         let Some(rule) = context.ledger.rule(reading.target) else { return };
         let watch = self.watch(rule, context);
-        watch.tally.handle_reading(replica, epoch, &reading, rule, context.plan);
-        if watch.detail == Detail::default() {
+        watch.tally.handle_reading(source, &reading, rule, context.plan);
+        watch.exposure.handle_reading(source.epoch, &reading, rule);
+        let packets =
+            |detail: &Detail| detail.source_ports.iter().map(|(_, volume)| *volume).sum::<Volume>().packets;
+        if watch.detail == Detail::default() || packets(&reading.detail) > packets(&watch.detail) {
             watch.detail = reading.detail;
         }
     }
@@ -290,6 +295,7 @@ impl Decider {
                 known_since: context.now,
                 lost_touch: None,
                 tally,
+                exposure: Exposure::default(),
                 detail: Detail::default(),
             }
         };
@@ -318,7 +324,7 @@ impl Decider {
             self.since = context.now.epoch();
             self.edges.forget_seconds();
             for watch in self.watches.values_mut() {
-                watch.known_since = context.now;
+                (watch.known_since, watch.exposure) = (context.now, Exposure::default());
                 watch.tally.start_over(self.since);
             }
         }
@@ -339,7 +345,15 @@ impl Decider {
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
             let is_inherited = watch.is_inherited(self.since);
             let (known_since, lost_touch) = (watch.known_since.epoch(), watch.lost_touch);
-            let listener = Listener { rule, known_since, is_inherited, lost_touch, now, silences: &silences };
+            let listener = Listener {
+                rule,
+                known_since,
+                is_inherited,
+                lost_touch,
+                exposed_in: watch.exposure.exposed_in(),
+                now,
+                silences: &silences,
+            };
             watch.tally.recount(&listener, context.plan);
         }
     }
@@ -392,9 +406,14 @@ impl Decider {
             .then_some(Command::Installed { version, rules })
     }
 
+    /// The first seconds that are read of a rule may be from before its flood, so those of the flood are waited for.
     fn descriptions(&self, context: Context<'_>) -> Option<Command> {
         let details: Vec<_> = (context.ledger.rules().filter(|rule| rule.detail == Detail::default()))
-            .filter_map(|rule| Some((rule.target(), &self.watch_of(rule)?.detail)))
+            .filter_map(|rule| {
+                let watch =
+                    self.watch_of(rule).filter(|watch| watch.tally.seen.0 > rule.detected_at.epoch())?;
+                Some((rule.target(), &watch.detail))
+            })
             .filter(|(_, detail)| **detail != Detail::default())
             .map(|(target, detail)| (target, detail.clone()))
             .collect();

@@ -9,6 +9,7 @@ mod budget;
 mod command;
 mod decider;
 mod edges;
+mod exposure;
 mod journal;
 mod ledger;
 pub mod policy;

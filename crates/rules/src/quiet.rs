@@ -19,6 +19,7 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::Arc;
 
 use floodwall_model::{Action, ClassLimit, ClassSet, Epoch, Limit, Missing, NodeName, Plan, Volume};
 use floodwall_wire::edge::Dropped;
@@ -98,6 +99,13 @@ impl fmt::Display for Held {
     }
 }
 
+/// What the readings of one message have in common.
+pub(crate) struct Source<'a> {
+    pub(crate) replica: &'a NodeName,
+    pub(crate) epoch: Epoch,
+    pub(crate) missing: Arc<[Missing]>,
+}
+
 /// What one edge has dropped for one rule, while this controller listened.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Share {
@@ -131,7 +139,8 @@ pub(crate) struct Tally {
     banked_until: Epoch,
     /// From `banked_until` on.
     seconds: VecDeque<Second>,
-    missing: Vec<Missing>,
+    /// What the latest reading that lacked something lacked: a list, and its places in that.
+    missing: (Arc<[Missing]>, Vec<u16>),
     /// The newest second in which an edge could not count its drops, and that edge.
     uncounted: Option<(Epoch, NodeName)>,
     /// The most that all edges have dropped in a second.
@@ -176,8 +185,7 @@ impl Tally {
 
     pub(crate) fn handle_reading(
         &mut self,
-        replica: &NodeName,
-        epoch: Epoch,
+        &Source { replica, epoch, ref missing }: &Source<'_>,
         reading: &Reading,
         rule: &Rule,
         plan: &Plan,
@@ -206,7 +214,8 @@ impl Tally {
             second.rooms.iter().filter_map(|(_, room)| *room).max_by_key(|room| (room.packets, room.bytes));
         second.bare_room = Some(second.bare_room.map_or(bare_room, |least| least.zip(bare_room, u64::min)));
         if room.is_none() || !reading.missing.is_empty() {
-            self.missing.clone_from(&reading.missing);
+            self.missing.0 = missing.clone();
+            self.missing.1.clone_from(&reading.missing);
         }
     }
 
@@ -303,7 +312,11 @@ impl Tally {
             }
         }
         match (&self.held, last_blind) {
-            (Some(Held::Missing(_)), _) => self.held = Some(Held::Missing(self.missing.clone())),
+            (Some(Held::Missing(_)), _) => {
+                let (list, places) = &self.missing;
+                let named = places.iter().filter_map(|place| list.get(usize::from(*place)));
+                self.held = Some(Held::Missing(named.cloned().collect()));
+            }
             (Some(Held::SilentEdges(_)), Some(epoch)) => {
                 self.held = Some(Held::SilentEdges(listener.names(epoch, self)))
             }

@@ -1,8 +1,8 @@
 //! What an edge that does not report may have been dropping.
 //!
 //! A silent edge counts for the most that it has dropped for the rule. That needs a report from a whole second
-//! in which it had the filter. Without one it counts for the whole flood, unless it cannot have had the filter:
-//! then what passed it was exported.
+//! in which it had the filter. Without one it counts for the whole flood, unless what passed it was exported:
+//! because it cannot have had the filter, or because the flood [stayed in sight](crate::exposure) once it had.
 //!
 //! To a controller that is behind with their reports, all edges are silent, each from another second. Counting must
 //! stay cheap even then, or it would keep the controller behind. So each silence is valued once, and not second by
@@ -18,6 +18,8 @@ use crate::quiet::Tally;
 
 /// The seconds that news of a rule may take to reach an edge or a controller, and an edge to measure its share.
 const SLACK: Epoch = 2;
+/// The seconds after its last report by which an edge that no controller hears has the filter, if it ever gets it.
+const LAST_ORDER: Epoch = SLACK + 1;
 /// For how long a silent edge whose share is unknown is taken to carry the whole flood.
 const BENEFIT_OF_DOUBT: Epoch = 600;
 /// How many silent edges are named as the reason why a rule is held.
@@ -32,6 +34,7 @@ pub(crate) struct Listener<'a> {
     pub(crate) is_inherited: bool,
     /// When it first lost touch with another controller, since it learned of the rule.
     pub(crate) lost_touch: Option<Epoch>,
+    pub(crate) exposed_in: Option<Epoch>,
     pub(crate) now: Epoch,
     /// By their first seconds.
     pub(crate) silences: &'a [Silence<'a>],
@@ -100,20 +103,25 @@ impl Listener<'_> {
             return false;
         }
         let installed = installed.map(Time::epoch);
+        // A reading takes in the second before its own.
+        let is_exposed_after = |at: Epoch| self.exposed_in.is_some_and(|exposed| at + SLACK <= exposed);
+        if installed.is_some_and(is_exposed_after) {
+            return false;
+        }
         // An edge that comes back and only then installs the filter did not have it meanwhile.
-        let is_known_to_have_had_it =
-            installed.is_some_and(|at| next_report.is_none_or(|back| at + 1 < back));
+        let is_known_to_have_had_it = installed.is_some_and(|at| at + 1 < next_report.unwrap_or(self.now));
         let Some(last_report) = last_report else {
             return is_known_to_have_had_it || (self.is_inherited && rule.installed_at.is_some());
         };
-        // An edge may have had the filter from the moment of detection, however late the commit. And a
-        // controller that learned of the rule late was cut off itself, so the silence may have been its own.
-        let was_gone_before = last_report < rule.detected_at.epoch() - SLACK
-            && !edge.dropped_ahead.contains(&rule.target())
-            && self.known_since <= rule.acknowledged_at.epoch() + SLACK;
-        // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard.
-        let is_vouched_for =
-            self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
-        is_known_to_have_had_it || !was_gone_before || !is_vouched_for
+        // An edge may have had the filter from the moment of detection, however late the commit.
+        let was_gone_before =
+            last_report < rule.detected_at.epoch() - SLACK && !edge.dropped_ahead.contains(&rule.target());
+        // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard. And
+        // one that learned of the rule late was cut off itself, so the silence may have been its own.
+        let is_vouched_for = self.known_since <= rule.acknowledged_at.epoch() + SLACK
+            && self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
+        is_known_to_have_had_it
+            || !is_vouched_for
+            || !(was_gone_before || is_exposed_after(last_report + LAST_ORDER))
     }
 }

@@ -12,8 +12,8 @@ pub enum Evidence {
     /// the evidence is ten seconds old.
     Crossings(Vec<Crossing>),
     /// How every ruled target of the shard fared in one second. Sent about two seconds after it ends, and
-    /// again if more arrives for it.
-    Readings { epoch: Epoch, readings: Vec<Reading> },
+    /// again if more arrives for it. What they lack is named once for all, or it would be most of the message.
+    Readings { epoch: Epoch, missing: Vec<Missing>, readings: Vec<Reading> },
 }
 
 /// One ruled target in one second.
@@ -27,7 +27,7 @@ pub struct Reading {
     /// The part of the flood that came through collectors which are now missing. A quick block hides a flood's
     /// size from the replicas, so the controllers apply this to what the edges have dropped.
     pub missing_part: f32,
-    /// What the allowance is for.
-    pub missing: Vec<Missing>,
+    /// What the allowance is for, as places in the message's `missing`.
+    pub missing: Vec<u16>,
     pub detail: Detail,
 }

@@ -231,3 +231,32 @@ async fn a_cover_takes_over_the_shares_of_the_floods_that_it_replaces() {
     shard.run(10.0).await;
     assert_eq!(shard.allowance(4), Some(FLOOD));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_keeps_its_bound_when_a_collector_comes_back_without_some_of_its_deltas() {
+    let mut shard = after_flood().await;
+    let reaches = std::mem::take(&mut shard.collectors[1].reaches);
+    shard.run(10.0).await;
+    shard.collectors[1].reaches = reaches;
+    shard.run(15.0).await;
+    for seconds_ago in 19..=27 {
+        assert_eq!(shard.allowance(seconds_ago), Some(0), "{seconds_ago} s ago");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collectors_death_leaves_no_second_blind_for_more_than_a_beat() {
+    for tenths in 0..10 {
+        let mut shard = after_flood().await;
+        shard.collectors[1].wait = 2;
+        shard.run(3.0 + f64::from(tenths) / 10.0).await;
+        shard.collectors[1].running = false;
+        let mut blind_tenths = 0;
+        for _ in 0..60 {
+            shard.run(0.1).await;
+            let mut own = shard.readings.iter().filter(|((replica, _), _)| replica == "a").rev().take(6);
+            blind_tenths += u32::from(own.any(|(_, reading)| reading.allowance.is_none()));
+        }
+        assert!(blind_tenths <= 4, "{blind_tenths} tenths of a second, at phase {tenths}");
+    }
+}

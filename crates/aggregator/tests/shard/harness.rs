@@ -371,7 +371,7 @@ impl Shard {
                 self.crossings
                     .extend(crossings.into_iter().map(|crossing| (from.name.to_string(), crossing)));
             }
-            Message::Evidence(Evidence::Readings { epoch, readings }) => {
+            Message::Evidence(Evidence::Readings { epoch, readings, .. }) => {
                 self.readings
                     .extend(readings.into_iter().map(|reading| ((from.name.to_string(), epoch), reading)));
             }

@@ -148,7 +148,11 @@ impl Cluster {
         let (seen, missing, detail) = Default::default();
         let readings =
             vec![Reading { target, seen, allowance: Some(Volume::ZERO), missing_part: 0.0, missing, detail }];
-        let message = Message::Evidence(Evidence::Readings { epoch: self.world.now().epoch() - 2, readings });
+        let message = Message::Evidence(Evidence::Readings {
+            epoch: self.world.now().epoch() - 2,
+            missing: Vec::new(),
+            readings,
+        });
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
         sleep(Duration::from_secs(1)).await;
     }

@@ -450,3 +450,39 @@ fn counting_costs_no_more_when_edges_fell_silent_in_many_different_seconds() {
     let (together, apart) = (cost(1), cost(50));
     assert!(apart < 2 * together, "{apart:?} against {together:?}");
 }
+
+/// A flood that is exported so, second by second from its proof on, beside an edge that dies after `heard` of them.
+fn lasts_beside_an_early_death(exported: &[u64], heard: usize) -> u32 {
+    let mut rig = Rig::new();
+    rig.now = rig.now.plus_ms(100);
+    rig.flood(VICTIM, Class::Udp);
+    for (index, packets) in exported.iter().enumerate() {
+        let edges = [Some(0), (index < heard).then_some(0)];
+        rig.pass(1, &Second::seen(&[(Class::Udp, *packets)]).dropped(edges));
+    }
+    rig.lasts(&Second::quiet().dropped([Some(0), None])).unwrap()
+}
+
+#[test]
+fn a_dead_edge_hides_nothing_of_a_flood_that_was_still_exported_whole_once_it_had_the_filter() {
+    assert!(lasts_beside_an_early_death(&[1500, 2000, 2000, 1800, 1800], 1) <= 64);
+    assert!(lasts_beside_an_early_death(&[1500, 2000, 2000, 1800, 1800, 1800], 0) <= 64);
+}
+
+#[test]
+fn a_dead_edge_holds_a_flood_that_fell_with_its_filter_or_before_it_surely_had_one() {
+    assert!(lasts_beside_an_early_death(&[1500, 3000, 2000, 2000, 2000, 2000, 2000], 1) > 500);
+    assert!(lasts_beside_an_early_death(&[1500, 2000, 2000], 1) > 500);
+    assert!(lasts_beside_an_early_death(&[1500, 2000, 2000, 2000], 0) > 500);
+}
+
+#[test]
+fn an_edge_that_returns_stops_no_count_between_its_installation_and_its_first_drops() {
+    let (mut rig, without) = (Rig::new(), Second::quiet().dropped([Some(0), None]));
+    rig.pass(4, &without);
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(30, &without);
+    rig.report_installation("edge-1");
+    rig.pass(1, &without);
+    assert_eq!(rig.views()[0].held, None);
+}

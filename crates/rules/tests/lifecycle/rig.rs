@@ -280,13 +280,13 @@ impl Rig {
                 seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
                 allowance: Some(packets(told.allowance)),
                 missing_part: told.missing_part,
-                missing: Vec::from_iter((told.allowance > 0).then(|| lacking.clone())),
+                missing: Vec::from_iter((told.allowance > 0).then_some(0)),
                 detail: Detail {
                     source_ports: told.seen.iter().map(|(_, count)| (123, packets(*count))).collect(),
                     ..Detail::default()
                 },
             });
-            let evidence = Evidence::Readings { epoch, readings: readings.collect() };
+            let evidence = Evidence::Readings { epoch, missing: vec![lacking], readings: readings.collect() };
             self.decider.handle_evidence(&format!("replica-{index}").into(), evidence, context!(self));
         }
     }
@@ -304,6 +304,12 @@ impl Rig {
             &EdgeReport { drops, ..EdgeReport::default() },
             context!(self),
         );
+    }
+
+    pub(crate) fn report_installation(&mut self, edge: &str) {
+        let report =
+            EdgeReport { installed: vec![(self.ledger.version(), self.now)], ..EdgeReport::default() };
+        self.decider.handle_edge(&edge.into(), &report, context!(self));
     }
 
     fn report_drops(&mut self, epoch: Epoch, second: &Second) {

@@ -232,3 +232,13 @@ fn events_are_numbered_and_kept_until_delivered_and_history_keeps_the_evidence()
         [Change::Detected, Change::Acknowledged, Change::Installed, widened, Change::Ended(EndedBy::Quiet)]
     );
 }
+
+#[test]
+fn a_rule_is_described_by_its_flood_and_not_by_the_traffic_before_it() {
+    let mut rig = Rig::new();
+    rig.pass(3, &Second::seen(&[(Class::Tcp, 300)]));
+    rig.flood(VICTIM, Class::Ntp);
+    rig.pass(1, &Second::seen(&[(Class::Ntp, 2000)]));
+    rig.pass(5, &Second::seen(&[(Class::Tcp, 300)]));
+    assert_eq!(rig.rule(VICTIM).detail.source_ports, [(123, packets(2000))]);
+}

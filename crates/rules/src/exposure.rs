@@ -1,0 +1,50 @@
+//! Whether a flood is still exported whole under its rule, so that no edge can be hiding much of it.
+//!
+//! A flood runs unfiltered until it has been proved, and takes at least `proof / rate` seconds for that. So the
+//! second that begins with it holds the hidden part for that long, beside the part that stays in sight:
+//!
+//! ```text
+//! onset − in sight ≥ hidden × proof / (hidden + in sight)
+//! ```
+//!
+//! With all four in multiples of the limit, the hidden part is under the limit if
+//! `(onset − in sight) × (1 + in sight) < proof`.
+
+use floodwall_model::{Class, Epoch, Volume};
+use floodwall_wire::evidence::Reading;
+
+use crate::{Origin, Rule};
+
+#[derive(Debug, Default)]
+pub(crate) struct Exposure {
+    /// The most in any span that ends in the second of the proof, and in the next.
+    onset: [Option<f64>; 2],
+    exposed_in: Option<Epoch>,
+}
+
+impl Exposure {
+    pub(crate) fn handle_reading(&mut self, epoch: Epoch, reading: &Reading, rule: &Rule) {
+        let Some(proof) = rule.evidence.as_ref().filter(|_| rule.origin == Origin::Automatic) else { return };
+        let load = |traffic: &[(Class, Volume)]| {
+            let counted = traffic.iter().filter(|(class, _)| proof.limit.classes.contains(*class));
+            proof.limit.limit.load(counted.map(|(_, volume)| *volume).sum())
+        };
+        let seen = load(&reading.seen);
+        match (epoch - proof.span_end.plus_ms(-1).epoch(), self.onset) {
+            (second @ (0 | 1), onset) if onset[second as usize] < Some(seen) => {
+                (self.onset[second as usize], self.exposed_in) = (Some(seen), None);
+            }
+            (2.., [Some(first), Some(next)])
+                if seen >= 1.0 && (first.max(next) - seen) * (1.0 + seen) < load(&proof.traffic) =>
+            {
+                self.exposed_in = self.exposed_in.max(Some(epoch));
+            }
+            _ => {}
+        }
+    }
+
+    /// The latest second in which the flood went on, and less than the limit was hidden of it.
+    pub(crate) fn exposed_in(&self) -> Option<Epoch> {
+        self.exposed_in
+    }
+}
