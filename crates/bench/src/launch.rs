@@ -117,7 +117,7 @@ impl LocalCluster {
     }
 
     /// Fails, with the end of its log, if a node has ended by itself.
-    pub fn check_alive(&mut self) -> Result<()> {
+    pub(crate) fn check_alive(&mut self) -> Result<()> {
         let mut children = self.children.iter_mut();
         let ended = children.find_map(|(name, child)| Some((name.clone(), child.try_wait().ok()??)));
         let Some((name, status)) = ended else { return Ok(()) };

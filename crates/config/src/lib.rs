@@ -9,6 +9,7 @@
 //! ```
 
 mod customers;
+pub mod edge;
 mod edit;
 mod error;
 mod file;

@@ -8,7 +8,7 @@ use floodwall_model::{Member, Role, ShardId};
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{Error, Source};
+use crate::{Error, Source, edge};
 
 /// Aggregators for each shard.
 pub(crate) const REPLICAS: usize = 3;
@@ -35,7 +35,7 @@ pub struct Node {
     /// Collectors only.
     flows_port: Option<NonZeroU16>,
     /// Enforcers only. Left out, the edge is simulated.
-    pub edge: Option<floodwall_enforcer::Settings>,
+    pub edge: Option<edge::Settings>,
 }
 
 impl Node {
@@ -139,7 +139,7 @@ pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &Source) -> Result<(), 
                 return Err(refuse(format!("port {port} of {} is taken by {other}", node.host)));
             }
         }
-        if let Some(edge) = node.edge.as_ref().and_then(floodwall_enforcer::Settings::device)
+        if let Some(edge) = node.edge.as_ref().and_then(edge::Settings::device)
             && let Some(other) = edges.insert((&node.host, edge.clone()), &node.name)
         {
             return Err(refuse(format!(

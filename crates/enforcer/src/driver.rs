@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use floodwall_config::edge::Settings;
 use floodwall_model::{Instant, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, RuleSet, Uplink};
 use floodwall_wire::Message;
@@ -11,12 +12,12 @@ use floodwall_wire::edge::EdgeReport;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
-use crate::edge::Keeper;
+use crate::Handle;
+use crate::edge::{Keeper, as_held};
 use crate::installed::Installed;
 use crate::metrics::Metrics;
 use crate::store::{Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
-use crate::{Handle, Settings};
 
 /// Installations are reported no more often than this, or a burst of rules at hundreds of edges would keep
 /// the controllers from their evidence.
@@ -35,7 +36,7 @@ pub async fn start(
     let mut installed = Installed::new(settings.hides_drops());
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
-            if let Some((filter, at)) = settings.as_held(&Arc::new(filter.clone())).zip(*installed_at) {
+            if let Some((filter, at)) = as_held(&settings, &Arc::new(filter.clone())).zip(*installed_at) {
                 installed.insert(filter, at);
             }
         }

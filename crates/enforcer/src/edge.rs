@@ -13,9 +13,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Volume};
 use ipnet::IpNet;
-use serde::Deserialize;
 use tokio::sync::{mpsc, watch};
 
 use self::room::Fitted;
@@ -26,28 +26,6 @@ use crate::wanted::{Authority, Filters, Order};
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
 /// An edge that takes longer than this to be read and set has failed.
 const PATIENCE: Duration = Duration::from_secs(8);
-
-/// An enforcer's `edge` in `floodwall.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
-pub enum Settings {
-    /// Holds filters in memory, and is told its drops over HTTP.
-    Simulated {
-        /// A hook does the blocking, and the routers do not export what it blocks.
-        #[serde(default)]
-        hides_drops: bool,
-    },
-    /// This machine's packet filter.
-    Nftables {},
-    /// FlowSpec and blackhole routes, announced through GoBGP.
-    Bgp(bgp::Settings),
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self::Simulated { hides_drops: false }
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 enum EdgeError {
@@ -104,36 +82,12 @@ pub(crate) struct Keeper {
     order: Option<Order>,
 }
 
-impl Settings {
-    /// What it takes charge of on its machine, in words.
-    pub fn device(&self) -> Option<String> {
-        match self {
-            Self::Simulated { .. } => None,
-            Self::Nftables {} => Some("nftables".into()),
-            Self::Bgp(bgp) => Some(format!("the GoBGP at {}", bgp.api())),
-        }
-    }
-
-    pub(crate) fn has_counters(&self) -> bool {
-        matches!(self, Self::Nftables {})
-    }
-
-    /// Whether what it drops shows nowhere, unless its counters are posted.
-    pub(crate) fn hides_drops(&self) -> bool {
-        match self {
-            Self::Simulated { hides_drops } => *hides_drops,
-            Self::Nftables {} => false,
-            Self::Bgp(bgp) => !bgp.exports_discarded(),
-        }
-    }
-
-    /// What this kind of edge really does for a filter, if anything.
-    pub(crate) fn as_held(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
-        match self {
-            _ if filter.classes.is_empty() => None,
-            Self::Bgp(bgp) => bgp.as_held(filter),
-            Self::Simulated { .. } | Self::Nftables {} => Some(filter.clone()),
-        }
+/// What a kind of edge really does for a filter, if anything.
+pub(crate) fn as_held(settings: &Settings, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+    match settings {
+        _ if filter.classes.is_empty() => None,
+        Settings::Bgp(settings) => bgp::as_held(settings, filter),
+        Settings::Simulated { .. } | Settings::Nftables {} => Some(filter.clone()),
     }
 }
 
@@ -233,7 +187,7 @@ impl Keeper {
 
     fn handle_order(&mut self, mut order: Order) {
         for (target, filter) in std::mem::take(&mut order.changes) {
-            match filter.and_then(|filter| self.settings.as_held(&filter)) {
+            match filter.and_then(|filter| as_held(&self.settings, &filter)) {
                 Some(filter) => self.filters.insert(target, filter),
                 None => self.filters.remove(&target),
             };

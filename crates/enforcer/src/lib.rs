@@ -13,5 +13,4 @@ mod store;
 mod wanted;
 
 pub use driver::start;
-pub use edge::Settings;
 pub use handle::{Handle, InstalledFilter};

@@ -9,7 +9,8 @@ use floodwall_bench::{LocalCluster, Sizes, Traffic};
 use floodwall_model::Role;
 use floodwall_traffic::{Scenario, World, wall_clock};
 
-use crate::load::{self, Narrator};
+use crate::load;
+use crate::narrator::Narrator;
 
 /// Time for the routers to open their sockets.
 const LEAD_MS: i64 = 300;

@@ -9,6 +9,7 @@ mod explain;
 mod export;
 mod init;
 mod load;
+mod narrator;
 mod nodes;
 mod output;
 mod reload;

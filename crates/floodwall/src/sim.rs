@@ -11,7 +11,8 @@ use floodwall_config::Config;
 use floodwall_model::{Role, Row};
 use floodwall_traffic::{Scenario, World};
 
-use crate::load::{self, Load, Narrator, Part};
+use crate::load::{self, Load, Part};
+use crate::narrator::Narrator;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -7,21 +7,21 @@
 mod changes;
 mod gobgp;
 mod routes;
-mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodwall_model::{Filter, Volume};
+use floodwall_config::edge::Bgp;
+use floodwall_model::{ClassSet, Filter, Volume};
 use ipnet::IpNet;
 
 use self::gobgp::Gobgp;
 use self::routes::{FLOWSPEC, Key, Route, UNICAST};
-pub(crate) use self::settings::Settings;
 use super::{Edge, EdgeError};
 use crate::wanted::Filters;
 
 pub(super) struct Speaker {
-    settings: Settings,
+    settings: Bgp,
     gobgp: Gobgp,
     /// Our routes in GoBGP's table. One that this process did not announce has unknown attributes.
     held: BTreeMap<Key, Option<Route>>,
@@ -31,10 +31,17 @@ pub(super) struct Speaker {
     negotiated: BTreeSet<(u8, u8)>,
 }
 
+pub(super) fn as_held(settings: &Bgp, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+    match routes::blackhole(settings, filter) {
+        Some(_) => Some(Arc::new(Filter { classes: ClassSet::ALL, ..Filter::clone(filter) })),
+        None => settings.flowspec.is_some().then(|| filter.clone()),
+    }
+}
+
 impl Speaker {
-    pub(super) fn new(settings: Settings) -> Self {
+    pub(super) fn new(settings: Bgp) -> Self {
         Self {
-            gobgp: Gobgp::new(settings.api()),
+            gobgp: Gobgp::new(settings.api),
             settings,
             held: BTreeMap::new(),
             has_unicast: true,
@@ -50,7 +57,8 @@ impl Edge for Speaker {
         for key in self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await? {
             self.held.insert(key.clone(), known.remove(&key).flatten());
         }
-        self.has_unicast = self.settings.has_blackhole() || self.held.keys().any(|key| key.safi == UNICAST);
+        self.has_unicast =
+            self.settings.blackhole.is_some() || self.held.keys().any(|key| key.safi == UNICAST);
         self.negotiated = self.gobgp.negotiated().await?;
         Ok(Vec::new())
     }
@@ -61,13 +69,13 @@ impl Edge for Speaker {
 
     /// Blackholes are ordinary routes, of which routers hold a million.
     fn routes(&self, filter: &Filter, trusted: &[IpNet]) -> usize {
-        self.settings.flowspec().map_or(0, |_| routes::flowspec_count(filter, trusted))
+        self.settings.flowspec.as_ref().map_or(0, |_| routes::flowspec_count(filter, trusted))
     }
 
     fn obstacle(&self, filter: &Filter) -> Option<String> {
         // A blackhole stands for more than FlowSpec alone would drop, so it is the one that has to arrive.
-        let (safi, kind) =
-            self.settings.blackhole(filter).map_or((FLOWSPEC, "flowspec"), |_| (UNICAST, "unicast"));
+        let (safi, kind) = routes::blackhole(&self.settings, filter)
+            .map_or((FLOWSPEC, "flowspec"), |_| (UNICAST, "unicast"));
         let version = if filter.target.addr().is_ipv4() { 4 } else { 6 };
         (!self.negotiated.contains(&(routes::afi(filter.target), safi)))
             .then(|| format!("no BGP session with a router has ipv{version}-{kind}"))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
-use floodwall_enforcer::Settings;
+use floodwall_config::edge::Settings;
 use floodwall_model::{Action, Class, Filter};
 use floodwall_node::memory::DiskImage;
 use floodwall_testkit::{Daemon, Network, shell};

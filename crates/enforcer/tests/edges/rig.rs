@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_enforcer::{Handle, Settings};
+use floodwall_config::edge::Settings;
+use floodwall_enforcer::Handle;
 use floodwall_model::*;
 use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Event, RuleSet};

@@ -9,12 +9,12 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 
+use floodwall_config::edge::{Bgp, Blackhole, Community};
 use floodwall_model::{Action, Class, ClassSet, Filter};
 use floodwall_rules::policy;
 use ipnet::IpNet;
 use itertools::Itertools;
 
-use super::settings::{Community, Settings};
 use crate::wanted::Filters;
 
 pub(super) const UNICAST: u8 = 1;
@@ -60,10 +60,10 @@ mod operator {
     pub(super) const ALL_SET: u8 = 0x01;
 }
 
-pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) -> BTreeMap<Key, Route> {
+pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Bgp) -> BTreeMap<Key, Route> {
     let mut routes = BTreeMap::new();
     for filter in filters.values() {
-        if let Some(flowspec) = settings.flowspec() {
+        if let Some(flowspec) = &settings.flowspec {
             let sparing = Route {
                 attributes: attributes(Ipv4Addr::UNSPECIFIED.into(), &flowspec.communities),
                 spares: true,
@@ -80,7 +80,7 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
                 matches(filter).iter().map(|rest| (flowspec_key(filter.target, rest), blocking.clone())),
             );
         }
-        if let Some(blackhole) = settings.blackhole(filter) {
+        if let Some(blackhole) = blackhole(settings, filter) {
             let next_hop = if filter.target.addr().is_ipv4() {
                 blackhole.next_hop_v4.into()
             } else {
@@ -98,6 +98,11 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Settings) 
         }
     }
     routes
+}
+
+/// A blackhole drops everything, so it needs the customer's leave and cannot stand for a rate limit.
+pub(super) fn blackhole<'a>(settings: &'a Bgp, filter: &Filter) -> Option<&'a Blackhole> {
+    settings.blackhole.as_ref().filter(|_| filter.blackhole && filter.action == Action::Drop)
 }
 
 /// How many FlowSpec routes a filter takes, if it shares none with another.

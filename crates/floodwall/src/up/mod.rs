@@ -3,33 +3,27 @@
 //! It is a launcher and no supervisor: a node that ends stays down until someone starts it with
 //! `floodwall run`. Each child asks the kernel to kill it when this process dies, so none outlives it.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+mod children;
+
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use floodwall_api::routes::cluster::Status;
 use floodwall_config::{Config, Node};
 use floodwall_model::Role;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use ureq::Agent;
 
-use crate::run::{PARENT, die_with_parent};
+use self::children::Children;
+use crate::run::die_with_parent;
 use crate::{client, output};
 
 const POLL: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
-/// How long nodes get to stop before they are killed.
-const GRACE: Duration = Duration::from_secs(3);
 const ROTATE_EVERY: Duration = Duration::from_secs(5);
-/// A log that has grown past this replaces the one before it.
-const LOG_BYTES: u64 = 8 << 20;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -48,7 +42,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let outcome = runtime.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let mut children = Children { running: Vec::new(), logs: config.dir().join("logs") };
+        let mut children = Children::new(config.dir().join("logs"));
         let outcome = tokio::select! {
             biased;
             _ = interrupt.recv() => Ok(()),
@@ -83,8 +77,7 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
     }
     loop {
         if tokio::time::timeout(ROTATE_EVERY, child_ended.recv()).await.is_err() {
-            let logs: Vec<_> = children.running.iter().map(|(name, _)| children.log(name)).collect();
-            spawn_blocking(move || logs.iter().for_each(|log| rotate(log))).await?;
+            children.rotate_logs().await?;
         }
         for (name, status) in children.reap() {
             // Whoever read our output may have gone, and that is no reason to stop the other nodes.
@@ -141,80 +134,5 @@ async fn poll(
             reminded = Instant::now();
         }
         sleep(POLL).await;
-    }
-}
-
-/// Moves a long log's lines to `NAME.log.1`. The node holds the file open for appending, so it is emptied in place,
-/// even if a full disk has no room for the copy.
-fn rotate(log: &Path) {
-    if fs::metadata(log).is_ok_and(|file| file.len() > LOG_BYTES)
-        && let Ok(mut long) = File::options().read(true).write(true).open(log)
-    {
-        let copied =
-            File::create(log.with_added_extension("1")).and_then(|mut old| io::copy(&mut long, &mut old));
-        if let Err(error) = long.set_len(0).and(copied) {
-            _ = output::line(format!("cannot rotate {}: {error}", log.display()));
-        }
-    }
-}
-
-struct Children {
-    running: Vec<(String, Child)>,
-    logs: PathBuf,
-}
-
-impl Children {
-    fn spawn(&mut self, config: &Config, name: &str) -> Result<()> {
-        let path = self.log(name);
-        let log = fs::create_dir_all(&self.logs)
-            .and_then(|()| File::options().create(true).append(true).open(&path))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        let mut command = Command::new(std::env::current_exe()?);
-        command.arg("run").arg(config.dir()).arg(name).env(PARENT, std::process::id().to_string());
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        self.running.push((name.into(), command.spawn().with_context(|| format!("cannot start {name}"))?));
-        Ok(())
-    }
-
-    fn log(&self, name: &str) -> PathBuf {
-        self.logs.join(format!("{name}.log"))
-    }
-
-    fn reap(&mut self) -> Vec<(String, std::process::ExitStatus)> {
-        let mut ended = Vec::new();
-        self.running.retain_mut(|(name, child)| {
-            let status = child.try_wait().ok().flatten();
-            ended.extend(status.map(|status| (name.clone(), status)));
-            status.is_none()
-        });
-        ended
-    }
-
-    fn refuse_ended(&mut self) -> Result<()> {
-        let Some((name, status)) = self.reap().into_iter().next() else { return Ok(()) };
-        let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
-        let last_words =
-            log.rfind("error: ").map_or_else(|| log.lines().last().unwrap_or(""), |at| &log[at..]);
-        bail!(
-            "{name} ended while starting ({status}): {}",
-            last_words.trim_start_matches("error: ").trim_end()
-        )
-    }
-
-    async fn stop(&mut self) {
-        for (_, child) in &self.running {
-            // A paused node cannot act on a signal until it is continued.
-            for signal in [Signal::SIGTERM, Signal::SIGCONT] {
-                _ = kill(Pid::from_raw(child.id() as i32), signal);
-            }
-        }
-        let deadline = Instant::now() + GRACE;
-        while !self.running.is_empty() && Instant::now() < deadline {
-            sleep(POLL).await;
-            self.reap();
-        }
-        for (_, child) in &mut self.running {
-            _ = child.kill().and_then(|()| child.wait());
-        }
     }
 }
