@@ -85,7 +85,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
 
     let mut cluster = None;
     let api = if let Some(dir) = &args.attach {
-        load::attach(dir)?
+        load::attach(dir, &args.part)?
     } else {
         let fitting = Sizes::fitting(&world);
         let sizes = Sizes {

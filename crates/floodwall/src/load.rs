@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use floodwall_bench::Api;
-use floodwall_config::Config;
+use floodwall_config::{Config, Node};
 use floodwall_model::Time;
 use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, wall_clock};
 use serde::Deserialize;
@@ -156,6 +156,9 @@ pub(crate) struct Part {
     /// Save what was sent and seen, for `floodwall bench --judge`
     #[arg(long, value_name = "FILE")]
     pub(crate) save: Option<PathBuf>,
+    /// Play even at a cluster with real edges, which will block the floods' targets
+    #[arg(long, help_heading = "Load")]
+    block_for_real: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<usize>> {
@@ -181,8 +184,15 @@ impl Part {
 }
 
 /// Reaches the cluster that is running from `dir`.
-pub(crate) fn attach(dir: &Path) -> Result<Api> {
-    Api::attach(&std::env::current_exe()?, dir, client::agent(&Config::load(dir)?, Api::TIMEOUT)?)
+pub(crate) fn attach(dir: &Path, part: &Part) -> Result<Api> {
+    let config = Config::load(dir)?;
+    let real = config.nodes().find(|node| node.edge.as_ref().is_some_and(|edge| *edge != Default::default()));
+    if let Some(Node { name, .. }) = real.filter(|_| !part.block_for_real) {
+        bail!(
+            "{name} has a real edge, where simulated floods would block real traffic; in a lab, add --block-for-real"
+        );
+    }
+    Api::attach(&std::env::current_exe()?, dir, client::agent(&config, Api::TIMEOUT)?)
 }
 
 /// A flag that Ctrl-C, SIGTERM and a closed terminal raise, in place of ending the process.

@@ -39,7 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         return std::fs::write(&path, csv).with_context(|| format!("cannot write {}", path.display()));
     };
     let world = Arc::new(if args.part.is_whole() { fit(scenario, &dir)? } else { World::new(scenario)? });
-    let api = load::attach(&dir)?;
+    let api = load::attach(&dir, &args.part)?;
     let enforcer = api
         .with_role(Role::Enforcer)
         .find(|node| args.enforcer.as_ref().is_none_or(|name| *name == node.name));

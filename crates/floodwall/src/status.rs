@@ -1,5 +1,7 @@
 //! `floodwall status`: the health of the nodes and routers. It exits with 4 if anything needs attention.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use floodwall_api::routes::cluster::{Exporter, Exporters, Node, Status};
 use floodwall_api::routes::rules::Rules;
@@ -44,7 +46,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             "\nLeader: {}. Plan: {}. Routers: {}. Rules: {}. Seen from {}.",
             or_dash(status.leader.as_ref()),
             or_dash(status.plan),
-            exporters.len(),
+            exporters.iter().map(|one| one.health.address).collect::<BTreeSet<_>>().len(),
             or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), rules.budget))),
             status.controller,
         ))?;

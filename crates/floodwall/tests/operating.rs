@@ -221,3 +221,29 @@ fn check_refuses_a_host_that_was_changed_by_hand_and_its_advice_mends_that() {
     cluster.succeed(&["replace", "192.0.2.1", "192.0.2.1"]);
     cluster.succeed(&["check"]);
 }
+
+#[test]
+fn simulated_floods_are_not_played_at_a_cluster_with_a_real_edge() {
+    let cluster = Cluster::init(BINARY, Spec::default());
+    let (path, role) = (cluster.dir().join("floodwall.toml"), "role = \"enforcer\"");
+    let text = fs::read_to_string(&path).unwrap();
+    for edge in ["{ kind = 'nftables' }", "{ kind = 'simulated', hides_drops = true }"] {
+        fs::write(&path, text.replace(role, &format!("{role}\nedge = {edge}"))).unwrap();
+        let (code, error) = failure(&cluster, &["sim", "--seconds=1"]);
+        assert!(code == 1 && error.contains("enforcer-0 has a real edge"), "{error}");
+    }
+}
+
+#[test]
+fn status_counts_a_router_once_though_two_collectors_hear_it() {
+    let cluster = Cluster::start(BINARY, Spec { collectors: 2, ..Spec::default() });
+    let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for collector in cluster.with_role("collector") {
+        router.send_to(&v5_datagram(0, 1000, &[(1, 0xc612_0007, 1)]), collector.flows.unwrap()).unwrap();
+    }
+    let text = eventually("both collectors to report it", || {
+        let text = String::from_utf8(cluster.command(&["status", "--exporters"]).stdout).unwrap();
+        (text.matches("netflow_v5").count() == 2).then_some(text)
+    });
+    assert!(text.contains("Routers: 1."), "{text}");
+}
