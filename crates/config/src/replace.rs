@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 
 use crate::Error;
@@ -20,7 +20,13 @@ pub(crate) fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), Err
         };
         // A draft that was left behind would keep its own mode.
         _ = fs::remove_file(&draft);
+        let old = fs::metadata(&path).ok();
+        let mode = old.as_ref().map_or(mode, |old| mode & old.mode());
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        // Under `sudo` the nodes' own user could not read it otherwise. Only root can give a file away.
+        if let Some(like) = old.or_else(|| fs::metadata(path.parent()?).ok()) {
+            _ = fchown(&file, Some(like.uid()), Some(like.gid()));
+        }
         file.write_all(text.as_bytes())?;
         if is_precious {
             file.sync_all()?;

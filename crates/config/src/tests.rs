@@ -172,3 +172,27 @@ fn a_renewed_token_is_private_whatever_the_old_file_was_and_a_failed_write_keeps
     config.secrets().renew_tokens().unwrap_err();
     assert_eq!(config.secrets().operator_token().unwrap(), token);
 }
+
+#[test]
+fn an_edit_does_not_open_a_file_that_was_made_private() {
+    let (folder, config) = create(&SIZES.on_loopback());
+    let path = folder.path().join(CONFIG_FILE);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+    config.retire(&["collector-1".into()]).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn secrets_that_root_writes_stay_readable_by_the_clusters_user() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let (folder, config) = create(&SIZES.on_loopback());
+    let path = |name| folder.path().join("secrets").join(name);
+    ["", "operator.token"].into_iter().for_each(|name| chown(path(name), Some(4321), Some(4321)).unwrap());
+    config.secrets().renew_tokens().unwrap();
+    config.add(&[Placement { role: Role::Enforcer, shard: None, machine: Machine::loopback() }]).unwrap();
+    assert_eq!(
+        ["operator.token", "enforcer-1.key"].map(|name| fs::metadata(path(name)).unwrap().uid()),
+        [4321; 2]
+    );
+}
