@@ -39,3 +39,4 @@ the sketch. The files follow the data's path.
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
 - [The seeded simulator, and what it found](simulator.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)
+- [A new maintainer's review](review.md)

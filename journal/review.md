@@ -1,0 +1,81 @@
+# A new maintainer's review
+
+The manual's caveats, the specifications and the design were each read once more, and the product was run from the manual
+alone. [The decoder](decoder.md#reading-it-against-the-specifications) and [the edges](edges.md#read-against-the-sources) have the
+earlier readings. Every fix below has a test that failed without it, but for the wording of `up`'s reminder.
+
+## Caveats that needed a fix
+
+| the manual said | what could happen | now |
+| --- | --- | --- |
+| Export one-way flows. | A customer's downloads, the reverse halves of two-way flows, were missing from complete windows. | Each half is a record. `decode` prints the forward one, so that its lines still match the capture's records. |
+| A CIDR given to a FastNetMon script does not say what it spares. | The script blackholed other customers and never-block addresses. | No `ban` for such a rule. |
+| Do not aim `sim` at real edges. | It picks the cluster's own customers, so one command blocked them. | Refused without `--block-for-real`. |
+| Give each enforcer its own GoBGP. | Two on one daemon or table would undo each other's changes, or count each drop twice. | The configuration is refused. |
+| Only rows with `blackhole` get one. | The outer row's route covered a nested row of the same customer that had refused it. | That row is spared, as is one with its own rate limit. |
+| `#` starts a comment. | A commented-out row stayed in force, for a customer called `# acme`. | It is a comment. `#acme` has two readings and is refused. |
+| `check` lists the columns that are not read. | `monitor_only` did nothing, and `reload` did not say so. | `init` and `reload` list them too. |
+| `suggest` looks at seven days. | It took a new cluster's first minutes for them, and replaced `unlimited`. | The first day must have traffic. |
+
+Two other designs were considered:
+
+- Marking a two-way exporter's windows partial is less code. But it would never end, and a partial second can hold a rule.
+- A script could be called once for each prefix around the spared ranges. But an event does not carry the ranges from before a reload,
+  so some of those bans could never be lifted.
+
+## Specifications
+
+The full texts of RFC 5103, 5476, 5477 and 8956 could not be had, and RFC 4861 was not opened. These rows rest on knowledge of
+them, and on datagrams and packets built for the tests.
+
+| subject | found |
+| --- | --- |
+| PSAMP reports that give fields and a packet's length, with no section | Zero packets, in a complete window. They are one packet. |
+| PSAMP's MPLS payload section (317) | Skipped as not IP, in a complete window. It is read. |
+| Rates scoped by port, observation point or selection sequence | The last one announced applied to the whole domain: 1 in 4,000 for a port at 1 in 100. They must agree, as line cards must. |
+| IPv6 neighbour discovery is ICMP | An nftables filter on ICMP for one of the machine's own addresses stopped its TCP too. Packets with a hop limit of 255 and types 133 to 136 now pass. |
+| The FlowSpec encoder and its order of routes; the socket options and `recvmmsg`; the HTTP server's token check | Read again. Nothing. |
+
+Raft and redb were not read again. A rate that is no whole number is still rounded, so 2 in 5 reads as 1 in 3, and the rates of
+selectors in a chain are not multiplied.
+
+## As an operator
+
+One Linux router in network namespaces, with pmacct's sFlow probe or softflowd, nftables, GoBGP and BIRD over eBGP, and a limit of
+1,000 packets a second:
+
+| sent, a second | outcome |
+| --- | --- |
+| 3,000 NTP replies; beside them 200 TCP, 100 DNS, and 300 NTP to a neighbour | 0; 200, 100 and 300 arrived |
+| then 1,100 SYNs against `syn_pps = 500` | The same rule, widened. |
+| 2,500 of 428 bytes under a rate limit of 1 Mbit/s | 292 arrived |
+| to a never-block address or an alert-only row, or from a trusted source | All arrived, and the first two raised alerts. |
+| 700, exported to two collectors as v5, v9 and IPFIX | 699, 700 and 699 in complete windows |
+| 2,000 through softflowd | Blocked in 1.3 to 2.1 s, and in 2.4 s as one of the two collectors was killed. |
+| a fourth flood under a budget of three | Two hosts' rules became a /30. |
+| a flood that returned a second after its withdrawal | A hold of 120 s. |
+
+What surprised:
+
+- **A rule's top ports were those of the second before its flood**: the web server's own traffic, and no port 123.
+- `allowed = ["10.0.0.1"]` was a syntax error, though the manual says to list routers' addresses.
+- The README promised a page on admitting real routers, and there was none. The obvious edit, to `host`, passed `check` and left
+  `up` waiting for ever with no reason given, since the certificate named the old host.
+- `status` passed while a router had no sampling rate, so that no flood through it could be seen.
+- `host_bps = 2` was two bits a second.
+- `init` overwrote a `customers.csv` that was already in the folder. An edit made a private `floodwall.toml` readable by all, and
+  under `sudo` it left secrets that the nodes' user could not read.
+
+Of 65 variants of a customer file and 29 of `floodwall.toml`, saved as people and spreadsheets would, none was misread.
+
+## Design
+
+The configuration depended on the enforcer for the shape of `edge`, and so the API depended on gRPC. Those settings are now in
+`config`. `up`'s child processes and the narrator have files of their own, and two unused dependencies went.
+
+A search for repeated runs of six lines found five identical pairs, all of them signatures or lists of fields, and a search for public
+functions with no caller found none. Left as they are:
+
+- `bench` takes its free ports from `testkit`, which is therefore linked into the program. One copy of that logic is worth it.
+- An edge with both FlowSpec and blackholes drops everything by FlowSpec too, for a row that accepts blackholes.
+- An enforcer whose `edge.kind` is changed leaves its old filters behind. It cannot know that the table or daemon is still its own.
