@@ -100,6 +100,7 @@ seeds, both in code that was under an hour old.
 | S2010600 | Two rules outlasted the run. A collector doubted true time for 18 s after congestion had ended. | The congested path was shorter than the calm one. Its narrow intersection outranked every later one, and stayed in doubt until drift had widened it. | An estimate that is in doubt gives way to a calm path. |
 | S2001489 | True time was two hours off. | Every controller restarted. Two could meet, and the only node in reach had just started with the wrong one's time. | See [true time](true-time.md#remembering-which-clock-was-wrong). |
 | 2007479 | One window was `partial`, "counted under another configuration". | The leader lost power 240 ms into a reload. The next one committed it 3.4 s after it was proposed, and its lead was 2 to 3 s. | See below. |
+| S3100063 | **A one-second burst was never blocked.** | A new shard took over its target a third of the way through, so neither saw it over the limit. | For that second, collectors also send the old shard what has moved, for detection only. The old shard has the seconds before, and its replicas have not just started. |
 
 ### A reload that the next leader commits
 

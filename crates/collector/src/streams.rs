@@ -115,7 +115,7 @@ impl Streams {
 
     /// Adds a block to its window's total, and returns the stream that is to carry it.
     fn account(&mut self, shard: ShardId, block: &Block, plans: &Plans) -> &mut Stream {
-        let closed = self.window(block.epoch, plans).is_some_and(|window| {
+        let closed = self.window(block.epoch, plans).filter(|_| !block.is_echo()).is_some_and(|window| {
             *window.totals.entry(shard).or_default() += block.total;
             window.gaps.is_some()
         });

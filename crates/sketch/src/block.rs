@@ -40,7 +40,7 @@ const SAME_LOW_BITS: u64 = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub epoch: Epoch,
-    /// The version of the plan under which it was counted.
+    /// The version of the plan under which it was counted, or [`Self::ECHO`].
     pub plan: u64,
     /// The exact sum of its entries.
     pub total: Count,
@@ -64,6 +64,15 @@ pub struct Unscaled {
 }
 
 impl Block {
+    /// In place of a plan: these addresses have just moved to another shard, which counts them. Their old shard sees
+    /// this one second too, so that it can judge the spans that begin before the move.
+    pub const ECHO: u64 = u64::MAX;
+
+    /// Whether it is for detection only, and belongs in no total.
+    pub fn is_echo(&self) -> bool {
+        self.plan == Self::ECHO
+    }
+
     /// Calls `each` with the entries in turn. After an error, those that it was given must be discarded.
     pub fn decode(&self, mut each: impl FnMut(Entry)) -> Result<(), MalformedBlock> {
         self.decode_with_rates(|entry, _| each(entry))

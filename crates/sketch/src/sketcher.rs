@@ -13,7 +13,7 @@ use crate::hold::Hold;
 use crate::lanes::{Lane, Lanes, Sums};
 use crate::piece::Amounts;
 use crate::routes::{NO_SHARD, Routes};
-use crate::{Block, Sample};
+use crate::{Block, Entry, Sample};
 
 /// The most pieces kept unsorted. A longer tick is encoded in several batches.
 const BATCH: usize = 1 << 15;
@@ -42,6 +42,33 @@ struct Held {
     plan: u64,
     routes: Arc<Routes>,
     hold: Hold,
+}
+
+/// Writes the [echoes](Block::ECHO) of the first second after a shard is added. Traffic that is held back has none.
+struct Echo {
+    old_routes: Arc<Routes>,
+    found: Vec<(ShardId, u32)>,
+    writers: Vec<BlockWriter>,
+}
+
+impl Echo {
+    fn new(old_routes: Arc<Routes>, old_shards: ShardId) -> Self {
+        Self {
+            old_routes,
+            found: Vec::new(),
+            writers: (0..old_shards).map(|_| BlockWriter::default()).collect(),
+        }
+    }
+
+    /// Takes entries, and where each goes now.
+    fn add(&mut self, entries: &[Entry], places: &[(ShardId, u32)]) {
+        self.old_routes.find(entries, |entry| entry.address, &mut self.found);
+        for (entry, ((was, _), (is, _))) in entries.iter().zip(self.found.iter().zip(places)) {
+            if was != is && ![was, is].contains(&&NO_SHARD) {
+                self.writers[usize::from(*was)].push(entry);
+            }
+        }
+    }
 }
 
 impl Sketcher {
@@ -111,7 +138,11 @@ impl Sketcher {
 
     /// Encodes the oldest window of the lanes, less what may wait.
     fn encode_window(&mut self, epoch: Epoch) {
-        let plan = self.plans.at(epoch);
+        let (before, plan) = (self.plans.at(epoch.saturating_sub(1)), self.plans.at(epoch));
+        let mut echo = (before.shards != plan.shards).then(|| {
+            let routes = self.routes.entry(before.version).or_insert_with(|| Arc::new(Routes::of(before)));
+            Echo::new(routes.clone(), before.shards)
+        });
         let routes = &*self.routes.entry(plan.version).or_insert_with(|| Arc::new(Routes::of(plan)));
         self.writers.resize_with(self.writers.len().max(plan.shards.into()), BlockWriter::default);
         let may_hold =
@@ -136,10 +167,16 @@ impl Sketcher {
                 {
                     self.writers[usize::from(*shard)].push(entry);
                 }
+                if let Some(echo) = &mut echo {
+                    echo.add(entries, &self.found);
+                }
             });
         });
         let sent = finish(&mut self.writers, epoch, plan.version, Count::ZERO, &mut self.ready);
         hold.into_iter().for_each(|hold| hold.sent += sent);
+        if let Some(echo) = &mut echo {
+            finish(&mut echo.writers, epoch, Block::ECHO, Count::ZERO, &mut self.ready);
+        }
     }
 
     fn release(&mut self, epoch: Epoch, Held { plan, routes, hold }: &mut Held) {

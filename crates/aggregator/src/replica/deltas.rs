@@ -61,7 +61,8 @@ impl Replica {
         for block in &delta.blocks {
             self.merge_block(Origin::of(collector, &delta), block, now);
         }
-        let blocks = parcels.iter().flat_map(|parcel| &parcel.blocks).map(|block| (block.epoch, block.plan));
+        let blocks = parcels.iter().flat_map(|parcel| &parcel.blocks).filter(|block| !block.is_echo());
+        let blocks = blocks.map(|block| (block.epoch, block.plan));
         let closes = delta.closes.iter().map(|close| (close.epoch, close.plan));
         if let Some((epoch, plan)) = blocks.chain(closes).max() {
             self.arbiter.handle_routing(collector, epoch, self.windows.is_stray(epoch, plan));
@@ -88,6 +89,9 @@ impl Replica {
     }
 
     fn merge_block(&mut self, origin: Origin, block: &Block, now: Now) {
+        if block.is_echo() {
+            return self.windows.show_echo(origin, block, now);
+        }
         match self.windows.merge(origin, block, now) {
             Merged::Counted { entries, revises } => {
                 self.metrics.entries.inc_by(entries as u64);
@@ -120,7 +124,7 @@ impl Replica {
                     }
                 }
                 Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {
-                    for block in &parcel.blocks {
+                    for block in parcel.blocks.iter().filter(|block| !block.is_echo()) {
                         self.metrics.copied_records.inc_by(block.total.records);
                         if let Some(contribution) = self.windows.contribution(stream, block.epoch, now) {
                             contribution.left_out += block.total;

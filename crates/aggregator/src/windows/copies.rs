@@ -92,7 +92,7 @@ impl Windows {
             window.add_close(stream, sequence, close, now.instant);
         }
         for (collector, delta) in recent {
-            for block in delta.blocks.iter().filter(|block| block.epoch == epoch) {
+            for block in delta.blocks.iter().filter(|block| block.epoch == epoch && !block.is_echo()) {
                 let stray = self.routes.is_stray(epoch, block.plan);
                 count(window, &mut self.apart, Origin::of(collector, delta), block, stray, now.instant);
             }

@@ -177,6 +177,14 @@ impl Windows {
         }
     }
 
+    /// The same for a block that another shard counts.
+    pub(crate) fn show_echo(&mut self, origin: Origin, block: &Block, now: Now) {
+        let mut entries = Vec::new();
+        if block.decode(|entry| entries.push(entry)).is_ok() && self.open(block.epoch, now) {
+            self.live.add_uncounted(block.epoch, &entries, origin.stream.0, origin.read_at);
+        }
+    }
+
     /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.
     pub(crate) fn contribution(
         &mut self,

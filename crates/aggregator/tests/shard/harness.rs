@@ -76,6 +76,8 @@ pub(crate) struct Collector {
     pub(crate) sources: Vec<Source>,
     /// The source that its own blocks are said to hold.
     pub(crate) folded: Option<Source>,
+    /// It sends this shard only its own blocks. Otherwise it sends every shard's, and so no echoes.
+    pub(crate) routes: bool,
 }
 
 impl Collector {
@@ -96,6 +98,7 @@ impl Collector {
             plans: plans.clone(),
             sources: Vec::new(),
             folded: None,
+            routes: false,
         }
     }
 
@@ -148,9 +151,12 @@ impl Collector {
         }
         self.add([198, 18, 9, 9].into(), now, 10);
         self.add(victim().addr(), now, self.flood);
-        let blocks: Vec<_> = self.sketcher.take(now.epoch()).into_iter().map(|(_, block)| block).collect();
+        let blocks: Vec<_> = (self.sketcher.take(now.epoch()).into_iter())
+            .filter(|(shard, block)| if self.routes { *shard == 0 } else { !block.is_echo() })
+            .map(|(_, block)| block)
+            .collect();
         let mut closing: Vec<_> = (self.closed_through + 1..now.epoch() - self.wait).collect();
-        for block in &blocks {
+        for block in blocks.iter().filter(|block| !block.is_echo()) {
             *self.totals.entry(block.epoch).or_default() += block.total;
             closing.extend(
                 (self.first_window..=self.closed_through).contains(&block.epoch).then_some(block.epoch),

@@ -1,6 +1,6 @@
 //! Rows move between shards while a collector, or the replicas, still have the old plan.
 
-use floodwall_model::{Plan, Row};
+use floodwall_model::{Plan, Row, Time};
 use floodwall_wire::query::Request::Window;
 use floodwall_wire::query::Status;
 
@@ -113,4 +113,36 @@ async fn a_replica_that_has_not_heard_of_a_new_shard_takes_no_complete_window_fr
     shard.run(3.0).await;
     let part = shard.part("a", Window(from + 1)).await;
     assert_eq!((part.status, part.shards), (Status::Partial, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_straddles_its_move_to_a_new_shard_is_judged_whole_and_counted_once() {
+    let move_victim = |plan: &mut Plan| {
+        while plan.shard_of(&plan.customers.rows()[0]) == 0 {
+            add_shard(plan);
+        }
+    };
+    for (percent, is_flood) in [(150, true), (80, false)] {
+        for sources in [&[][..], &[1]] {
+            let mut shard = Shard::start().await;
+            shard.run(3.0).await;
+            let from = shard.change_plan(move_victim);
+            for index in 0..2 {
+                shard.tell_plans(index);
+                (shard.collectors[index].routes, shard.collectors[index].sources) = (true, sources.to_vec());
+            }
+            let flood = |shard: &mut Shard, pps: u64| {
+                let each = pps / if sources.is_empty() { 40 } else { 20 };
+                shard.collectors.iter_mut().for_each(|collector| collector.flood = each);
+            };
+            shard.run(Time::start_of(from).ms_since(shard.world.now()) as f64 / 1000.0 - 0.4).await;
+            flood(&mut shard, HOST_PPS * percent / 100);
+            shard.run(1.0).await;
+            flood(&mut shard, 0);
+            shard.run(5.0).await;
+            assert_eq!(!shard.crossings.is_empty(), is_flood, "{percent}% from {sources:?}");
+            let part = shard.part("a", Window(from)).await;
+            assert_eq!((part.status, packets(&part)), (Status::Complete, 0));
+        }
+    }
 }
