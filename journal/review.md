@@ -33,11 +33,12 @@ them, and on datagrams and packets built for the tests.
 | PSAMP reports that give fields and a packet's length, with no section | Zero packets, in a complete window. They are one packet. |
 | PSAMP's MPLS payload section (317) | Skipped as not IP, in a complete window. It is read. |
 | Rates scoped by port, observation point or selection sequence | The last one announced applied to the whole domain: 1 in 4,000 for a port at 1 in 100. They must agree, as line cards must. |
+| A ratio or probability need not be one in a whole number | Two in five was rounded to one in three, a fifth too much. Over 1% from a whole number, the rate is unknown. |
 | IPv6 neighbour discovery is ICMP | An nftables filter on ICMP for one of the machine's own addresses stopped its TCP too. Packets with a hop limit of 255 and types 133 to 136 now pass. |
 | The FlowSpec encoder and its order of routes; the socket options and `recvmmsg`; the HTTP server's token check | Read again. Nothing. |
 
-Raft and redb were not read again. A rate that is no whole number is still rounded, so 2 in 5 reads as 1 in 3, and the rates of
-selectors in a chain are not multiplied.
+Raft and redb were not read again. The rates of selectors in a chain are not multiplied, and a template with no protocol
+gets rules that match only `other`.
 
 ## As an operator
 

@@ -12,6 +12,8 @@ use crate::field::{Number, Offsets, id};
 
 /// The most rates kept for one session.
 const MAX_RATES: usize = 4096;
+/// The most that rounding may change a rate by. Two in five, taken for one in three, would add a fifth to all traffic.
+const ROUNDING: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RateFields {
@@ -56,13 +58,16 @@ impl RateFields {
     /// The first usable statement. An interval (305) without its space (306) is not one.
     pub(crate) fn read(&self, record: &[u8]) -> Option<NonZeroU32> {
         let whole = |rate: u64| NonZeroU32::new(rate.try_into().ok()?);
-        let ratio = |all: u64, sampled: u64| whole(all.saturating_add(sampled / 2).checked_div(sampled)?);
+        let rounded = |rate: f64| {
+            whole(rate.round() as u64).filter(|it| (f64::from(it.get()) / rate - 1.0).abs() <= ROUNDING)
+        };
+        let ratio = |all: u64, sampled: u64| (sampled > 0).then(|| rounded(all as f64 / sampled as f64))?;
         ratio(self.population.read(record), self.size.read(record))
             .or_else(|| {
                 let interval = self.interval.read(record);
                 ratio(interval.saturating_add(self.space.get(record)?), interval)
             })
-            .or_else(|| whole(self.probability.get_float(record)?.recip().round() as u64))
+            .or_else(|| rounded(self.probability.get_float(record)?.recip()))
             .or_else(|| whole(self.sampler_interval.read(record)))
             .or_else(|| whole(self.sampling_interval.read(record)))
     }

@@ -165,3 +165,12 @@ fn ports_observation_points_and_selection_sequences_give_a_rate_only_while_they_
         }
     }
 }
+
+#[test]
+fn a_rate_that_is_far_from_a_whole_number_is_unknown() {
+    assert_eq!(announced(&[number(309, 4, 2), number(310, 4, 5)]), None);
+    assert_eq!(announced(&[number(305, 4, 2), number(306, 4, 1)]), None);
+    assert_eq!(announced(&[number(311, 8, 0.6f64.to_bits())]), None);
+    assert_eq!(announced(&[number(309, 4, 3), number(310, 4, 1000)]), Some(333));
+    assert_eq!(announced(&[number(311, 4, 0.333f32.to_bits().into())]), Some(3));
+}
