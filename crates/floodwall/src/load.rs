@@ -59,6 +59,9 @@ pub(crate) struct Load {
     /// How far each router's clock is ahead or behind
     #[arg(long, value_name = "MS")]
     clock_error_ms: Option<u32>,
+    /// Half of the background's flows last for a random time up to this
+    #[arg(long, value_name = "MS")]
+    flow_ms: Option<u32>,
     /// How many customers
     #[arg(long, value_name = "N")]
     customers: Option<u32>,
@@ -119,6 +122,7 @@ impl Load {
         set(&mut routers.formats, self.formats);
         set(&mut routers.sampling, self.sampling);
         set(&mut routers.clock_error_ms, self.clock_error_ms);
+        set(&mut routers.flow_ms, self.flow_ms);
         set(&mut network.customers, self.customers);
         set(&mut network.addresses, self.addresses);
         set(&mut network.zipf, self.zipf);

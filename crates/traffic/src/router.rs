@@ -127,7 +127,9 @@ impl Router {
         let len = (due - skipped).min(records_in(2 * step_ms) + 1) as u32;
         if len > 0 {
             let (stream, first) = (Stream::Background, self.next_background);
-            self.cache(world, Run { stream, router: self.id, first, len, start: at, end: at }, now);
+            let (dice, longest) = (world.routers[self.id as usize].dice.fork(3), u64::from(spec.flow_ms));
+            let start = at.plus_ms(-(dice.below(first, 2 * longest).saturating_sub(longest) as i64));
+            self.cache(world, Run { stream, router: self.id, first, len, start, end: at }, now);
             self.next_background += u64::from(len);
         }
     }

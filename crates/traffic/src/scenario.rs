@@ -106,6 +106,8 @@ pub struct RouterSpec {
     pub clock_error_ms: u32,
     /// Flow records wait this long in the router. sFlow has no such cache.
     pub export_lag_ms: u32,
+    /// Half of the background's flows last for a random time up to this.
+    pub flow_ms: u32,
     /// The share of datagrams that is sent twice.
     pub duplicate_share: f64,
     /// The share of datagrams that is never sent.
@@ -126,6 +128,7 @@ impl Default for RouterSpec {
             sources: Ipv4Net::new_assert([127, 1, 0, 0].into(), 16),
             clock_error_ms: 0,
             export_lag_ms: 0,
+            flow_ms: 0,
             duplicate_share: 0.0,
             loss_share: 0.0,
             dual_export: false,
@@ -215,7 +218,7 @@ impl Scenario {
 
     /// The longest flow record, in seconds. Routers announce it as their active timeout, unless it is zero.
     pub fn longest_flow(&self) -> u32 {
-        self.floods.iter().map(|flood| flood.flow_seconds).max().unwrap_or(0)
+        self.floods.iter().map(|flood| flood.flow_seconds).fold(self.routers.flow_ms.div_ceil(1000), u32::max)
     }
 
     pub(crate) fn check(&self) -> Result<(), ScenarioError> {
