@@ -205,7 +205,12 @@ impl Window {
 
     pub(crate) fn add_close(&mut self, stream: StreamId, sequence: u64, close: Close, now: Instant) {
         let contribution = self.contributions.entry(stream).or_default();
-        if contribution.close.as_ref().is_none_or(|(held, _)| *held <= sequence) {
+        // A copy brings the closes that resends bring again. That is no change, and must not undo a minute's sum.
+        if contribution
+            .close
+            .as_ref()
+            .is_none_or(|held| held.0 < sequence || (held.0 == sequence && held.1 != close))
+        {
             contribution.close = Some((sequence, close));
             self.touch(now);
         }
@@ -235,6 +240,13 @@ impl Window {
     /// Whether more is expected. A partial window can be, when a collector that was silent has returned.
     pub(crate) fn is_pending(&self) -> bool {
         self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
+    }
+
+    /// Whether a collector that runs has sent, or will send, more for it than is here.
+    pub(crate) fn lacks_deltas(&self) -> bool {
+        self.lacks
+            .iter()
+            .any(|lack| matches!(lack, Lack::Short(_) | Lack::Unclosed(_, Unclosed::Lost | Unclosed::Behind)))
     }
 
     /// The lacks that are worth telling: an open window is expected to lack the closes of running collectors.
@@ -337,6 +349,14 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_close_that_comes_again_changes_nothing() {
+        let mut window = Window::new(Instant(0), Instant(0));
+        let close = Close { epoch: 0, plan: 1, total: Count::ZERO, gaps: Vec::new() };
+        (0..2).for_each(|_| window.add_close((0, 0), 7, close.clone(), Instant(0)));
+        assert_eq!(window.version, 1);
+    }
 
     #[test]
     fn a_window_that_slow_exporters_kept_open_is_not_partial_while_a_sibling_seconds_it() {

@@ -13,15 +13,19 @@ use crate::{Now, minute_of};
 
 /// The least time between two drafts of one minute.
 const REDRAFT: Duration = Duration::from_secs(2);
-/// A partial window is mended within seconds, or most likely never.
+/// A partial window that lacks no resend is mended within seconds, or most likely never.
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
 
-fn is_at_rest(window: &Window, now: Now) -> bool {
-    window.status == Status::Complete
-        || (!window.is_pending() && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
-}
-
 impl Replica {
+    /// Whether a window may go into its minute's running sum, which has to start over if it then changes.
+    fn is_at_rest(&self, window: &Window, now: Now) -> bool {
+        let awaits_resends = window.lacks_deltas() && self.backlog.expects_resends(now.instant);
+        window.status == Status::Complete
+            || (!window.is_pending()
+                && !awaits_resends
+                && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
+    }
+
     /// Whether this replica can answer for a minute from its windows.
     pub(crate) fn holds_minute(&self, start: Epoch, now: Now) -> bool {
         start <= now.time.epoch()
@@ -54,7 +58,7 @@ impl Replica {
 
     fn second_of(&mut self, epoch: Epoch, now: Now) -> Second {
         let window = &self.windows.ledgers[&epoch];
-        let (version, at_rest) = (window.version, is_at_rest(window, now));
+        let (version, at_rest) = (window.version, self.is_at_rest(window, now));
         Second {
             epoch,
             version,
@@ -70,7 +74,7 @@ impl Replica {
         for start in self.unsettled_minutes().into_iter().take(2) {
             let windows = self.windows.ledgers.range(start..start + 60);
             let rested: Vec<_> =
-                windows.filter(|(_, window)| is_at_rest(window, now)).map(|(epoch, _)| *epoch).collect();
+                windows.filter(|(_, window)| self.is_at_rest(window, now)).map(|(epoch, _)| *epoch).collect();
             minutes.push((start, rested.into_iter().map(|epoch| self.second_of(epoch, now)).collect()));
         }
         self.outputs.push_back(Output::Rested(minutes));

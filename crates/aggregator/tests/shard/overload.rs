@@ -1,6 +1,6 @@
 //! One replica's core on a processor for which a merge takes time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use floodwall_aggregator::{Metrics, Now, Output, Replica};
 use floodwall_model::{Class, Count, Epoch, Instant, Plans, Time};
@@ -41,6 +41,8 @@ struct Rig {
     drafts: u32,
     /// The most windows of a minute that were offered to be added ahead.
     rested: usize,
+    /// Each window that was offered so, with its version.
+    offered: BTreeSet<(Epoch, u64)>,
 }
 
 fn at(ms: i64) -> Now {
@@ -75,6 +77,7 @@ impl Rig {
             fetched_at: None,
             drafts: 0,
             rested: 0,
+            offered: BTreeSet::new(),
         }
     }
 
@@ -162,6 +165,8 @@ impl Rig {
                         _ = self.fetched_at.get_or_insert(self.ms)
                     }
                     Output::Rested(minutes) => {
+                        let seconds = minutes.iter().flat_map(|(_, seconds)| seconds);
+                        self.offered.extend(seconds.map(|second| (second.epoch, second.version)));
                         self.rested =
                             minutes.iter().map(|(_, seconds)| seconds.len()).fold(self.rested, usize::max);
                     }
@@ -286,6 +291,17 @@ fn nearly_all_of_a_minute_is_offered_to_be_added_up_before_it_ends() {
     let mut rig = Rig::new(1, 0);
     rig.run_to(60_100);
     assert!(rig.rested >= 57 && rig.drafts == 0, "{} windows", rig.rested);
+}
+
+#[test]
+fn a_window_that_waits_for_resends_is_not_added_to_its_minute_before_they_come() {
+    let mut rig = Rig::new(2 * PERIOD_MS, 0);
+    rig.run_to(25_000);
+    rig.merge_ms = 5;
+    rig.run_to(27_000);
+    rig.resend_through(27..50);
+    let epochs: BTreeSet<_> = rig.offered.iter().map(|(epoch, _)| *epoch).collect();
+    assert!(epochs.len() > 35 && epochs.len() == rig.offered.len(), "{:?}", rig.offered);
 }
 
 #[test]
