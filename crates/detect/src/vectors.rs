@@ -10,6 +10,10 @@ use crate::profile::{Profile, SPANS};
 
 /// A span with fewer sampled packets than this proves nothing unless the one before it crossed too.
 const ENOUGH_SAMPLES: f64 = 50.0;
+/// Routers' clock faults that nothing shows can lift a span to this many times the steady traffic.
+const SWELL: f64 = 1.28;
+/// A load that is no such swell of 0.9 times a limit, and that 1.25 times always shows as.
+const PLAINLY_OVER: f64 = 1.15;
 /// Sums of floats may fall a hair short of a whole number, or pass one.
 const ROUNDING: f64 = 1e-6;
 /// A class with less of the limit than this is taken only after the others.
@@ -28,6 +32,16 @@ pub(crate) fn is_over(load: f64) -> bool {
     load > 1.0 + ROUNDING
 }
 
+/// Whether a span that is over its limit may be steady traffic from under it, some of which was misplaced.
+///
+/// This needs no estimate of any clock. It concerns only a target that was near its limit already, and that is
+/// blocked once it rises further, or has been over for three seconds, which is longer than a swell.
+fn may_be_a_swell(load_at: impl Fn(usize) -> f64, end: usize) -> bool {
+    let (first, before) = (load_at(SLICES), load_at(end - SLICES));
+    let has_lasted = end == SPANS.end - 1 && is_over(first.min(before));
+    load_at(end) <= PLAINLY_OVER.min(SWELL * first.max(before)) && !has_lasted
+}
+
 /// The busiest of the spans that `counts` admits in which the traffic that is not `matched` crosses a limit.
 pub(crate) fn prove(
     profile: &Profile,
@@ -40,9 +54,10 @@ pub(crate) fn prove(
         let (all, left) = (profile.spans(limit.classes), profile.spans(limit.classes.without(matched)));
         for end in SPANS {
             let load = left.span(end).load(limit.limit);
+            let load_at = |end| left.span(end).load(limit.limit);
             let believed = || {
-                all.span(end).samples + ROUNDING >= ENOUGH_SAMPLES
-                    || is_over(left.span(end - SLICES).load(limit.limit))
+                (all.span(end).samples + ROUNDING >= ENOUGH_SAMPLES || is_over(load_at(end - SLICES)))
+                    && !(matched.is_empty() && may_be_a_swell(load_at, end))
             };
             if is_over(load)
                 && best.is_none_or(|best| load > best.load + ROUNDING)

@@ -54,6 +54,37 @@ fn one_second_at_a_quarter_over_the_limit_is_caught_even_with_half_of_it_late() 
 }
 
 #[test]
+fn a_quarter_second_of_doubled_traffic_does_not_block_a_target_that_was_under_nine_tenths() {
+    for target in [victim(), hosts("10.1.2.0/24")] {
+        for (usual, onset) in
+            [82, 89].into_iter().flat_map(|usual| (3000..4000).step_by(61).map(move |at| (usual, at)))
+        {
+            let (mut shard, usual) = (shard(), if target.len() > 1 { usual * 10 } else { usual });
+            shard.send(&target, Udp, usual, 0..8000);
+            shard.send(&target, Udp, usual, onset..onset + 250);
+            assert_eq!(shard.play(), [], "{usual} a second, onset {onset}");
+        }
+    }
+}
+
+#[test]
+fn a_target_near_its_limit_is_blocked_soon_by_a_flood_and_in_the_end_by_any_lasting_excess() {
+    for (target, scale) in [(victim(), 1), (hosts("10.1.2.0/24"), 10)] {
+        for (more, lasting, most_ms) in [(111, 2000, 300), (36, 1000, 900), (14, 9000, 4100)] {
+            for onset in (3000..4000).step_by(61) {
+                let mut shard = shard();
+                shard.send(&target, Udp, 89 * scale, 0..13_000);
+                shard.send(&target, Udp, more * scale, onset..onset + lasting);
+                let took = shard.play().first().map(|crossing| delay(crossing, onset));
+                // A subnet also waits for its suspects.
+                let most_ms = most_ms + if scale > 1 { 200 } else { 0 };
+                assert!(took.is_some_and(|ms| ms <= most_ms), "{more} x {scale} more from {onset}: {took:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn traffic_just_under_the_limit_is_left_alone_when_it_arrives_in_a_heap() {
     let mut shard = shard();
     shard.send(&victim(), Udp, 89, 0..8000);
@@ -249,12 +280,18 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
             let mut slices = [0; 160];
             let own = shard.samples.iter().filter(|(_, sample)| sample.dst == host);
             own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
-            let over = slices.windows(20).any(|span| span.iter().sum::<u32>() > 100);
-            assert_eq!(
-                blocked.contains(&IpNet::from(host).to_string()),
-                over,
-                "seed {seed}, {bursts} bursts, {host}"
-            );
+            let span = |end: usize| slices[end.saturating_sub(20)..end].iter().sum::<u32>();
+            let over = (1..=160).any(|end| span(end) > 100);
+            // A small rise from near the limit need not block, unless the traffic before it was still on its way.
+            let is_plain = |end: usize| {
+                let first = span(((end - 1) / 20).saturating_sub(1) * 20);
+                let before = span(end.saturating_sub(20));
+                let has_lasted = end.is_multiple_of(20) && first.min(before) > 100;
+                span(end) > 115 || span(end) * 100 > first.max(before) * 128 || has_lasted
+            };
+            let must = (1..=160).any(|end| span(end) > 100 && is_plain(end));
+            let is_blocked = blocked.contains(&IpNet::from(host).to_string());
+            assert!(is_blocked == over || is_blocked == must, "seed {seed}, {bursts} bursts, {host}");
             *if over { &mut over_in_all } else { &mut under_in_all } += 1;
         }
     }
