@@ -50,6 +50,8 @@ struct Former {
     chart: Chart,
     /// It was set back at some moment in here.
     ended: Span,
+    /// Its last estimate, which the chart may not have caught up with.
+    offset: Ms,
     lags: Lags,
     /// The earliest moment that the present chart has filled.
     succeeded_at: Ms,
@@ -94,8 +96,8 @@ impl Stamped {
 pub(crate) struct Charts {
     present: Chart,
     former: Option<Box<Former>>,
-    /// Steps that no record has been placed by yet: the first era that they ended, and whether any was back.
-    stepped: Option<(Era, bool)>,
+    /// Steps that no record has been placed by yet: the first era that they ended, and the offset until one was back.
+    stepped: Option<(Era, Option<Ms>)>,
     leap: Option<Leap>,
     /// The last stamp that was said to be in doubt, and the time that is.
     overlap: (Option<i64>, Ms),
@@ -128,7 +130,7 @@ impl Charts {
     }
 
     pub(crate) fn has_stepped_back(&self) -> bool {
-        self.stepped.is_some_and(|(_, was_back)| was_back)
+        self.stepped.is_some_and(|(_, until_back)| until_back.is_some())
     }
 
     /// Whether flows sent then may have stamps that a step has used twice.
@@ -141,9 +143,9 @@ impl Charts {
         let Some(era) = clock.last_era() else { return };
         let back = clock.offset() - era.offset;
         self.shaken_until = era.ended.to + SECOND + back.clamp(0, 60 * SECOND);
-        let (first, was_back) = self.stepped.unwrap_or((era, false));
+        let (first, until_back) = self.stepped.unwrap_or((era, None));
         let ended = if era.was_set_back { first.ended.cover(era.ended) } else { first.ended };
-        self.stepped = Some((Era { ended, ..first }, was_back || era.was_set_back));
+        self.stepped = Some((Era { ended, ..first }, until_back.or(era.was_set_back.then_some(era.offset))));
     }
 
     /// Follows the clock's estimate less `lean`, before a datagram is placed. `lag` is the longest that is usual.
@@ -152,15 +154,21 @@ impl Charts {
         let offset = clock.offset() - lean;
         // A coarse estimate was bound to fall, and nothing is cut for that.
         let tolerated = (self.coarseness + EXACT + lean).min(SECOND);
-        if let Some((era, was_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
-            if was_back {
+        if let Some((era, until_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
+            if let Some(last) = until_back {
                 // A shorter step is inferred and may be none. Its flows are in doubt only if they recede.
                 if offset - era.offset > SECOND {
                     self.doubt(era.ended.to - era.offset, era.offset, now);
                 }
                 let chart = std::mem::replace(&mut self.present, Chart::new(offset));
                 let lags = era.lags.unwrap_or(Lags { end: Span { from: 0, to: lag }, longest_start: lag });
-                self.former = Some(Box::new(Former { chart, ended: era.ended, lags, succeeded_at: Ms::MAX }));
+                self.former = Some(Box::new(Former {
+                    chart,
+                    ended: era.ended,
+                    offset: last,
+                    lags,
+                    succeeded_at: Ms::MAX,
+                }));
                 self.leap = None;
             } else if era.offset - offset > tolerated {
                 self.leap.get_or_insert(Leap { offset, latest: era.ended.to - era.offset });
@@ -223,7 +231,8 @@ impl Former {
     #[cold]
     fn place(&mut self, present: &mut Chart, flow: &Stamped, new_end: Option<Ms>) -> Option<Place> {
         let Stamped { stamps, sent, .. } = *flow;
-        let old_end = self.read(stamps.to).filter(|end| flow.can_end(*end) && !flow.is_fresh);
+        let old_ends = self.read(stamps.to).filter(|end| flow.can_end(*end) && !flow.is_fresh);
+        let old_end = old_ends.min_by_key(|end| self.lags.misfit(*end, sent));
         let misfit = |end: Option<Ms>| end.map(|end| self.lags.misfit(end, sent));
         let is_clear = |best: Ms, other: Option<Ms>| other.is_none_or(|other| other > 2 * best + TOLERANCE);
         match (misfit(old_end), misfit(new_end)) {
@@ -244,15 +253,20 @@ impl Former {
         }
     }
 
-    /// When a stamp was made, if this clock can have made it.
-    fn read(&self, stamp: i64) -> Option<Ms> {
+    /// When this clock can have made a stamp. Its chart may lag behind its last estimate, which then gives a second reading.
+    fn read(&self, stamp: i64) -> impl Iterator<Item = Ms> {
+        let by_estimate = Some(stamp + self.offset).filter(|moment| *moment <= self.ended.to + TOLERANCE);
+        self.charted(stamp).into_iter().chain(by_estimate)
+    }
+
+    fn charted(&self, stamp: i64) -> Option<Ms> {
         let moment = self.chart.at(stamp) - self.chart.lateness();
         (moment <= self.ended.to + TOLERANCE && self.chart.cut_from(Span::at(stamp)) == 0).then_some(moment)
     }
 
     fn place_old(&mut self, flow: &Stamped) -> Place {
         let stamps = flow.covered();
-        if self.chart.at(stamps.to) >= self.succeeded_at {
+        if self.charted(flow.stamps.to).is_none() || self.chart.at(stamps.to) >= self.succeeded_at {
             return Place::nowhere(flow.sent);
         }
         self.chart.place(stamps)
@@ -264,7 +278,11 @@ impl Former {
         let filled = self.chart.filled();
         let oldest = flow.sent.from - self.lags.longest_start - TOLERANCE;
         let is_inverted = flow.stamps.from > flow.stamps.to;
-        let old_start = self.read(flow.stamps.from).filter(|start| *start >= oldest || is_inverted);
+        let old_start = self.read(flow.stamps.from).filter(|start| *start >= oldest || is_inverted).min();
+        // It began by the former clock, so its length is unknown. At one moment, it would be a burst.
+        if is_inverted && old_start.is_none() && oldest <= self.ended.to {
+            return Place::nowhere(span);
+        }
         let from = if is_inverted && old_start.is_some() { filled + 1 } else { span.from.max(filled + 1) };
         // Nothing says that a flow stamped in whole seconds was spread evenly over its second.
         if from > span.to || (from > span.from && flow.rounding > 0) {

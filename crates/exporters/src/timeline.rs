@@ -343,12 +343,15 @@ fn stamps(
     let mut flows = datagram.records.iter().filter_map(times).filter(|flow| sane.contains(&flow.to));
     let first = flows.next()?;
     let (mut oldest, mut latest_end, mut disorder) = (first, first.to, 0);
+    let (mut sum, mut count) = (first.to, 1);
     for flow in flows {
+        (sum, count) = (sum + flow.to, count + 1);
         oldest = Span { from: oldest.from.min(flow.from), to: oldest.to.min(flow.to) };
         (latest_end, disorder) = (latest_end.max(flow.to), disorder.max(latest_end - flow.to));
     }
     let oldest = Span { from: header + oldest.from, to: header + oldest.to };
-    Some(Stamps { latest_end: header + latest_end, oldest, disorder, records: datagram.records.len() })
+    let (latest_end, mean_end) = (header + latest_end, header + sum / count);
+    Some(Stamps { latest_end, mean_end, oldest, disorder, records: datagram.records.len() })
 }
 
 fn uptime_at(unix_ms: i64, boot_unix_ms: i64) -> u32 {

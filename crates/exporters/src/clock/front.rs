@@ -27,11 +27,15 @@ const REMEMBERED: usize = 8;
 const SIGNIFICANT: f32 = 1.5;
 /// So is being this many times as far behind as it has lately been.
 const PLAIN: Ms = 3;
+/// Flows' mean age is that of about this long. A rise of `AGED` is beyond chance, at 200 records a second in no order.
+const AGE_MEMORY: f64 = 300.0;
+const AGED: f64 = 70.0;
 
 /// The flow times of one datagram, by the router's clock.
 #[derive(Clone, Copy)]
 pub(crate) struct Stamps {
     pub(crate) latest_end: i64,
+    pub(crate) mean_end: i64,
     /// The earliest start and the earliest end.
     pub(crate) oldest: Span,
     /// The most by which a flow ended before one that is ahead of it in the datagram.
@@ -44,6 +48,8 @@ pub(crate) struct Stamps {
 struct Second {
     lags: Lags,
     records: usize,
+    /// The front's [`Front::mean_age`] at its end.
+    mean_age: f64,
     /// Where the front stood before it.
     from: i64,
     /// The furthest that it was behind at the end of a burst.
@@ -75,6 +81,10 @@ pub(super) struct Front {
     seconds: VecDeque<Second>,
     usual_distance: Option<Ms>,
     records_per_ms: f32,
+    /// Of arrivals less flow ends, over about `AGE_MEMORY`, and how many records that stands for.
+    mean_age: f64,
+    weight: f64,
+    heard: Ms,
 }
 
 impl Front {
@@ -91,6 +101,9 @@ impl Front {
             seconds: VecDeque::new(),
             usual_distance: None,
             records_per_ms: 0.0,
+            mean_age: 0.0,
+            weight: 0.0,
+            heard: LONG_AGO,
         }
     }
 
@@ -100,7 +113,13 @@ impl Front {
             longest_start: arrived - stamps.oldest.from,
         };
         let from = if self.end == LONG_AGO { stamps.oldest.to } else { self.end };
-        let second = self.second.get_or_insert(Second { lags, records: 0, from, most_behind: 0 });
+        let fading = AGE_MEMORY / (AGE_MEMORY + (arrived - self.heard).max(0) as f64);
+        (self.weight, self.heard) = (self.weight * fading + stamps.records as f64, arrived);
+        self.mean_age +=
+            ((arrived - stamps.mean_end) as f64 - self.mean_age) * stamps.records as f64 / self.weight;
+        let second =
+            self.second.get_or_insert(Second { lags, records: 0, mean_age: 0.0, from, most_behind: 0 });
+        second.mean_age = self.mean_age;
         (second.lags, second.records) = (second.lags.cover(lags), second.records + stamps.records);
         if arrived - self.arrived > BURST {
             second.most_behind = second.most_behind.max(self.behind);
@@ -134,6 +153,11 @@ impl Front {
     pub(super) fn is_plainly_behind(&self) -> bool {
         let usual = self.seconds.iter().map(|second| second.most_behind).max();
         self.seconds.len() > RECENT && usual.is_some_and(|usual| self.behind > PLAIN * usual)
+    }
+
+    /// Whether it has yet to learn its usual place.
+    pub(super) fn is_new(&self) -> bool {
+        self.sure.is_none()
     }
 
     /// How much later than usual the last datagram with flows may have come.
@@ -180,7 +204,15 @@ impl Front {
         (0.5..=1.5).contains(&(surplus / (self.behind - sure.behind.max(0)) as f32))
             && self.seconds.len() > RECENT
             && surplus > chance
+            && self.has_aged()
             && self.behind <= step + LEEWAY
+    }
+
+    /// Whether flows as a whole are older than they were. The front is one flow, and can be behind by chance.
+    fn has_aged(&self) -> bool {
+        let usual =
+            self.seconds.iter().map(|second| second.mean_age).sum::<f64>() / self.seconds.len() as f64;
+        self.mean_age - usual > AGED
     }
 
     /// The most by which a recent second's records were not those of its length, in milliseconds of traffic.

@@ -388,9 +388,15 @@ impl Clock {
         }
         let was_held_up = self.rounds.explains(step);
         // A longer step would have turned the header back.
-        if (was_held_up && step > SECOND)
-            || !self.front.shows_step_back(step + trial.depth, is_late, was_held_up)
-        {
+        let may_be_hidden = step <= SECOND;
+        let is_step = if self.front.is_new() {
+            // Just after another step, the tick is the only witness.
+            self.previous.is_some() && is_late && may_be_hidden && !was_held_up
+        } else {
+            (may_be_hidden || !was_held_up)
+                && self.front.shows_step_back(step + trial.depth, is_late, was_held_up)
+        };
+        if !is_step {
             self.acquit();
             return None;
         }

@@ -135,12 +135,15 @@ impl Stream {
     {
         let numbers = self.numbers(datagram);
         let order = self.sequence.order(&numbers, arrived);
-        if self.timeline.steps_back(&datagram.header, arrived, order) {
+        // Messages that use no number share one, so nothing shows whether they were overtaken.
+        let proved = if order == Order::Next && numbers.step == Some(0) { Order::Unknown } else { order };
+        if self.timeline.steps_back(&datagram.header, arrived, proved) {
             self.release_looked_at(cx);
             self.abandon_held(arrived, cx);
         }
         let had_stepped_back = self.timeline.has_stepped_back();
-        if let Some(affected) = self.timeline.observe(datagram, arrived, order, self.sequence.skips(&numbers))
+        if let Some(affected) =
+            self.timeline.observe(datagram, arrived, proved, self.sequence.skips(&numbers))
             && order != Order::Restart
         {
             self.note_step(affected, arrived, cx.counters);

@@ -3,6 +3,7 @@
 mod bursts;
 mod cards;
 mod clocks;
+mod detector;
 mod doubts;
 mod lag;
 mod loss;

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
+use crate::detector::blocked_at;
 use crate::doubts::{check_all_count, check_doubts_are_partial};
 use crate::rig::{FORMATS, Rig, noise};
 
@@ -85,6 +86,21 @@ impl Mix {
             others_pause: if others > 0 { dice.pick(&[0, 110, 300]) } else { 0 },
             faults: Vec::new(),
         }
+    }
+
+    /// Its faults keep the times of a one-second burst.
+    fn draw_delayed(dice: &mut Dice) -> Self {
+        let mut mix = Self::draw(dice);
+        // One-second flows would spread the burst over two seconds.
+        mix.flow_ms = 0;
+        let faults = (0..dice.roll(0..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice)));
+        let keeps_times = |(_, fault): &(i64, Fault)| match fault {
+            Fault::Queue { .. } => true,
+            Fault::Stall { .. } => mix.format != Format::Sflow,
+            Fault::Step { .. } | Fault::DelayEnds { .. } => false,
+        };
+        mix.faults = faults.filter(keeps_times).collect();
+        mix
     }
 
     fn draw_fault(&self, dice: &mut Dice) -> Fault {
@@ -181,19 +197,20 @@ impl Fault {
 }
 
 /// Checks every seed, and then names all that failed.
-fn for_each_seed(usual: Range<i64>, check: impl Fn(&mut Dice) -> Result<(), String>) {
-    let asked = std::env::var("MIXES").ok().map(|seeds| {
+fn for_each_seed(usual: impl IntoIterator<Item = i64>, check: impl Fn(&mut Dice) -> Result<(), String>) {
+    let asked: Option<Vec<_>> = std::env::var("MIXES").ok().map(|seeds| {
         let (first, end) = seeds.split_once("..").expect("MIXES is FIRST..END");
-        first.parse().unwrap()..end.parse().unwrap()
+        (first.parse::<i64>().unwrap()..end.parse().unwrap()).collect()
     });
     let failure = |seed| check(&mut Dice(seed << 32)).err().map(|why| format!("seed {seed}: {why}"));
-    let failures: Vec<_> = asked.unwrap_or(usual).filter_map(failure).collect();
+    let failures: Vec<_> = asked.unwrap_or(Vec::from_iter(usual)).into_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
 }
 
 #[test]
 fn no_mix_of_faults_lifts_steady_traffic_from_nine_tenths_of_a_limit_over_it() {
-    for_each_seed(0..400, |dice| {
+    // A step back while the chart lags: flows that began before it, and flows that ended before it.
+    for_each_seed((0..400).chain([400_144, 401_482, 408_606, 415_350]), |dice| {
         let mut mix = Mix::draw(dice);
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
         let mut rig = mix.run(dice, |_| 1);
@@ -205,17 +222,9 @@ fn no_mix_of_faults_lifts_steady_traffic_from_nine_tenths_of_a_limit_over_it() {
 
 #[test]
 fn a_burst_at_five_fourths_of_a_limit_shows_through_any_mix_of_delays() {
-    for_each_seed(0..200, |dice| {
-        let mut mix = Mix::draw(dice);
-        // One-second flows would spread the burst over two seconds.
-        mix.flow_ms = 0;
-        let faults = (0..dice.roll(0..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice)));
-        let keeps_times = |(_, fault): &(i64, Fault)| match fault {
-            Fault::Queue { .. } => true,
-            Fault::Stall { .. } => mix.format != Format::Sflow,
-            Fault::Step { .. } | Fault::DelayEnds { .. } => false,
-        };
-        mix.faults = faults.filter(keeps_times).collect();
+    // Two empty messages change places across a tick, in a delay.
+    for_each_seed((0..200).chain([404_036]), |dice| {
+        let mix = Mix::draw_delayed(dice);
         let (from, usual) = (dice.roll(2_000..FAULTS.end), dice.pick(&[0, 1, 3]));
         let burst = from..from + 1_000;
         let mut rig = mix.run(dice, |now| if burst.contains(&now) { LIMIT * 5 / 4 } else { usual });
@@ -242,7 +251,8 @@ fn a_flood_at_twice_a_limit_shows_in_time_through_any_mix_of_faults() {
 
 #[test]
 fn with_no_fault_no_clock_is_taken_to_step_and_every_record_counts_where_it_is() {
-    for_each_seed(0..200, |dice| {
+    // The latest flow is behind by chance for over a second.
+    for_each_seed((0..200).chain([400_104, 400_141, 401_850]), |dice| {
         let mix = Mix::draw(dice);
         let rig = mix.run(dice, |_| 1);
         let counters = rig.health().counters;
@@ -276,5 +286,30 @@ fn faults_never_lose_a_flow_or_put_one_without_a_place_in_a_complete_window() {
         let may_recede = mix.format == Format::Ipfix && (steps || mix.disorder > 0);
         let partial = if may_recede { Ok(()) } else { check_doubts_are_partial(&rig) };
         check_all_count(&rig).and(partial).map_err(|why| format!("{why}: {mix:?}"))
+    });
+}
+
+#[test]
+fn the_detector_blocks_no_steady_traffic_just_under_nine_tenths_of_a_limit() {
+    // Three steps that nothing shows, and one just after another.
+    for_each_seed((0..100).chain([400_012, 407_735, 412_123, 416_639]), |dice| {
+        let mut mix = Mix::draw(dice);
+        mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
+        let rig = mix.run(dice, |_| 1);
+        let failure = |at| format!("{:.3} times, blocked at {at}: {mix:?}", rig.fullest_span().0);
+        blocked_at(&rig, 222.3).map_or(Ok(()), |at| Err(failure(at)))
+    });
+}
+
+#[test]
+fn the_detector_blocks_a_burst_at_five_fourths_over_traffic_that_was_near_the_limit() {
+    for_each_seed(0..100, |dice| {
+        let mix = Mix::draw_delayed(dice);
+        let from = dice.roll(2_000..FAULTS.end);
+        let rig = mix.run(dice, |now| if (from..from + 1_000).contains(&now) { 10 } else { 7 });
+        match blocked_at(&rig, 1_600.0) {
+            Some(at) if at > from => Ok(()),
+            at => Err(format!("blocked at {at:?} for a burst at {from}: {mix:?}")),
+        }
     });
 }
