@@ -204,7 +204,7 @@ impl Front {
         (0.5..=1.5).contains(&(surplus / (self.behind - sure.behind.max(0)) as f32))
             && self.seconds.len() > RECENT
             && surplus > chance
-            && self.has_aged()
+            && (self.has_aged() || self.is_plainly_behind())
             && self.behind <= step + LEEWAY
     }
 

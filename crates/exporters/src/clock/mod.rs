@@ -260,6 +260,10 @@ impl Clock {
         self.dial.advance(header, arrived);
         let stamps =
             reading.stamps.filter(|stamps| !stepped_back && !self.may_be_old(stamps.latest_end, arrived));
+        // The first flows can lower a coarse estimate by most of a second, and their burst must be seen whole.
+        if stamps.is_some() && !self.has_seen_flows && self.precision() > EXACT {
+            self.settling.get_or_insert(Settling::after_a_tick(arrived, self.offset));
+        }
         let residual = self.dial.residual(stamps.map(|stamps| stamps.latest_end));
 
         let stepped = stepped_back || (residual.value < self.offset && self.fall(residual, arrived));

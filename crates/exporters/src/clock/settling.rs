@@ -39,6 +39,10 @@ impl Settling {
         (self.flowing, self.longest_pause) = (self.flowing + pause, self.longest_pause.max(pause));
     }
 
+    pub(super) fn after_a_tick(now: Ms, offset: Ms) -> Self {
+        Self { ticked: true, ..Self::new(now, offset) }
+    }
+
     /// A tick pins nothing if it fell `unseen`, in an outage or in the silence before a lagging router's first records.
     pub(super) fn handle_tick(&mut self, arrived: Ms, unseen: bool) {
         // Nor does one in a backlog, which comes at once or too soon after the last.
