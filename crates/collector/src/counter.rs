@@ -39,8 +39,17 @@ pub(crate) struct Counter {
 }
 
 impl Counter {
-    pub(crate) fn new(plans: Plans, unheld_through: Epoch) -> Self {
-        let (mut common, exact) = (Sketcher::new(plans.clone()), Sketcher::exact(plans));
+    pub(crate) fn new(plans: Plans) -> Self {
+        Self::with(Sketcher::new(plans.clone()), plans, Epoch::MIN)
+    }
+
+    /// One that takes over some of this one's work, and holds nothing back from windows up to `unheld_through`.
+    pub(crate) fn successor(&self, plans: Plans, unheld_through: Epoch) -> Self {
+        Self::with(Sketcher::new(plans.clone()).beside(&self.common), plans, unheld_through)
+    }
+
+    fn with(mut common: Sketcher, plans: Plans, unheld_through: Epoch) -> Self {
+        let exact = Sketcher::exact(plans).beside(&common);
         common.take(unheld_through);
         Self { common, unheld_through, apart: Vec::new(), exact, sketched: BTreeMap::new() }
     }

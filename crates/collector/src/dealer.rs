@@ -108,7 +108,7 @@ struct Load {
 impl Dealer {
     pub(crate) fn new(plans: Plans, crew: usize, now: Instant) -> Self {
         Self {
-            own: Counter::new(plans.clone(), Epoch::MIN),
+            own: Counter::new(plans.clone()),
             plans,
             crew,
             batches: Vec::new(),
@@ -149,7 +149,7 @@ impl Dealer {
         self.load.heavy_until = now + LINGER;
         if self.crew > 0 && self.batches.is_empty() && self.handover.is_none() {
             let unheld_through = self.newest.epoch();
-            let counters = (0..self.crew).map(|_| Counter::new(self.plans.clone(), unheld_through));
+            let counters = (0..self.crew).map(|_| self.own.successor(self.plans.clone(), unheld_through));
             self.orders.push_back(Order::Hire(counters.collect()));
             self.batches.resize_with(self.crew, || Batch::with_capacity(BATCH));
             (self.to_workers, self.handover) = (true, Some(unheld_through));
@@ -213,7 +213,7 @@ impl Dealer {
             (self.batches, self.spare) = Default::default();
         }
         if self.to_workers && self.handover.is_none() && now >= self.load.heavy_until {
-            self.own = Counter::new(self.plans.clone(), self.newest.epoch());
+            self.own = self.own.successor(self.plans.clone(), self.newest.epoch());
             (self.to_workers, self.handover) = (false, Some(self.newest.epoch()));
         }
     }

@@ -4,9 +4,9 @@
 //! and makes the gaps between addresses short. There is no table of hosts to miss the cache on, or for a spray to fill.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use floodwall_model::{Count, Epoch, Plans, ShardId};
+use floodwall_model::{Count, Epoch, Plan, Plans, ShardId};
 
 use crate::block::BlockWriter;
 use crate::hold::Hold;
@@ -24,7 +24,8 @@ const HELD_WINDOWS: usize = 4;
 pub struct Sketcher {
     plans: Plans,
     exact: bool,
-    routes: BTreeMap<u64, Arc<Routes>>,
+    /// By plan. They take 50 bytes a prefix, so a collector's sketchers share them.
+    routes: Arc<Mutex<BTreeMap<u64, Arc<Routes>>>>,
     lanes: Lanes,
     held: BTreeMap<Epoch, Held>,
     released_through: Epoch,
@@ -77,7 +78,7 @@ impl Sketcher {
         Self {
             plans,
             exact: false,
-            routes: BTreeMap::new(),
+            routes: Arc::default(),
             lanes: Lanes::default(),
             held: BTreeMap::new(),
             released_through: Epoch::MIN,
@@ -94,8 +95,13 @@ impl Sketcher {
         Self { exact: true, ..Self::new(plans) }
     }
 
+    /// Uses the tables that another sketcher of the same collector builds from its plans.
+    pub fn beside(self, other: &Self) -> Self {
+        Self { routes: other.routes.clone(), ..self }
+    }
+
     pub fn set_plans(&mut self, plans: Plans) {
-        self.routes.retain(|version, _| plans.iter().any(|plan| plan.version == *version));
+        self.routes.lock().unwrap().retain(|version, _| plans.iter().any(|plan| plan.version == *version));
         self.plans = plans;
     }
 
@@ -136,14 +142,16 @@ impl Sketcher {
         }
     }
 
+    fn routes_of(&self, plan: &Plan) -> Arc<Routes> {
+        self.routes.lock().unwrap().entry(plan.version).or_insert_with(|| Arc::new(Routes::of(plan))).clone()
+    }
+
     /// Encodes the oldest window of the lanes, less what may wait.
     fn encode_window(&mut self, epoch: Epoch) {
         let (before, plan) = (self.plans.at(epoch.saturating_sub(1)), self.plans.at(epoch));
-        let mut echo = (before.shards != plan.shards).then(|| {
-            let routes = self.routes.entry(before.version).or_insert_with(|| Arc::new(Routes::of(before)));
-            Echo::new(routes.clone(), before.shards)
-        });
-        let routes = &*self.routes.entry(plan.version).or_insert_with(|| Arc::new(Routes::of(plan)));
+        let mut echo =
+            (before.shards != plan.shards).then(|| Echo::new(self.routes_of(before), before.shards));
+        let routes = &self.routes_of(plan);
         self.writers.resize_with(self.writers.len().max(plan.shards.into()), BlockWriter::default);
         let may_hold =
             !self.exact && self.lanes.amounts.lowest_rate().is_some_and(|rate| routes.may_hold(rate));
