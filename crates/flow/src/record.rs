@@ -3,8 +3,10 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 
+use serde::{Deserialize, Serialize};
+
 /// Traffic as its exporter reported it: not scaled, and in the exporter's own time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub src: IpAddr,
     pub dst: IpAddr,
@@ -63,7 +65,7 @@ pub(crate) fn looks_like_fragment(protocol: u8, src_port: u16, dst_port: u16) ->
 
 /// When a flow's first and last packets passed, by the exporter's clock and unchecked: the end may lie
 /// before the start, or in the future. A record with only one of the two has it as both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FlowTimes {
     /// A flow record that carries no time.
     Unknown,
@@ -80,7 +82,7 @@ pub enum FlowTimes {
 }
 
 /// On which side of the router the traffic was observed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Direction {
     /// The record does not say.
     Unknown,

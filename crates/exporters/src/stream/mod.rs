@@ -2,6 +2,7 @@
 
 mod batch;
 mod outflow;
+mod parked;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,6 +10,7 @@ use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::parked::Parked;
 use crate::Flows;
 use crate::backlog::Backlog;
 use crate::chart::Thinner;
@@ -66,7 +68,7 @@ pub(crate) struct Stream {
     thinner: Thinner,
     turns: Turns,
     backlog: Backlog,
-    awaiting_clock: VecDeque<(Datagram, Ms)>,
+    awaiting_clock: VecDeque<Parked>,
     /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
     awaiting_look: Vec<(Datagram, Ms, Ms)>,
     agent_drops: BTreeMap<u64, (u32, Ms)>,
@@ -286,7 +288,7 @@ impl Stream {
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
     pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
         let looked_at = self.awaiting_look.first().map(|(_, arrived, _)| *arrived);
-        let held = looked_at.or(self.awaiting_clock.front().map(|(_, arrived)| *arrived));
+        let held = looked_at.or(self.awaiting_clock.front().map(|parked| parked.arrived));
         let through = held.unwrap_or(self.sent_through);
         (self.carries_flows && !self.is_silent(now)).then(|| through - self.pace.present_lag.get())
     }

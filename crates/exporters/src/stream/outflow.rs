@@ -4,6 +4,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::batch::{Batch, Oldest};
+use super::parked::Parked;
 use super::{Context, Stream};
 use crate::backlog::{LOOK, Standing};
 use crate::chart::Place;
@@ -18,7 +19,7 @@ use crate::{Flows, Sending};
 const BUSY: f32 = 45.0;
 /// One wait for a clock can follow another, but a flood must still be blocked within three seconds.
 const LONGEST_HOLD: Ms = 2_200;
-/// Records that a collector holds while clocks settle, about 45 MiB: over a second of a carrier's collector.
+/// Records that a collector holds while clocks settle, about 20 MiB: over a second of a carrier's collector.
 /// Beyond that they are placed as they come.
 const MAX_HELD_RECORDS: usize = 500_000;
 
@@ -35,7 +36,7 @@ impl Stream {
             }
         } else if self.timeline.is_settling() && *cx.outlet.held_records < MAX_HELD_RECORDS {
             *cx.outlet.held_records += datagram.records.len();
-            self.awaiting_clock.push_back((datagram.clone(), arrived));
+            self.awaiting_clock.push_back(Parked::new(datagram, arrived));
         } else {
             if self.timeline.is_settling() {
                 self.timeline.stop_settling();
@@ -49,7 +50,7 @@ impl Stream {
         if let Some(affected) = self.timeline.handle_time(now) {
             self.note_step(affected, now, cx.counters);
         }
-        let overdue = self.awaiting_clock.front().is_some_and(|(_, arrived)| now - arrived >= LONGEST_HOLD);
+        let overdue = self.awaiting_clock.front().is_some_and(|parked| now - parked.arrived >= LONGEST_HOLD);
         if overdue || !self.timeline.is_settling() {
             self.release_settled(cx);
         }
@@ -67,7 +68,7 @@ impl Stream {
         if self.awaiting_clock.is_empty() {
             return;
         }
-        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
+        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock).into_iter().map(Parked::unpack) {
             *cx.outlet.held_records -= datagram.records.len();
             self.look_and_place(&datagram, arrived, cx);
         }
@@ -75,7 +76,7 @@ impl Stream {
 
     /// Counts the records that were waiting for a clock which is now gone, and will never be known.
     pub(super) fn abandon_held<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
-        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock) {
+        for (datagram, arrived) in std::mem::take(&mut self.awaiting_clock).into_iter().map(Parked::unpack) {
             *cx.outlet.held_records -= datagram.records.len();
             self.marks.add(Reason::ClockStep, Span { from: arrived, to: now }, 1.0);
             let sent = Span::at(arrived);
