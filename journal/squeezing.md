@@ -53,10 +53,49 @@ majority vote and the dealing out to missed turns went.
 
 - Measured on arrival, a stall vanished if a delay ended during it: 1.65. Stalls are now found in the agent's own
   time, and then go through the chart like any flow.
-- A datagram that overtook its backlog made the silence look like loss: up to 2.94. Loss is now decided after the
-  first 20 ms, and taken back when the missing datagrams come.
+- A datagram that overtook its backlog made the silence look like loss: up to 2.94. See the next section.
 - A rate that was a few percent off ended a long drain early, and each later burst became a stall of its own: 1.25.
   A silence that follows a proved backlog now continues it.
+
+## Samples out of order
+
+Every sFlow mix that still failed on seeds 300,000 to 312,000 had jitter, and so datagrams that overtook one another. One that
+came early ended a silence that never was, and made a real one look like loss.
+
+| option | result |
+| --- | --- |
+| Allow for it where silences are found | What there was: a tolerance, a count of losses that was taken back, and a rule for stragglers. 14 of 4,009 failed. |
+| Hold every datagram for a fixed time | Not built. It adds that time to every block. |
+| **Hold a datagram only while numbers before it are missing** | 1 of 4,009. It comes before the clock, so steps are read in order too. A loss delays the samples behind it by up to 50 ms. |
+
+A fixed 50 ms left 28 of 1,007 failing on a path that shuffles by 200 ms. Waiting 250 ms once a straggler has been seen left 2.
+
+That did not end it. Of 10,006 other mixes 16 failed, and none for its order:
+
+| cause | change |
+| --- | --- |
+| A step ahead is a silence that is never made up. It was learned as a lower rate, so the next backlog seemed paid too soon. | Only the part that was made up is learned. |
+| A step back during a stall hid some of it. | The pause in arrivals is owed if it was longer. Only the pause in stamps can begin a stall, or a burst behind a queue would be missed. |
+| The usual pause was taken from arrivals, jitter included. | It is taken from the stamps. |
+| A short stall's window was found by the estimate, and its samples placed by the chart, on the other side of the edge. | Both use the chart. |
+| A flood's pace was averaged from the first silence. A backlog that came at once passed for one, and a flood late in a slow drain was missed. | It is averaged from when that pace began. |
+
+Losing datagrams as well showed another: any silence with a third of its datagrams missing was no stall at all. Loss now only
+shortens a silence.
+
+| the sFlow mixes among new seeds, from 500,000 | runs | failed at 8dacc1d | at d0df998 |
+| --- | --- | --- | --- |
+| a span over 1.11 | 10,005 | 31 | 5, up to 1.33 |
+| the same, with each datagram up to 15 ms later | 2,029 | 14 | 2 |
+| up to 200 ms later | 2,029 | 369 | 5 |
+| with 2% lost | 2,029 | 12 | 2 |
+| with 20% lost | 2,029 | 81 | 8 |
+| a burst at 1.25 times is missed or late | 6,054 | 0 | 0 |
+| a flood at twice the limit is missed | 6,054 | 2 | 1 |
+| no fault: anything is imagined | 6,054 | 0 | 0 |
+
+The last change in the list was made after a first run on these seeds, which gave 6 and 3 in place of 5 and 1. Rows two to
+five add to the path in `mixes.rs`, and are not in the tests.
 
 ## Deciding a hidden step
 
@@ -111,6 +150,10 @@ equal. One of the two promises must give way, and the silence is taken for a sta
 **A burst among a backlog.** If the other destinations dip while an agent drains at a fixed rate, a steady one's share
 rises. It rises alike if they are steady and it bursts. It is held to its usual pace for a second's worth of its traffic.
 
+**A stall that the uptime does not show.** An agent stalls for 2 s, and its uptime goes back by as much. Another's path
+holds its datagrams for 2 s, and the first of them carry a burst. Stamps, numbers and arrivals are equal, and the second is
+assumed (seed 412105). If a delay ends during the stall, arrivals hide part of it too (400742, 409523).
+
 **A step back with a delay.** Traffic is steady at 0.85 times, and a whole-second clock goes back 500 ms within one of its
 seconds. Those stamps carry twice the traffic. Another router really has twice the traffic for that half second, which
 is a span of 1.27 times, and its datagrams are delayed by 500 ms from then on. Both send the same stamps and headers at
@@ -125,7 +168,9 @@ These are not proved impossible. `MIXES=N..N+1` runs one.
 | --- | --- |
 | A step back is within the noise of unordered flows, at 200 records a second. | 301106, 303328, 304513, 305260 |
 | A larger step back during a delay, with flows of a second. Not diagnosed. | 301530, 303403 |
-| An sFlow stall or a released queue, with datagrams that overtake one another. A silence is then hard to tell from a gap. | 300893, 301198, 301286 |
+| An sFlow agent's other traffic stops for 300 ms in each second, around its stall: up to 1.21. In the two that were read, that traffic paid off the agent's debt while the victim still owed. | 417511, 503907, 504677, 514206, 529968 |
+| An sFlow agent stalls and then sends in bursts, after two steps back: 1.33. Not diagnosed. | 521530 |
+| A flood begins as a delay ends, and its sFlow agent then stalls. It is late. | 513807 |
 | A burst that comes with a delay is missed. | 300362, 300725, 300866 |
 | A flood that begins just before a step back and a delay is late. | 300303 |
 | A step is imagined among bursts of unordered flows. | 300221, 300462 |
