@@ -3,7 +3,7 @@
 //! Each controller sends the whole set when a node connects, and changes after that. Controllers batch
 //! changes differently, so one's change cannot be applied on top of another's. A node therefore mirrors each
 //! controller's stream, which a connection delivers without gaps, and goes by the highest version. Mirrors
-//! at the same version share their memory.
+//! share no memory, or each change would copy the whole set.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,22 +52,16 @@ impl Mirrors {
     /// Takes in an update, and says whether the newest set changed.
     pub(crate) fn handle_update(&mut self, from: &NodeName, update: RuleUpdate) -> bool {
         let base = self.mirrors.remove(from).filter(|mirror| Some(mirror.version) == update.since);
-        let same = self.newest.clone().filter(|newest| newest.version == update.version);
-        let newer = self.newest.as_ref().is_none_or(|newest| newest.version < update.version);
-        let mirror = match same {
-            Some(same) => same,
-            // A change can slip into a new connection ahead of the whole set, which then follows.
-            None if base.is_none() && update.since.is_some() => return false,
-            None => {
-                let mut mirror = base.unwrap_or_default();
-                if newer {
-                    // Without this second owner, a set that nothing else holds is changed in place.
-                    self.newest = None;
-                }
-                Arc::make_mut(&mut mirror).apply(update);
-                mirror
-            }
+        // A change can slip into a new connection ahead of the whole set, which then follows.
+        let Some(mut mirror) = base.or_else(|| update.since.is_none().then(Arc::default)) else {
+            return false;
         };
+        let newer = self.newest.as_ref().is_none_or(|newest| newest.version < update.version);
+        if newer {
+            // Without this second owner, a set that nothing else holds is changed in place.
+            self.newest = None;
+        }
+        Arc::make_mut(&mut mirror).apply(update);
         if newer {
             self.newest = Some(mirror.clone());
         }
@@ -85,5 +79,28 @@ impl Mirrors {
 
     pub(crate) fn newest(&self) -> Option<&Arc<RuleSet>> {
         self.newest.as_ref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_change_copies_a_set_whichever_controller_brings_it_first() {
+        let mut controllers = ["a", "b", "c"].map(NodeName::from);
+        let (mut mirrors, mut places) = (Mirrors::default(), Vec::new());
+        for version in 1..10 {
+            controllers.rotate_left(1);
+            for (turn, controller) in controllers.iter().enumerate() {
+                let since = (version > 1).then_some(version - 1);
+                let update = RuleUpdate { version, since, put: Vec::new(), remove: Vec::new() };
+                assert_eq!(mirrors.handle_update(controller, update), turn == 0);
+            }
+            assert_eq!(mirrors.newest().map(|set| set.version), Some(version));
+            places.push(mirrors.mirrors.values().map(Arc::as_ptr).collect::<Vec<_>>());
+        }
+        places.dedup();
+        assert_eq!(places.len(), 1);
     }
 }
