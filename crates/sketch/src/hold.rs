@@ -9,6 +9,7 @@
 //! What is released is spread over its second, which misdates at most one leeway.
 
 use floodwall_model::{Count, RowId, ShardId, subnet_key};
+use prefetch_index::prefetch_index;
 
 use crate::gate::{Gate, Hashed, Weight};
 use crate::lanes::{Key, Lane, Sums};
@@ -63,7 +64,7 @@ impl Hold {
     ) -> Count {
         let bound = (self.sent + self.lane.total(amounts)).map(|amount| amount / GATE_BOUND);
         let (allowed, mut floor) = (bound.zip(self.floor, u64::saturating_sub), Count::ZERO);
-        let mut counter = Counter::default();
+        let (mut counter, owners) = (Counter::default(), routes.owners());
         sums.drain(&mut self.lane, amounts, Slices::WHOLE, |entries| {
             routes.find(entries, |entry| entry.address, &mut self.found);
             let mut first = 0;
@@ -76,7 +77,7 @@ impl Hold {
                     continue;
                 }
                 floor = floor.zip(count, u64::max);
-                let place = (routes.owner(range).row, subnet_key(host[0].address));
+                let place = (owners[range as usize].row, subnet_key(host[0].address));
                 if counter.place != Some(place) {
                     counter.flush(&mut send);
                     let address = routes.start_of_subnet(host[0].address, range).unwrap_or(host[0].address);
@@ -123,17 +124,18 @@ impl Sieve<'_> {
     fn sift<K: Key>(&mut self, keys: &mut Vec<K>, held: &mut Vec<K>) {
         let (mut places, mut weights, mut passed) =
             ([Hashed::default(); CHUNK], [Weight::TOO_MUCH; CHUNK], 0);
+        let owners = self.routes.owners();
         for start in (0..keys.len()).step_by(CHUNK) {
             let (chunk, mut waiting) = (&keys[start..keys.len().min(start + CHUNK)], held.len());
             self.routes.find(chunk, |key| key.address(), self.found);
             for ((key, (_, range)), place) in chunk.iter().zip(&*self.found).zip(&mut places) {
                 *place = Hashed::of(key.address());
                 self.gate.prefetch(*place);
-                self.routes.prefetch_owner(*range);
+                prefetch_index(owners, *range as usize);
             }
             for ((key, (_, range)), weight) in chunk.iter().zip(&*self.found).zip(&mut weights) {
                 let (volume, leeway) =
-                    (self.amounts.small_volume(key.piece()), &self.routes.owner(*range).leeway);
+                    (self.amounts.small_volume(key.piece()), &owners[*range as usize].leeway);
                 *weight = volume.map_or(Weight::TOO_MUCH, |volume| Weight::of(leeway.parts(volume)));
             }
             held.extend_from_slice(chunk);

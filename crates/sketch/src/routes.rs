@@ -1,9 +1,9 @@
 //! Where a plan sends each address's traffic, and how much of it may wait.
 
 use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 
 use floodwall_model::{Level, Limit, NO_ROW, Plan, Ranges, Role, Row, RowId, ShardId, Volume, subnet_of};
-use prefetch_index::prefetch_index;
 
 use crate::LIMIT_SHARE;
 
@@ -26,6 +26,11 @@ pub(crate) struct Leeway {
 
 impl Leeway {
     const NONE: Self = Self { parts: [[1.0; 2]; 2] };
+
+    fn of_rows(plan: &Plan) -> impl Iterator<Item = Self> {
+        let collectors = plan.with_role(Role::Collector).count() as u64;
+        plan.customers.rows().iter().map(move |row| Self::of(row, collectors))
+    }
 
     /// A row of one host gains nothing by waiting: its entries cannot be added to a neighbour's.
     fn of(row: &Row, collectors: u64) -> Self {
@@ -53,26 +58,20 @@ impl Leeway {
 
 pub(crate) struct Routes {
     shards: Ranges<ShardId>,
-    /// Of each range.
-    owners: Vec<Owner>,
+    plan: Arc<Plan>,
+    /// Of each range. They are most of the memory, and with low limits nothing ever asks for them.
+    owners: OnceLock<Vec<Owner>>,
     /// The least part of any host's leeway that a packet is.
     lightest_packet: f32,
 }
 
 impl Routes {
-    pub(crate) fn of(plan: &Plan) -> Self {
-        let collectors = plan.with_role(Role::Collector).count() as u64;
-        let rows = plan.customers.rows().iter();
-        let by_row: Vec<_> = rows.map(|row| (plan.shard_of(row), Leeway::of(row, collectors))).collect();
-        let mut owners = Vec::new();
-        let shards = plan.customers.owners().map(|row| {
-            let (shard, leeway) = if row == NO_ROW { (NO_SHARD, Leeway::NONE) } else { by_row[row as usize] };
-            owners.push(Owner { row, leeway });
-            shard
-        });
-        owners.shrink_to_fit();
-        let lightest_packet = by_row.iter().map(|(_, leeway)| leeway.parts[0][0]).fold(1.0, f32::min);
-        Self { shards, owners, lightest_packet }
+    pub(crate) fn of(plan: &Arc<Plan>) -> Self {
+        let by_row: Vec<_> = plan.customers.rows().iter().map(|row| plan.shard_of(row)).collect();
+        let shards =
+            plan.customers.owners().map(|row| if row == NO_ROW { NO_SHARD } else { by_row[row as usize] });
+        let lightest_packet = Leeway::of_rows(plan).map(|leeway| leeway.parts[0][0]).fold(1.0, f32::min);
+        Self { shards, plan: plan.clone(), owners: OnceLock::new(), lightest_packet }
     }
 
     /// Whether any row lets a sample at this rate wait.
@@ -97,13 +96,18 @@ impl Routes {
         Some(subnet_of(host).addr()).filter(|first| IpAddr::V6(start) <= *first)
     }
 
-    #[inline]
-    pub(crate) fn prefetch_owner(&self, range: u32) {
-        prefetch_index(&self.owners, range as usize);
-    }
-
-    #[inline]
-    pub(crate) fn owner(&self, range: u32) -> &Owner {
-        &self.owners[range as usize]
+    /// By the number of each range.
+    pub(crate) fn owners(&self) -> &[Owner] {
+        self.owners.get_or_init(|| {
+            let by_row: Vec<_> = Leeway::of_rows(&self.plan).collect();
+            let leeway = |row| if row == NO_ROW { Leeway::NONE } else { by_row[row as usize] };
+            self.plan
+                .customers
+                .owners()
+                .values()
+                .iter()
+                .map(|&row| Owner { row, leeway: leeway(row) })
+                .collect()
+        })
     }
 }

@@ -24,7 +24,7 @@ const HELD_WINDOWS: usize = 4;
 pub struct Sketcher {
     plans: Plans,
     exact: bool,
-    /// By plan. They take 50 bytes a prefix, so a collector's sketchers share them.
+    /// By plan. They take up to 50 bytes a prefix, so a collector's sketchers share them.
     routes: Arc<Mutex<BTreeMap<u64, Arc<Routes>>>>,
     lanes: Lanes,
     held: BTreeMap<Epoch, Held>,
@@ -142,7 +142,7 @@ impl Sketcher {
         }
     }
 
-    fn routes_of(&self, plan: &Plan) -> Arc<Routes> {
+    fn routes_of(&self, plan: &Arc<Plan>) -> Arc<Routes> {
         self.routes.lock().unwrap().entry(plan.version).or_insert_with(|| Arc::new(Routes::of(plan))).clone()
     }
 

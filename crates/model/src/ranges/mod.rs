@@ -46,6 +46,11 @@ impl<V: Copy> Ranges<V> {
         Ranges { v4: self.v4.clone(), v6: self.v6.clone(), first_v6: self.first_v6, values }
     }
 
+    /// By the number of each range.
+    pub fn values(&self) -> &[V] {
+        &self.values
+    }
+
     #[inline]
     pub fn get(&self, address: IpAddr) -> V {
         self.values[match address {
