@@ -157,7 +157,8 @@ impl Charts {
         if let Some((era, until_back)) = self.stepped.take().filter(|_| !self.present.is_blank()) {
             if let Some(last) = until_back {
                 // A shorter step is inferred and may be none. Its flows are in doubt only if they recede.
-                if offset - era.offset > SECOND {
+                // If a step ahead followed, the flows between the two have no clock at all.
+                if (offset - era.offset).abs() > SECOND {
                     self.doubt(era.ended.to - era.offset, era.offset, now);
                 }
                 let chart = std::mem::replace(&mut self.present, Chart::new(offset));

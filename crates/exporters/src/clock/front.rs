@@ -185,14 +185,20 @@ impl Front {
     }
 
     /// Whether a step back of at most `step` explains it better than delay or lag. Unless a late tick bears
-    /// that out, traffic must have been steady and the surplus plain.
-    pub(super) fn shows_step_back(&self, step: Ms, tick_is_late: bool, was_held_up: bool) -> bool {
+    /// that out, traffic must have been steady and the surplus plain. `longest` is the most that flows have receded.
+    pub(super) fn shows_step_back(
+        &self,
+        step: Ms,
+        tick_is_late: bool,
+        was_held_up: bool,
+        longest: Ms,
+    ) -> bool {
         let Some(sure) = self.sure.filter(|_| self.records_per_ms > 0.0) else { return false };
         let records = sure.records_since as f32;
         let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
         let surplus = records / self.records_per_ms - moved as f32;
         // A flood that comes with a delay leaves more than a step can.
-        if was_held_up && surplus > 1.5 * self.behind as f32 {
+        if was_held_up && surplus > (self.behind * 3 / 2).min(longest) as f32 {
             return false;
         }
         if tick_is_late {

@@ -398,7 +398,12 @@ impl Clock {
             self.previous.is_some() && is_late && may_be_hidden && !was_held_up
         } else {
             (may_be_hidden || !was_held_up)
-                && self.front.shows_step_back(step + trial.depth, is_late, was_held_up)
+                && self.front.shows_step_back(
+                    step + trial.depth,
+                    is_late,
+                    was_held_up,
+                    self.overlap.longest_step(),
+                )
         };
         if !is_step {
             self.acquit();

@@ -26,6 +26,8 @@ pub(super) struct Overlap {
     usual: RecentMax,
     /// The same over the last episode or two, by the front's own time.
     lately: RecentMax,
+    /// The same over the last few seconds, usual or not.
+    deepest: RecentMax,
     /// The least distance of the front from the time of arrival, which rises by a part in `RISE_RATIO` of the time.
     promptest: Option<Ms>,
     flows_since: Ms,
@@ -42,6 +44,7 @@ impl Overlap {
             front: LONG_AGO,
             usual: RecentMax::new(MEMORY, now),
             lately: RecentMax::new(EPISODE, LONG_AGO),
+            deepest: RecentMax::new(ACQUAINTED, now),
             promptest: None,
             flows_since: now,
             flows_at: LONG_AGO,
@@ -53,6 +56,11 @@ impl Overlap {
 
     pub(super) fn through(&self) -> Option<i64> {
         self.through
+    }
+
+    /// No recent step back was longer than this, since its first flows would have receded by as much.
+    pub(super) fn longest_step(&self) -> Ms {
+        self.deepest.get() + LEEWAY
     }
 
     /// The clock has stepped, so its stamps cannot be compared with earlier ones. A step far back has its own doubt.
@@ -76,6 +84,7 @@ impl Overlap {
         self.front = self.front.max(stamps.latest_end);
         self.promptest =
             Some(self.promptest.map_or(Ms::MAX, |least| least + risen).min(arrived - self.front));
+        self.deepest.observe(depth, arrived);
         self.lately.observe(depth, self.front + offset);
         let (receded_at, front_then) = self.receded;
         if depth <= usual + usual / 8 + LEEWAY {

@@ -223,7 +223,8 @@ fn no_mix_of_faults_lifts_steady_traffic_from_nine_tenths_of_a_limit_over_it() {
 #[test]
 fn a_burst_at_five_fourths_of_a_limit_shows_through_any_mix_of_delays() {
     // Two empty messages change places across a tick, in a delay. An idle router's first flows pin its clock.
-    for_each_seed((0..200).chain([404_036, 500_287]), |dice| {
+    // A burst and a delay look like a step, but no flow recedes.
+    for_each_seed((0..200).chain([404_036, 500_287, 604_149, 604_508]), |dice| {
         let mix = Mix::draw_delayed(dice);
         let (from, usual) = (dice.roll(2_000..FAULTS.end), dice.pick(&[0, 1, 3]));
         let burst = from..from + 1_000;
@@ -291,8 +292,8 @@ fn faults_never_lose_a_flow_or_put_one_without_a_place_in_a_complete_window() {
 
 #[test]
 fn the_detector_blocks_no_steady_traffic_just_under_nine_tenths_of_a_limit() {
-    // Three steps that nothing shows, one just after another, and one just before a burst.
-    for_each_seed((0..100).chain([400_012, 407_735, 412_123, 416_639, 502_361]), |dice| {
+    // Three steps that nothing shows, two just after another, and one just before a burst.
+    for_each_seed((0..100).chain([400_012, 407_735, 412_123, 416_639, 502_361, 600_783]), |dice| {
         let mut mix = Mix::draw(dice);
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
         let rig = mix.run(dice, |_| 1);
