@@ -142,3 +142,32 @@ after 25 s, but only from 30 to 26 after 75 s, and over that long the peak hardl
 
 Another 16 MiB of each node's resident size is the program's code, which a machine holds once. The benchmark adds
 up resident sizes, so it counts that for every node, as if each had its own machine.
+
+### The peak
+
+A collector's peak was not its steady state but the records that wait for a clock: 18 to 22 MiB at its start, and again whenever
+a starved sender puts an IPFIX clock in doubt. With 122,000 prefixes, each of its two sketchers also built 6 MiB of routes.
+
+Three collectors with a carrier's share each, limits too low for anything to be held back, and 1,000 floods, on a busy machine.
+These are the largest collector's MiB in one run of 70 s each, of which 16 are code.
+
+| | 11,104 prefixes | 122,000 |
+| --- | --- | --- |
+| before | 47 | 87 |
+| waiting records packed from 96 bytes to 32 or less, and one table of routes | 39 | 69 |
+| leeways worked out only once something may be held back | not run | 60 |
+
+Packing and unpacking take 120 ns a record, where a copy took 55. Only records that wait pay that, so at most 33 ms at a time.
+
+At 4 M records a second the peak is still about 140 MiB. Its heap then has 47 MB for traffic held back by
+four counters, 33 for workers' batches, 17 for reading ahead, and 6 each for duplicates, sightings and sorting.
+
+| option | why not |
+| --- | --- |
+| keep only 16 empty batches | Built and dropped. The batches are all full at once when a clock settles, so the peak stays. |
+| five short generations of remembered datagrams, in place of two long ones | On paper 2 MiB, for four look-ups a datagram and not one. |
+| drop the code's pages after the start | It lowers the figure and frees nothing. |
+
+The same profiles showed 8% of a collector's time in copying and freeing the rule set. The three controllers' mirrors shared one,
+so each change copied it. Each now has its own. Collectors took 0.16 cores against 0.17 in the runs above, which is within their
+noise, and the copying is gone from the profile. Of what is left the kernel has 29%, and no function over 8%.
