@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Asks for every row of each second, 4 s after its end, as a script that follows the windows does.
 
-usage: unshare -n breakdown_latency.py FLOODWALL FOLDER SECONDS
+usage: unshare -n breakdown_latency.py FLOODWALL FOLDER SECONDS [STEP]
 
 It needs root. FOLDER is emptied first. The load has the carrier's 50,000 prefixes and a sixth of its records.
+With a STEP of 2 it skips every other second, so that none has been loaded ahead.
 """
 import collections
 import json
@@ -14,6 +15,7 @@ import time
 import urllib.request
 
 binary, folder, seconds = sys.argv[1], sys.argv[2], int(sys.argv[3])
+step = int(sys.argv[4]) if len(sys.argv) > 4 else 1
 LOAD = ["--customers", "22000", "--addresses", "2000000", "--rate", "2000000", "--routers", "40", "--formats", "ipfix",
         "--floods", "50", "--seconds", str(seconds + 30)]
 
@@ -36,7 +38,7 @@ try:
     time.sleep(5)
     processes.append(subprocess.Popen([binary, "sim", f"{folder}/cluster", *LOAD], **quiet))
     first = int(time.time()) + 12
-    for epoch in range(first, first + seconds):
+    for epoch in range(first, first + seconds, step):
         time.sleep(max(0, epoch + 5 - time.time()))
         for by in ["protocol", "customer", "prefix", "subnet", "host"]:
             began = time.time()
