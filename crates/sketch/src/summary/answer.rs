@@ -54,6 +54,16 @@ impl Summary {
             By::Customer => heaviest(sums(parts.map(|part| (&*part.0.customer, counts(part)))), limit),
             By::Prefix => heaviest(sums(parts.map(|part| (part.0.prefix(), counts(part)))), limit),
             By::Subnet => heaviest(self.subnets(parts, protocol), limit),
+            // Under one plan and with no spray, the cell that lists a host has all of it, so no other is looked for.
+            By::Host if self.plan.is_some() && !self.cells.iter().any(Cell::is_spray) => {
+                let hosts = parts.flat_map(|(cell, part)| {
+                    let inside = cell.hosts().filter(move |(host, _)| part.contains(host));
+                    inside.map(move |(host, _)| {
+                        (host, self.capped(self.part_count(cell, host.into(), protocol)).0)
+                    })
+                });
+                heaviest(sums(hosts), limit)
+            }
             By::Host => {
                 let listed = parts.flat_map(|(cell, part)| cell.listed_in(part)).filter_map(|line| line.host);
                 let mut hosts = sums(listed.map(|host| (host, Count::ZERO)));
@@ -159,9 +169,14 @@ impl Summary {
         let (upper, doubt) =
             parts.fold((Count::ZERO, Count::ZERO), |sum, part| (sum.0 + part.0, sum.1 + part.1));
         if target.prefix_len() < target.max_prefix_len() {
-            return (upper, doubt);
+            (upper, doubt)
+        } else {
+            self.capped((upper, doubt))
         }
-        // Floors of cells that do not own the host may have been added, but no host hides more than the bound.
+    }
+
+    /// Floors of cells that do not own a host may have been added, but no host hides more than the bound.
+    fn capped(&self, (upper, doubt): (Count, Count)) -> (Count, Count) {
         let capped = doubt.zip(self.allowed(), u64::min);
         (upper.zip(doubt, u64::saturating_sub) + capped, capped)
     }
