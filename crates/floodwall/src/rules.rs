@@ -222,7 +222,7 @@ fn story(story: Story) -> Result<()> {
     });
     section(&["TIME", "AFTER DETECTION", "STEP"], steps)?;
     let edges = story.edges.iter().map(|edge| {
-        let dropped = units::scaled(edge.dropped.packets as f64, "packets");
+        let dropped = or_dash(edge.dropped.map(|dropped| units::scaled(dropped.packets as f64, "packets")));
         vec![edge.name.to_string(), units::name(edge.state), dropped, or_dash(edge.trouble.as_ref())]
     });
     section(&["EDGE", "STATE", "DROPPED", "TROUBLE"], edges)?;

@@ -62,9 +62,10 @@ pub struct EdgeView {
     pub installed_at: Option<Time>,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
-    pub dropped: Volume,
-    /// The most that it dropped in a second.
-    pub peak: Volume,
+    /// `None` if it has counted nothing, and there were seconds that it could not count.
+    pub dropped: Option<Volume>,
+    /// The most that it dropped in a second, or `None` likewise.
+    pub peak: Option<Volume>,
 }
 
 impl Decider {
@@ -128,14 +129,15 @@ impl Decider {
             };
             let share = watch.map(|watch| watch.tally.share(edge.index)).unwrap_or_default();
             let installed_at = edge.installed_at(rule.first_version);
+            let is_known = !share.was_uncounted || share.total != Volume::ZERO;
             EdgeView {
                 name: name.clone(),
                 state,
                 // An edge's older installations are forgotten, but none was later than the last edge's.
                 installed_at: installed_at.map(|at| rule.installed_at.map_or(at, |last| at.min(last))),
                 trouble: edge.trouble.clone(),
-                dropped: share.total,
-                peak: share.peak,
+                dropped: is_known.then_some(share.total),
+                peak: is_known.then_some(share.peak),
             }
         });
         edges.collect()

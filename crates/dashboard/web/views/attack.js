@@ -270,7 +270,7 @@ function edgesPanel({ edges, detected_at, origin }) {
       ["Edge", (edge) => [edge.name, edge.trouble && h(".bad", null, edge.trouble)], "wrap"],
       ["State", (edge) => state(EDGE_TONES[edge.state], edge.state)],
       ["After", (edge) => (edge.installed_at ? delay(edge.installed_at - detected_at) : UNKNOWN), "num"],
-      ["Dropped", (edge) => si(edge.dropped.packets), "num"],
+      ["Dropped", (edge) => si(edge.dropped?.packets), "num"],
       ["Peak", (edge) => rate(edge.peak, "packets"), "num"],
     ],
   );

@@ -486,3 +486,11 @@ fn an_edge_that_returns_stops_no_count_between_its_installation_and_its_first_dr
     rig.pass(1, &without);
     assert_eq!(rig.views()[0].held, None);
 }
+
+#[test]
+fn what_an_edge_cannot_count_is_not_shown_as_zero() {
+    let mut rig = Rig::flooded();
+    rig.pass(5, &uncounted());
+    let dropped: Vec<_> = rig.edge_views(&rig.rule(VICTIM)).iter().map(|edge| edge.dropped).collect();
+    assert_eq!(dropped, [None, Some(packets(0))]);
+}

@@ -91,7 +91,7 @@ fn a_rule_is_pending_then_installed_then_withdrawing_then_gone() {
     assert_eq!((state(&rig), rig.views()[0].edges), (Some(State::Pending), (1, 2)));
     let edges: Vec<_> =
         rig.edge_views(&rig.rule(VICTIM)).iter().map(|edge| (edge.state, edge.dropped)).collect();
-    assert_eq!(edges, [(EdgeState::Installed, packets(30)), (EdgeState::Pending, packets(0))]);
+    assert_eq!(edges, [(EdgeState::Installed, Some(packets(30))), (EdgeState::Pending, Some(packets(0)))]);
 
     rig.pass(1, &Second::quiet());
     let last_edge_at = rig.now;
