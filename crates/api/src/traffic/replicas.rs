@@ -9,6 +9,7 @@
 //!
 //! A replica's answers queue behind one another, and are sent even if their asker has given up. So one whose answer
 //! has come too late is asked for no counts until another comes in time, or retries would keep that queue full.
+//! And what is slow may be the way to this controller, so a slow replica is backed up by one other, and only now and then.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -62,11 +63,17 @@ pub(super) struct Replicas<A> {
     pub(super) aggregators: A,
     slow_until: Mutex<BTreeMap<NodeName, Instant>>,
     clogged_until: Mutex<BTreeMap<NodeName, Instant>>,
+    hedged_at: Mutex<BTreeMap<ShardId, Instant>>,
 }
 
 impl<A: Aggregators> Replicas<A> {
     pub(super) fn new(aggregators: A) -> Self {
-        Self { aggregators, slow_until: Mutex::default(), clogged_until: Mutex::default() }
+        Self {
+            aggregators,
+            slow_until: Mutex::default(),
+            clogged_until: Mutex::default(),
+            hedged_at: Mutex::default(),
+        }
     }
 
     pub(super) fn plans(&self) -> Result<Plans, Error> {
@@ -107,16 +114,13 @@ impl<A: Aggregators> Replicas<A> {
         };
         let ask = |name: NodeName| async { (self.ask_one(&name, request).await, name) };
         let (mut asked, mut unasked) = (FuturesUnordered::new(), silent.clone());
-        let mut next = None;
-        if let Approach::OneFirst { patience, replica } = approach {
+        let (mut next, mut deadline, mut patience) = (None, None, None);
+        if let Approach::OneFirst { patience: span, replica } = approach {
+            patience = Some(span);
             unasked.sort_by_key(|name| {
                 (replica.as_ref() == Some(name), !self.is_slow(name), Reverse(name.clone()))
             });
-            let first = unasked.pop();
-            asked.extend(first.clone().map(ask));
-            next = self.next_by(Instant::now() + patience, &mut asked, first.as_slice()).await;
         }
-        let mut deadline = None;
         loop {
             if let Some((reply, name)) = next {
                 silent.retain(|other| *other != name);
@@ -124,6 +128,16 @@ impl<A: Aggregators> Replicas<A> {
             }
             if heard.is_enough() || silent.iter().all(|name| heard.is_answered() && self.is_slow(name)) {
                 break;
+            }
+            if let Some(patience) = patience.filter(|_| heard.answers + heard.lacking == 0)
+                && let Some(name) = unasked.pop()
+            {
+                asked.push(ask(name.clone()));
+                next = self.next_by(Instant::now() + patience, &mut asked, &[name]).await;
+                if next.is_none() && !self.take_hedge(shard) {
+                    next = asked.next().await;
+                }
+                continue;
             }
             asked.extend(unasked.drain(..).map(ask));
             next = match heard.is_answered().then(|| *deadline.get_or_insert_with(|| Instant::now() + GRACE))
@@ -168,6 +182,14 @@ impl<A: Aggregators> Replicas<A> {
             self.slow_until.lock().unwrap().extend(awaited.iter().map(|name| (name.clone(), until)));
             None
         })
+    }
+
+    /// Whether a slow replica's question may be put to another as well.
+    fn take_hedge(&self, shard: ShardId) -> bool {
+        let mut hedged_at = self.hedged_at.lock().unwrap();
+        let is_free = hedged_at.get(&shard).is_none_or(|at| at.elapsed() >= SLOW_FOR);
+        hedged_at.extend(is_free.then(|| (shard, Instant::now())));
+        is_free
     }
 
     fn is_slow(&self, name: &NodeName) -> bool {

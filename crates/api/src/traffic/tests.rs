@@ -614,3 +614,17 @@ async fn a_replica_whose_answers_come_too_late_is_asked_for_nothing_large_until_
     sleep(Duration::from_millis(100)).await;
     assert!(traffic.view(MINUTE).await.is_ok());
 }
+
+/// When the way to the controller is what is slow, every further answer makes it slower.
+#[tokio::test(start_paused = true)]
+async fn counts_that_are_slow_from_every_replica_are_seldom_asked_for_twice() {
+    let script = Script { busy: &["0a", "0b", "0c", "1a", "1b", "1c"], ..Script::default() };
+    script.set("0a 0b 0c", Reply::Part(part(0, Status::Complete, 10)));
+    script.set("1a 1b 1c", Reply::Part(part(1, Status::Complete, 20)));
+    let traffic = Traffic::new(script.clone());
+    for epoch in 5900..5930 {
+        assert!(traffic.view(Period::Window(epoch)).await.is_ok());
+    }
+    let asked = script.summarised.lock().unwrap().len();
+    assert!(asked <= 80, "{asked} requests for 60 parts");
+}
