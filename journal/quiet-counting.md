@@ -182,3 +182,59 @@ that carried a sixtieth of their floods. The first guess, deltas that reached on
 in 30 variations. Printing each reading did. A replica trusts a collector's silence only when its siblings confirm it,
 and that takes a beat. The last second that the collector had not closed was read in that gap, as "cannot tell", by all
 three, and never again. It is now read again once the silence is confirmed.
+
+## Shares from the proof, and the peak in the ledger
+
+Seed 2009865 lost a rule 57 s after its flood. A collector delivered two seconds of a backlog and died, and those lay
+five and six seconds before the rule's first reading, where replicas looked back four. A longer look would have passed the seed,
+but a compacted window has no collectors in it, and at the carrier load that is any window over about three seconds old. So
+shares are now noted at the proof, whether or not a rule follows. Covers had the same hole, found by reading: their floods
+may have been hidden for an hour when they are first read.
+
+A restarted controller knew a flood only by its proof, which is little over the limit:
+
+| who remembers the peak | against |
+| --- | --- |
+| the enforcers | Quiet rules would fill every report, and a restart of both sides forgets it. |
+| nobody: any missing share holds an inherited rule | One dead collector of sixty would hold every rule after a restart. |
+| **the ledger** | Chosen. One entry for all rules whose drops have set a record, and a step in the timeline, so snapshots keep their format. |
+
+A peak that no leader heard, because there was none, is known only to the controllers that were running.
+
+## Counts that fell back at the carrier load
+
+Polling every rule's count during a soak showed three causes of late endings.
+
+| seen | cause | now |
+| --- | --- | --- |
+| 640 counts restarted as a cut between sites healed, and 482 rules went 45 s late. | Seconds that were quiet, with the cut-off collectors at their peaks, were read again once those were back without some deltas. Lost deltas meant "cannot tell". | A second that has had a bound keeps one. Lost deltas are not valued at a first reading, since a replica that drops deltas has seen too low a peak. |
+| Hundreds of counts read zero for a moment after a collector's death. | The second that awaited the siblings' word was read again only when it had settled, and a second after its first reading. | It is read at once. In the test it is blind for 0.4 s at most, and was for 1.1 s. |
+| The same when dead enforcers came back. | An edge reports its installation before its first drops, and was taken to have had the filter all along. | Only if it then stays silent. |
+
+### An edge that dies as a rule begins
+
+Five floods that began within 3.4 s of a host's loss kept their rules until a minute after it was replaced. Its 45 edges had not
+shown their shares.
+
+| option | against |
+| --- | --- |
+| Take an unknown share for nothing | It ends the rule of a flood that the dead edge drops whole. |
+| Take it for the largest that another edge has shown | The same. |
+| Take it for nothing while what is in sight is over the limit | A flood at twenty times, with nine tenths hidden, passes that. |
+| **Bound it by how much the flood fell when the filter came** | Chosen. The bound is at the top of `exposure.rs`. |
+
+The bound takes the flood to be steady as it begins. If it is not, a rule still ends early only if the part in sight, itself
+over the limit, stops while the hidden part goes on. A flood that stops before the edge surely had the filter is still held: it
+looks exactly like one that the filter has just hidden.
+
+### A count that kept a controller behind
+
+Counting cost rules times seconds times silent edges, and to a controller that is behind with the reports every edge is silent.
+It now values each silence once. The example `costs`, with 1,000 quiet rules and 400 edges, one run each on a busy machine:
+
+| reports late by up to | before | now |
+| --- | --- | --- |
+| 10 s | 81 ms a second, longest call 198 ms | 30 ms, 17 ms |
+| 40 s | 310 ms, 435 ms | 26 ms, 19 ms |
+
+A count is due every 400 ms and goes before all input, so one of 435 ms leaves no time to catch up.

@@ -86,3 +86,8 @@ The same run then gave 75 rules, but BIRD held 410 routes for a moment, since al
 They now change one nest of targets at a time, those that free room first. With BIRD set to drop the session past 310, three
 runs kept it. All 250 floods were blocked within 0.6 to 1.0 s and their second vectors within 0.8 to 0.9 s, and polling BIRD
 never found one unblocked again, not even as the leader and the enforcer were killed.
+
+## Nested rows
+
+Pairs were rules that are adjacent by address, so a nested row's rule between two of the outer row hid them, and the flood got
+an alert. Rules are now sorted by row first. That changes what a log entry does, so the entries of 0.2.0 keep their variant too.
