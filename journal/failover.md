@@ -60,3 +60,13 @@ for a flood that is long over, or an operator's change that was answered with 50
 heartbeat leaves a window of a second. The leader now confirms its majority before each proposal, which leaves
 one round trip. `flood_that_ended_while_there_was_no_majority_leaves_no_rule` covers it. A leader that loses its
 majority inside that round trip can still commit late, and the rule then ends after its quiet minute.
+
+## The edge that heard the last commit
+
+In a soak the leader lost power just after it committed four withdrawals, which reached one edge and no other controller. That edge
+refused the others' provisional filters as out of date until the election, and 15 floods took up to 2.3 s. Versions count a rule's end
+like a pause, and with ten ends a second that is the usual last commit.
+
+Counting ends apart in the version would change the versions, and so the ids, that old log entries give. Telling edges of pauses and
+suppressions would add to every message and saved set. But an edge sees which rules went. If the count rose by just that many, only
+their targets are refused.

@@ -9,6 +9,7 @@ mod handle;
 mod installed;
 mod meter;
 mod metrics;
+mod restrictions;
 mod store;
 mod wanted;
 

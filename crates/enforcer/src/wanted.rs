@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use floodwall_model::{Filter, Instant, NodeName, Plan, Time};
 use floodwall_node::RuleSet;
+use floodwall_rules::is_fresh;
 use floodwall_rules::policy::{self, Forbidden};
-use floodwall_rules::{is_fresh, version};
 use floodwall_wire::rules::Provisional;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use itertools::{EitherOrBoth, Itertools};
+
+use crate::restrictions::Restrictions;
 
 /// How long a provisional filter waits for its commit. With the grace and the removal, under ten seconds.
 const PROVISIONAL_FOR: Duration = Duration::from_millis(8500);
@@ -72,6 +74,7 @@ pub(crate) struct Wanted {
     is_retired: bool,
     committed: Option<Arc<RuleSet>>,
     authority: Authority,
+    restrictions: Restrictions,
     provisional: ByTarget<Awaiting>,
     /// The targets whose provisional filters lapsed, and when. Each held a place in the budget for 9 s.
     lapsed: BTreeMap<IpNet, Instant>,
@@ -91,6 +94,7 @@ impl Wanted {
             is_retired: false,
             committed: saved,
             authority: Authority::Saved,
+            restrictions: Restrictions::default(),
             provisional: ByTarget::default(),
             lapsed: BTreeMap::new(),
             due: None,
@@ -120,11 +124,12 @@ impl Wanted {
         if (Some(set.version), authority) <= (known, self.authority) {
             return;
         }
+        let heard = known.filter(|_| self.authority > Authority::Saved);
         self.authority = self.authority.max(authority);
         self.changed = true;
         let old = self.committed.replace(set.clone());
         let old = old.iter().flat_map(|old| old.filters.values());
-        let mut put = Vec::new();
+        let (mut put, mut ended) = (Vec::new(), Vec::new());
         for pair in old.merge_join_by(set.filters.values(), |old, new| old.rule_id.cmp(&new.rule_id)) {
             match pair {
                 EitherOrBoth::Both(old, new) if old == new => {}
@@ -132,9 +137,11 @@ impl Wanted {
                 EitherOrBoth::Left(old) => {
                     self.provisional.remove(&old.target);
                     self.set(old.target, None);
+                    ended.push(old.target);
                 }
             }
         }
+        self.restrictions.handle_step(heard, set.version, ended);
         for filter in put {
             self.lapsed.remove(&filter.target);
             if self.provisional.remove(&filter.target).is_none_or(|ahead| ahead.filter != *filter) {
@@ -144,12 +151,7 @@ impl Wanted {
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Some(known) = self.committed.as_ref().filter(|_| self.authority > Authority::Saved) else {
-            return;
-        };
-        if version::restricted_since(provisional.version, known.version)
-            || !is_fresh(provisional.arrived_at, now)
-        {
+        if self.authority == Authority::Saved || !is_fresh(provisional.arrived_at, now) {
             return;
         }
         let arrived = Instant(instant.0 - now.ms_since(provisional.arrived_at).max(0) * 1000);
@@ -165,6 +167,7 @@ impl Wanted {
                 None => !is_widened && self.filters.len() < self.plan.policy.budget as usize,
             };
             if is_wanted
+                && !self.restrictions.may_forbid(target, provisional.version)
                 && self.lapsed.get(&target).is_none_or(|at| *at < arrived)
                 && policy::permit(&self.plan, target).is_ok()
             {

@@ -13,5 +13,10 @@ pub(crate) fn after_restriction(version: u64) -> u64 {
 
 /// Whether something that can forbid a block happened after `judged` and no later than `known`.
 pub fn restricted_since(judged: u64, known: u64) -> bool {
-    known >> PERMISSIVE_BITS > judged >> PERMISSIVE_BITS
+    restrictions_between(judged, known) > 0
+}
+
+/// How many such changes lie between two versions. Each rule's end is one.
+pub fn restrictions_between(earlier: u64, later: u64) -> u64 {
+    (later >> PERMISSIVE_BITS).saturating_sub(earlier >> PERMISSIVE_BITS)
 }

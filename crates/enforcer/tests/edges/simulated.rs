@@ -150,6 +150,19 @@ async fn a_provisional_filter_is_refused_if_stale_forbidden_or_overtaken() {
     assert_eq!(rig.targets(), [A, B], "other rules having started since forbids nothing");
 }
 
+/// As when a leader dies between a commit and telling the other controllers.
+#[tokio::test(start_paused = true)]
+async fn a_provisional_filter_from_before_a_withdrawal_is_refused_only_for_that_target() {
+    for (restrictions, installed) in [(1, &[B][..]), (2, &[])] {
+        let rig = holding(1, &[A]).await;
+        rig.install(restrictions * RESTRICTED, &[]).await;
+        rig.push(1, 0, filter(A, &[]));
+        rig.push(1, 0, filter(B, &[]));
+        wait_ms(500).await;
+        assert_eq!(rig.targets(), installed, "the second of {restrictions} may have been a pause");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_second_is_reported_once_with_its_drops() {
     let rig = holding(1, &[A]).await;
