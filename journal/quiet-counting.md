@@ -203,11 +203,13 @@ A peak that no leader heard, because there was none, is known only to the contro
 
 ## Counts that fell back at the carrier load
 
-Polling every rule's count during a soak showed three causes of late endings.
+Polling every rule's count during two soaks showed these causes of late endings.
 
 | seen | cause | now |
 | --- | --- | --- |
-| 640 counts restarted as a cut between sites healed, and 482 rules went 45 s late. | Seconds that were quiet, with the cut-off collectors at their peaks, were read again once those were back without some deltas. Lost deltas meant "cannot tell". | A second that has had a bound keeps one. Lost deltas are not valued at a first reading, since a replica that drops deltas has seen too low a peak. |
+| 640 counts restarted as a cut between sites healed, and 482 rules went 45 s late. | Seconds that were quiet, with the cut-off collectors at their peaks, were read again once those were back without some deltas. Lost deltas meant "cannot tell". | A second that has had a bound keeps one. |
+| With that fixed, counts still read zero for 6 s after the cut healed, and 12 rules went up to 7 s late. | The seconds of the healing lack deltas from their first reading on, until the resends come. | Lost deltas are worth their collector's peak. They stay unknown if the replica lacked deltas as the flood began, since it may then have seen too low a peak. |
+| A rule went 104 s after its flood, a minute after a host was replaced. | Its collectors had died before they named their routers' shares, so each router that warmed up was worth its whole collector. | A collector's gaps together are worth no more than the collector. |
 | Hundreds of counts read zero for a moment after a collector's death. | The second that awaited the siblings' word was read again only when it had settled, and a second after its first reading. | It is read at once. In the test it is blind for 0.4 s at most, and was for 1.1 s. |
 | The same when dead enforcers came back. | An edge reports its installation before its first drops, and was taken to have had the filter all along. | Only if it then stays silent. |
 

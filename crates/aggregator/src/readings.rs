@@ -235,7 +235,7 @@ impl Readings {
             let read = Read {
                 version: window.version,
                 awaited_siblings: sources.awaits_siblings(window),
-                was_bounded: sheet.was_bounded || sources.can_bound(window),
+                was_bounded: sheet.was_bounded || sheet.can_bound,
                 at: sources.now,
             };
             self.read.insert(epoch, read);
@@ -271,7 +271,15 @@ impl Readings {
 
     fn sheet<'a>(&self, epoch: Epoch, window: &'a Window, sources: &'a Sources) -> Sheet<'a> {
         let was_bounded = self.read.get(&epoch).is_some_and(|read| read.was_bounded);
-        Sheet { epoch, window, sources, was_bounded, readings: Vec::new(), named: Vec::new() }
+        Sheet {
+            epoch,
+            window,
+            sources,
+            was_bounded,
+            can_bound: sources.can_bound(window),
+            readings: Vec::new(),
+            named: Vec::new(),
+        }
     }
 }
 
@@ -281,6 +289,7 @@ struct Sheet<'a> {
     window: &'a Window,
     sources: &'a Sources<'a>,
     was_bounded: bool,
+    can_bound: bool,
     readings: Vec<Reading>,
     /// The lacks that the readings name, by their places in the window's.
     named: Vec<usize>,
@@ -293,6 +302,10 @@ impl Sheet<'_> {
         watch.raise_peaks(&seen.collectors);
         watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
         watch.note_absences(epoch, &window.lacks);
+        if !self.can_bound && watch.first_read.is_some_and(|first| epoch.abs_diff(first) <= LOOK_BACK as u64)
+        {
+            watch.doubt_peaks();
+        }
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) = (watch.missing_part(&window.lacks), watch.take_detail(epoch));
         self.readings.push(Reading { target, seen: seen.classes, allowance, missing_part, missing, detail });
@@ -304,11 +317,22 @@ impl Sheet<'_> {
         let mut sum = (!is_copied(window)).then_some(Volume::ZERO);
         let mut missing = Vec::new();
         let mut late = Some(watch.late());
+        let values_losses = self.was_bounded || watch.has_seen_peaks();
+        // A collector's gaps are listed together, and cannot be worth more than all of it.
+        let mut left = (None, Volume::ZERO);
         for (place, lack) in window.lacks.iter().enumerate() {
-            let worth = match (lack, lost_from(lack).filter(|_| self.was_bounded)) {
+            let worth = match (lack, lost_from(lack).filter(|_| values_losses)) {
                 (Lack::Unclosed(_, Unclosed::Waiting), _) => late.take().unwrap_or(Some(Volume::ZERO)),
                 (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
                 _ if sources.is_unconfirmed(lack) => None,
+                (Lack::Gap(collector, _), _) => {
+                    if left.0.replace(*collector) != Some(*collector) {
+                        left.1 = watch.most_through(*collector);
+                    }
+                    let worth = watch.worth(lack, epoch, sources.streams).map(|it| it.zip(left.1, u64::min));
+                    left.1 = left.1.zip(worth.unwrap_or_default(), u64::saturating_sub);
+                    worth
+                }
                 _ => watch.worth(lack, epoch, sources.streams),
             };
             if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {

@@ -28,6 +28,8 @@ const ASKS: u8 = 3;
 pub(crate) struct Watch {
     /// False if neither this replica nor any that it has learned from saw the flood start.
     witnessed: bool,
+    /// This replica lacked deltas as the flood began, so a peak may be too low.
+    missed_start: bool,
     shares: BTreeMap<CollectorId, Share>,
     /// The collectors that were away at the first reading, and the first second in which each was back.
     away_until: BTreeMap<CollectorId, Epoch>,
@@ -46,6 +48,10 @@ pub(crate) struct Watch {
 
 fn max(a: Volume, b: Volume) -> Volume {
     a.zip(b, u64::max)
+}
+
+fn sighted(share: &Share) -> Volume {
+    share.exporters.iter().map(|(_, volume)| *volume).sum()
 }
 
 fn raise(exporters: &mut Vec<(IpAddr, Volume)>, address: IpAddr, volume: Volume) {
@@ -93,6 +99,7 @@ impl Watch {
     pub(crate) fn new(witnessed: bool) -> Self {
         Self {
             witnessed,
+            missed_start: false,
             shares: BTreeMap::new(),
             away_until: BTreeMap::new(),
             first_readings: BTreeMap::new(),
@@ -166,6 +173,15 @@ impl Watch {
             let back = self.away_until.iter_mut().filter(|(id, _)| away.clone().all(|other| other != **id));
             back.for_each(|(_, until)| *until = epoch.min(*until));
         }
+    }
+
+    pub(crate) fn doubt_peaks(&mut self) {
+        self.missed_start = true;
+    }
+
+    /// Whether deltas that are lost now can be valued by the peaks.
+    pub(crate) fn has_seen_peaks(&self) -> bool {
+        self.witnessed && !self.missed_start
     }
 
     /// Whether a collector's peak share is known, and is not zero merely because nobody was watching it.
@@ -247,6 +263,11 @@ impl Watch {
         self.knows_peak(collector, epoch, streams).then(|| self.collector_peak(collector))
     }
 
+    /// The most that all of a collector's exporters together have carried.
+    pub(crate) fn most_through(&self, collector: CollectorId) -> Volume {
+        self.shares.get(&collector).map_or(Volume::ZERO, |share| max(share.peak, sighted(share)))
+    }
+
     fn collector_peak(&self, collector: CollectorId) -> Volume {
         self.shares.get(&collector).map_or(Volume::ZERO, |share| share.peak)
     }
@@ -256,9 +277,8 @@ impl Watch {
             (Some(address), Some(share)) => {
                 // Collectors report by exporter only once they know of the rule. What the flood carried
                 // before that, and no longer does, could have come through any of them.
-                let sighted: Volume = share.exporters.iter().map(|(_, volume)| *volume).sum();
                 let own = share.exporters.iter().find(|(exporter, _)| *exporter == address);
-                let unexplained = share.peak.zip(sighted, u64::saturating_sub);
+                let unexplained = share.peak.zip(sighted(share), u64::saturating_sub);
                 own.map_or(Volume::ZERO, |(_, volume)| *volume) + unexplained
             }
             _ => self.collector_peak(collector),

@@ -260,3 +260,36 @@ async fn a_collectors_death_leaves_no_second_blind_for_more_than_a_beat() {
         assert!(blind_tenths <= 4, "{blind_tenths} tenths of a second, at phase {tenths}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collectors_routers_together_are_worth_no_more_than_the_collector() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(2.0).await;
+    shard.collectors[0].flood = 0;
+    shard.run(0.5).await;
+    shard.block_victim();
+    let warming =
+        |last| Gap { exporter: Some([192, 0, 2, last].into()), reason: "warming up".into(), part: 1.0 };
+    shard.collectors[0].gaps = (1..8).map(warming).collect();
+    shard.run(10.0).await;
+    assert_eq!(shard.allowance(3), Some(FLOOD));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_deltas_are_worth_their_collectors_peak_unless_they_may_have_held_it() {
+    for (lost_after, worth) in [(10.0, Some(0)), (0.0, None)] {
+        let mut shard = Shard::start().await;
+        shard.collectors[0].flood = FLOOD / 20;
+        shard.run(1.0).await;
+        shard.block_victim();
+        shard.run(lost_after).await;
+        for _ in 0..12 {
+            let reaches = std::mem::take(&mut shard.collectors[1].reaches);
+            shard.run(0.1).await;
+            shard.collectors[1].reaches = reaches;
+            shard.run(0.9).await;
+        }
+        assert_eq!(shard.allowance(6), worth, "from {lost_after} s into the rule");
+    }
+}
