@@ -105,3 +105,47 @@ and the first may fail just before. So a replica now says when it has a window w
 answered, the controller then asks again for up to 1.8 s, in which the third copies it. An immediate 503 would have struck
 often beside a dead replica, since the other two get a close a moment apart. That wait failed under load, and
 [was replaced](answering.md#any-two-replicas-answer).
+
+## A controller that did not recover
+
+In one soak a controller used a whole core for the last 100 s, and said that no replica answered in time. No profile was
+taken, so its cause is not known. Reading for anything that can feed itself found five things, and all are gone:
+
+| found | shown by | now |
+| --- | --- | --- |
+| A summary that took over 400 ms was asked of both other replicas too, which triples the traffic when the way is what is slow. | the table below | One other, at most once in 3 s. |
+| Minutes were asked for even when the replicas' cheap answers had timed out. Answers queue behind one another, and are sent whether or not anyone waits. | a test | A cheap answer must come in time first. |
+| Loads waited for their turn in tasks of their own, which outlived their askers. | a test: 11.7 s to answer after 50 s of requests that were given up | The askers wait. |
+| Silent edges made [counting dear](quiet-counting.md#a-count-that-kept-a-controller-behind), which keeps them silent. | the example `costs` | Each silence is valued once. |
+| Each reading spelt out up to eight lacks, and readings go before answers. That soak had 2,400 overdue rules. | not measured | Lacks are named once a message. |
+
+The first guess was processor time. But `experiments/starved_controller.py`, which gives a controller 10% or 1.5% of each half second for 30 s,
+did not make the old code stick: it answered everything again within 10 s. Bandwidth did. `experiments/narrow_link.py` limits the way to one
+controller, and almost shuts it from second 90 to 110. One run each, side by side, on a machine at a load average of 60 to 90:
+
+| code, limit in Mbit/s | seconds 50 to 90: Mbit/s, failed | 110 to 120: failed | 120 to 170: failed |
+| --- | --- | --- | --- |
+| before, 1,000 | 39, 0 of 180 | 2 of 61 | 0 of 255 |
+| before, 60 | 60, 8 of 177 | 35 of 45 | 26 of 259 |
+| now, 60 | 44, 0 of 178 | 6 of 56 | 0 of 255 |
+| now, 30, which is less than the answers need | 29, 1 of 173 | 37 of 57 | 87 of 247 |
+
+With every change but the first, a limit of 30 failed over half of the requests even before second 90. So it is the first that counts here.
+
+The API also shared its threads with the rules, and its pool for long work with the log's writes. It now has its own. Lowering their
+priority was not done: a thread that holds the rules' lock would then be the last to run.
+
+## What a cold breakdown costs
+
+One window of the carrier's addresses at 6.5 M records a second: 52,000 cells, 254,000 lines, 2.3 MB from three shards. The least of 25 runs
+on one core, with memory already touched:
+
+| step | ms |
+| --- | --- |
+| decoding, which the shards' parts do side by side | 7.0 |
+| adding them up | 2.5 |
+| every row by customer, prefix and subnet, with their JSON | 2.3, 12.5, 9.1 |
+| by host, before and after dropping a search for each host's cell | 27, 9 |
+
+So the controller's own work is well under the benchmark's 99th percentile of 110 ms. That is about the third slowest of 210 requests. The likely
+ones are those for the run's first windows, which are not loaded ahead and which their replicas may have yet to summarise. That is not proved.
