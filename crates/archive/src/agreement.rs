@@ -88,6 +88,10 @@ impl Agreement {
         self.candidate.as_ref()
     }
 
+    pub(crate) fn has_voted(&self) -> bool {
+        self.vote.is_some()
+    }
+
     fn has_complete_candidate(&self) -> bool {
         self.candidate.as_ref().is_some_and(|candidate| candidate.merit.complete)
     }

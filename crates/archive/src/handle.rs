@@ -201,6 +201,10 @@ impl Archive {
         starts: Range<Epoch>,
         respond: impl FnOnce(Reply) + Send + 'static,
     ) {
+        // A controller asks so whether a minute is saved, and must not hear "no" after another has heard "yes".
+        if starts.end.saturating_sub(starts.start) == 60 && self.view.borrow().voted.contains(&starts.start) {
+            return respond(unavailable("that minute is being saved"));
+        }
         self.scan(starts, respond, move |store, starts| store.series(&subject, starts).map(Reply::Series));
     }
 
@@ -301,11 +305,13 @@ async fn keep(
             received = inbox.recv_many(&mut batch, QUEUE) => if received == 0 { return },
             _ = ticker.tick() => {}
         }
-        let (net, clock) = (net.clone(), clock.clone());
+        let (net, clock, early) = (net.clone(), clock.clone(), publish.clone());
         let view;
         (keeper, view) = disk
             .offload(move || {
                 let flush = |keeper: &mut Keeper| {
+                    // Queries must know of a vote before a sibling does.
+                    early.send_modify(|view| view.voted.extend(keeper.voted()));
                     while let Some((to, exchange)) = keeper.poll_send() {
                         net.send_bulk(&to, &Frame::new(&Message::Minutes(exchange)));
                     }

@@ -51,6 +51,8 @@ pub(crate) struct View {
     pub(crate) store: Option<Store>,
     pub(crate) inventory: Inventory,
     pub(crate) unsaved: BTreeMap<Epoch, Bytes>,
+    /// Those of them that it has voted on, which a sibling may therefore know to be saved.
+    pub(crate) voted: BTreeSet<Epoch>,
     /// Minutes that a sibling has saved and this replica lacks.
     pub(crate) saved_elsewhere: RangeSet<Epoch>,
     /// Minutes that a sibling has yet to save.
@@ -394,6 +396,10 @@ impl Keeper {
         self.agreements.iter().filter_map(|(start, agreement)| Some((*start, agreement.likeliest()?)))
     }
 
+    pub(crate) fn voted(&self) -> impl Iterator<Item = Epoch> {
+        self.agreements.iter().filter(|(_, agreement)| agreement.has_voted()).map(|(start, _)| *start)
+    }
+
     pub(crate) fn view(&self, time: Time) -> View {
         let union = |set: fn(&Inventory) -> &RangeSet<Epoch>| -> RangeSet<Epoch> {
             let ranges = self.repair.inventories().flat_map(|theirs| set(theirs).iter());
@@ -409,6 +415,7 @@ impl Keeper {
             store: self.store.clone(),
             inventory: self.inventory.clone(),
             unsaved: self.unsaved().map(|(start, value)| (start, value.clone())).collect(),
+            voted: self.voted().collect(),
             saved_elsewhere,
             unsaved_elsewhere: union(|theirs| &theirs.unsaved),
             unknown_before: (!all_heard).then(|| self.started_at.map_or(Epoch::MAX, Time::epoch)),

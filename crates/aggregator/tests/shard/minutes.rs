@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Protocol, Time};
-use floodwall_node::memory::DiskImage;
+use floodwall_node::memory::{Conditions, DiskImage};
 use floodwall_wire::query::Request::{Minute, Peaks, Series};
 use floodwall_wire::query::{Part, Reply, Status, Subject};
 
@@ -33,6 +33,28 @@ async fn a_minute_is_open_then_saved_alike_on_every_replica() {
     for replica in REPLICAS {
         assert_eq!(saved(&mut shard, replica, start).await, part);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_one_replica_calls_a_minute_saved_the_other_two_do_not_both_deny_it() {
+    let mut shard = Shard::start().await;
+    let from = shard.run_into_next_minute(59).await;
+    shard.world.set_conditions(Conditions { delay: Duration::from_millis(100), ..Conditions::default() });
+    for _ in 0..250 {
+        REPLICAS.iter().for_each(|replica| {
+            shard.post(replica, Series { subject: Subject::Carrier, from, to: from + 60 })
+        });
+        shard.run(0.04).await;
+    }
+    let say = |answers: &[Reply], saved| {
+        answers
+            .iter()
+            .filter(|answer| matches!(answer, Reply::Series(points) if points.is_empty() != saved))
+            .count()
+    };
+    let rounds: Vec<_> =
+        shard.posted_answers.chunks(3).map(|round| (say(round, true), say(round, false))).collect();
+    assert!(rounds.contains(&(0, 3)) && rounds.contains(&(3, 0)) && !rounds.contains(&(1, 2)), "{rounds:?}");
 }
 
 #[tokio::test(start_paused = true)]
