@@ -146,6 +146,11 @@ impl Backlog {
         self.stretch.is_empty() && self.late.is_empty() && self.resent.is_empty()
     }
 
+    /// Whether deltas are being dropped, so that floods are proved late.
+    pub(crate) fn is_shedding(&self, now: Instant) -> bool {
+        self.dropped_at.is_some_and(|at| now - at < LONGEST_WAIT)
+    }
+
     /// Whether work that can wait should.
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
         !self.stretch.is_empty()

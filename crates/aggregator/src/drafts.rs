@@ -9,6 +9,7 @@ use floodwall_archive::{Archive, Respond};
 use floodwall_model::Epoch;
 use floodwall_wire::query::Reply;
 
+use crate::replica::DEFERRED;
 use crate::{Now, Replica};
 
 /// More requests than this are refused, and go to another replica.
@@ -38,6 +39,10 @@ impl Drafts {
                     archive.minute(start, !has_copied || replica.holds_minute(start, now), respond)?;
                 if !has_copied {
                     respond(Reply::Unavailable("the replica has yet to copy that minute".to_owned()));
+                    return None;
+                }
+                if replica.defers_unsettled(now) {
+                    respond(Reply::Unavailable(DEFERRED.to_owned()));
                     return None;
                 }
                 Some((start, respond))

@@ -215,14 +215,13 @@ impl Driver {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::Second(epoch) => respond(self.replica.second(epoch, now)),
-            Request::Window(epoch) => match self.replica.standing(epoch, now) {
-                Reply::Standing(standing) => {
-                    let counts = self.replica.snapshot(epoch);
+            Request::Window(epoch) => match self.replica.window(epoch, now) {
+                Ok((standing, counts)) => {
                     self.with_summary(counts, move |summary| {
                         respond(Reply::Part(standing.into_part(summary)))
                     });
                 }
-                excuse => respond(excuse),
+                Err(excuse) => respond(excuse),
             },
             Request::Minute(start) => self.drafts.handle_request(start, Box::new(respond)),
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),

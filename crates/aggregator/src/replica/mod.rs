@@ -18,6 +18,7 @@ use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use ipnet::IpNet;
 
+pub(crate) use self::queries::DEFERRED;
 use crate::backlog::Backlog;
 use crate::crossings::Unanswered;
 use crate::dual::Arbiter;

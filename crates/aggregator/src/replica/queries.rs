@@ -10,23 +10,44 @@ use super::Replica;
 use crate::Now;
 use crate::window::Window;
 
+pub(crate) const DEFERRED: &str =
+    "the replica is short of processor time, and answers only for what has settled";
+
 fn unavailable(reason: &str) -> Reply {
     Reply::Unavailable(reason.to_owned())
 }
 
 impl Replica {
-    /// The newest ended second for which this replica has heard from a collector.
+    /// A window or a minute that has not settled is added up anew for each request, which can cost as much as merging.
+    /// A replica that is dropping deltas needs that time to prove floods.
+    pub(crate) fn defers_unsettled(&self, now: Now) -> bool {
+        self.backlog.is_shedding(now.instant)
+    }
+
+    /// The newest ended second for which this replica has heard from a collector, and will [answer](Self::window).
     pub fn latest(&self, now: Now) -> Reply {
         match self.heard_epoch {
             _ if !self.is_caught_up() => unavailable("the replica is catching up"),
+            Some(heard) if self.defers_unsettled(now) => {
+                let mut newest_first = self.windows.ledgers.range(..=heard).rev();
+                let settled =
+                    newest_first.find(|(_, window)| window.shown_status(now.instant) != Status::Open);
+                settled.map_or(unavailable(DEFERRED), |(epoch, _)| Reply::Latest(*epoch))
+            }
             Some(heard) => Reply::Latest(heard.min(now.time.epoch() - 1)),
             None => unavailable("the replica has not heard from any collector"),
         }
     }
 
-    /// The counts that go with a window's [`Self::standing`].
-    pub fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
-        self.windows.snapshot(epoch)
+    /// A window's standing and its counts, or the reply to give in their place.
+    pub fn window(&mut self, epoch: Epoch, now: Now) -> Result<(Standing, Snapshot), Reply> {
+        match self.standing(epoch, now) {
+            Reply::Standing(standing) if standing.status == Status::Open && self.defers_unsettled(now) => {
+                Err(unavailable(DEFERRED))
+            }
+            Reply::Standing(standing) => Ok((standing, self.windows.snapshot(epoch))),
+            excuse => Err(excuse),
+        }
     }
 
     pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {

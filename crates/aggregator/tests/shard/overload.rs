@@ -247,6 +247,20 @@ fn two_seconds_at_twice_the_limit_are_proved_by_one_of_three_starved_replicas_wh
 }
 
 #[test]
+fn a_starved_replica_summarises_no_open_window_and_its_latest_is_still_fresh_enough() {
+    for (merge_ms, is_starved) in [(2 * PERIOD_MS, true), (5, false)] {
+        let mut rig = Rig::new(merge_ms, 0);
+        rig.run_to(22_500);
+        let now = at(rig.ms);
+        assert_eq!(rig.replica.window(START + 21, now).is_err(), is_starved);
+        let Reply::Latest(latest) = rig.replica.latest(now) else { panic!() };
+        assert!(
+            latest >= START + if is_starved { 18 } else { 21 } && rig.replica.window(latest, now).is_ok()
+        );
+    }
+}
+
+#[test]
 fn a_replica_with_time_to_spare_drops_nothing_of_a_collector_that_is_always_late() {
     let mut rig = Rig::new(5, 900);
     rig.run_to(20_000);
