@@ -37,6 +37,9 @@ minutes more, which makes an hour for each.
 | `messages` | 16,835,499 | 8,648 | none |
 | `stored` | 88,969,757 | 6,048 | none |
 
+At commit 28b8270, after two-way flows and the resequencer, `flows` and `messages` ran for 30 minutes each from fresh seeds:
+7,000,178 and 12,014,723 executions, and no finding.
+
 ## Not covered
 
 redb's own files, the Raft log's entries, the enforcer's saved filters and the capture reader. `blocks` is slow,
