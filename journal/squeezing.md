@@ -75,7 +75,7 @@ That did not end it. Of 10,006 other mixes 16 failed, and none for its order:
 | cause | change |
 | --- | --- |
 | A step ahead is a silence that is never made up. It was learned as a lower rate, so the next backlog seemed paid too soon. | Only the part that was made up is learned. |
-| A step back during a stall hid some of it. | The pause in arrivals is owed if it was longer. Only the pause in stamps can begin a stall, or a burst behind a queue would be missed. |
+| A step back during a stall hid some of it. | The pause in arrivals is owed if it was longer. By itself it begins a stall only if the backlog comes at once, or a burst behind a queue would be missed. |
 | The usual pause was taken from arrivals, jitter included. | It is taken from the stamps. |
 | A short stall's window was found by the estimate, and its samples placed by the chart, on the other side of the edge. | Both use the chart. |
 | A flood's pace was averaged from the first silence. A backlog that came at once passed for one, and a flood late in a slow drain was missed. | It is averaged from when that pace began. |
@@ -95,7 +95,8 @@ shortens a silence.
 | no fault: anything is imagined | 6,054 | 0 | 0 |
 
 The last change in the list was made after a first run on these seeds, which gave 6 and 3 in place of 5 and 1. Rows two to
-five add to the path in `mixes.rs`, and are not in the tests.
+five add to the path in `mixes.rs`, and are not in the tests. With the rule for an uptime that stands still, which came later,
+seeds from 600,000 gave 2 of 6,013 spans over 1.11 (up to 1.20), no burst missed of 6,013, and 1 flood of 3,995.
 
 ## Deciding a hidden step
 
@@ -152,7 +153,7 @@ rises. It rises alike if they are steady and it bursts. It is held to its usual 
 
 **A stall that the uptime does not show.** An agent stalls for 2 s, and its uptime goes back by as much. Another's path
 holds its datagrams for 2 s, and the first of them carry a burst. Stamps, numbers and arrivals are equal, and the second is
-assumed (seed 412105). If a delay ends during the stall, arrivals hide part of it too (400742, 409523).
+assumed, unless half of what the pause would owe comes under one stamp (seed 412105, which was 3.34). If a delay ends during the stall, arrivals hide part of it too (400742, 409523).
 
 **A step back with a delay.** Traffic is steady at 0.85 times, and a whole-second clock goes back 500 ms within one of its
 seconds. Those stamps carry twice the traffic. Another router really has twice the traffic for that half second, which
@@ -170,7 +171,7 @@ These are not proved impossible. `MIXES=N..N+1` runs one.
 | A larger step back during a delay, with flows of a second. Not diagnosed. | 301530, 303403 |
 | An sFlow agent's other traffic stops for 300 ms in each second, around its stall: up to 1.21. In the two that were read, that traffic paid off the agent's debt while the victim still owed. | 417511, 503907, 504677, 514206, 529968 |
 | An sFlow agent stalls and then sends in bursts, after two steps back: 1.33. Not diagnosed. | 521530 |
-| A flood begins as a delay ends, and its sFlow agent then stalls. It is late. | 513807 |
+| A flood begins just before or inside its sFlow agent's stall, beside other faults. It is late. | 513807, 607735 |
 | A burst that comes with a delay is missed. | 300362, 300725, 300866 |
 | A flood that begins just before a step back and a delay is late. | 300303 |
 | A step is imagined among bursts of unordered flows. | 300221, 300462 |

@@ -118,9 +118,9 @@ impl Backlog {
 
     /// The stall that the last look follows, ready to judge its samples. `edge` is the start of their window.
     pub(crate) fn stall(&mut self, edge: Ms) -> Option<&mut Stall> {
-        let stall = self.stall.as_deref_mut()?;
-        stall.prepare(edge);
-        Some(stall)
+        self.stall.as_mut()?.prepare(edge);
+        self.stall.take_if(|stall| stall.is_disproved());
+        self.stall.as_deref_mut()
     }
 
     fn learn_pause(&mut self, now: Ms) {
@@ -161,6 +161,8 @@ impl Backlog {
         }
         if is_stall {
             self.stall = Some(Box::new(Stall::new(silence, hidden, &self.habits)));
+        } else if self.stall.is_none() && self.is_stall(Span { from: pause.from - hidden, ..pause }) {
+            self.stall = Some(Box::new(Stall::suspected(silence, hidden, &self.habits)));
         }
     }
 }

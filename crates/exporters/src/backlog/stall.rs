@@ -94,6 +94,8 @@ pub(crate) struct Stall {
     staying: f32,
     spread_over: Span,
     is_hiccup: bool,
+    /// How much progress its first look must show.
+    proof: f32,
     phase: Phase,
     /// When the present stretch began, and `progress` then.
     stretch: (Ms, f32),
@@ -145,6 +147,7 @@ impl Stall {
             staying: 1.0,
             spread_over: silence,
             is_hiccup: false,
+            proof: 0.0,
             phase: Phase::Unproved,
             stretch: (silence.to, 0.0),
             gained: (silence.to, 0.0),
@@ -155,6 +158,15 @@ impl Stall {
         stall
     }
 
+    /// Only arrivals paused. That is a delay on the path, unless half of what the pause would owe comes at once.
+    pub(super) fn suspected(silence: Span, hidden: Ms, habits: &Habits) -> Self {
+        Self { proof: hidden as f32 / 2.0, ..Self::new(silence, hidden, habits) }
+    }
+
+    pub(super) fn is_disproved(&self) -> bool {
+        self.progress < self.proof
+    }
+
     /// `hidden` is how much longer the silence may have been. That is owed too, but nothing is spread over it.
     pub(super) fn fall_silent_again(&mut self, silence: Span, hidden: Ms) {
         let now = silence.to;
@@ -163,7 +175,7 @@ impl Stall {
         // However far ahead it seemed to be, it owes this silence.
         self.progress = self.progress.min((silence.from - self.first.from) as f32);
         self.resumed_at = self.progress;
-        self.first.from -= hidden;
+        (self.first.from, self.proof) = (self.first.from - hidden, 0.0);
         (self.owed, self.excess, self.phase) = (self.backlog(), 0.0, Phase::Unproved);
         (self.stretch, self.gained) = ((now, self.progress), (now, self.owed));
         for (index, group) in self.groups.iter_mut().enumerate() {

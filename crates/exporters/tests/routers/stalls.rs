@@ -273,6 +273,15 @@ fn a_clock_that_is_set_back_during_a_stall_hides_none_of_what_is_owed() {
 }
 
 #[test]
+fn a_backlog_that_comes_at_once_is_no_burst_though_the_uptime_stood_still() {
+    for stall in [300, 1_000, 3_000] {
+        let mut rig = stalled(1, stall, 1_000);
+        rig.router().uptime -= stall;
+        rig.run_to(20_000).assert_no_burst();
+    }
+}
+
+#[test]
 fn a_silence_that_was_never_made_up_does_not_lower_the_usual_pace() {
     let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
     for now in (500..30_000).step_by(10) {
