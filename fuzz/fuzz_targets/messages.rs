@@ -5,7 +5,7 @@ use floodwall_aggregator::{Metrics, Now, Output, Replica};
 use floodwall_fuzz::{START, plans, prefixes, steps};
 use floodwall_model::{ClassSet, Epoch, Instant};
 use floodwall_wire::Message;
-use floodwall_wire::query::{Reply, Request};
+use floodwall_wire::query::Request;
 
 const PAUSES_MS: [i64; 4] = [0, 100, 900, 3_000];
 
@@ -40,7 +40,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 });
 
 fn ask_for_window(replica: &mut Replica, epoch: Epoch, now: Now) {
-    if let Reply::Standing(_) = replica.standing(epoch, now) {
-        replica.snapshot(epoch).summary();
+    if let Ok((_, counts)) = replica.window(epoch, now) {
+        counts.summary();
     }
 }
