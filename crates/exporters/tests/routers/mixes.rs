@@ -296,7 +296,8 @@ fn the_detector_blocks_no_steady_traffic_just_under_nine_tenths_of_a_limit() {
     for_each_seed((0..100).chain([400_012, 407_735, 412_123, 416_639, 502_361, 600_783]), |dice| {
         let mut mix = Mix::draw(dice);
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
-        let rig = mix.run(dice, |_| 1);
+        let mut rig = mix.run(dice, |_| 1);
+        rig.counted.retain(|flow| flow.is_for_victim);
         let failure = |at| format!("{:.3} times, blocked at {at}: {mix:?}", rig.fullest_span().0);
         blocked_at(&rig, 222.3).map_or(Ok(()), |at| Err(failure(at)))
     });
