@@ -194,7 +194,7 @@ impl Timeline {
         let mut steps = [None, None];
         if let (Some(clock), Some(uptime)) = (&mut self.uptime, header.uptime_ms) {
             let header = clock.unwrap(uptime);
-            let stamps = stamps(clock, header, datagram, |record| match record.times {
+            let stamps = stamps(clock, header, arrived, datagram, |record| match record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => Some(uptimes(start_ms, end_ms, uptime)),
                 _ => None,
             });
@@ -210,7 +210,7 @@ impl Timeline {
                 }
                 _ => None,
             };
-            let stamps = if uses_wall { stamps(clock, header, datagram, times) } else { None };
+            let stamps = if uses_wall { stamps(clock, header, arrived, datagram, times) } else { None };
             let step = clock.observe(&Reading { header, stamps, arrived, order, skips });
             steps[1] = step.filter(|_| uses_wall);
         }
@@ -333,13 +333,16 @@ impl Timeline {
 fn stamps(
     clock: &Clock,
     header: i64,
+    arrived: Ms,
     datagram: &Datagram,
     times: impl Fn(&Record) -> Option<Span>,
 ) -> Option<Stamps> {
     if !clock.has_whole_seconds() {
         return None;
     }
-    let sane = BELIEVABLE.from..SECOND;
+    // A silence can hide a step back from the header. Flows from before it then end after their header, but not after now.
+    let now = if clock.age(header) <= 0 { arrived - clock.offset() - header } else { 0 };
+    let sane = BELIEVABLE.from..now.max(SECOND);
     let mut flows = datagram.records.iter().filter_map(times).filter(|flow| sane.contains(&flow.to));
     let first = flows.next()?;
     let (mut oldest, mut latest_end, mut disorder) = (first, first.to, 0);

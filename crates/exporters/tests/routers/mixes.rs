@@ -210,7 +210,8 @@ fn for_each_seed(usual: impl IntoIterator<Item = i64>, check: impl Fn(&mut Dice)
 #[test]
 fn no_mix_of_faults_lifts_steady_traffic_from_nine_tenths_of_a_limit_over_it() {
     // A step back while the chart lags: flows that began before it, and flows that ended before it.
-    for_each_seed((0..400).chain([400_144, 401_482, 408_606, 415_350]), |dice| {
+    // The last two are long steps that a silence hides from the header.
+    for_each_seed((0..400).chain([400_144, 401_482, 408_606, 415_350, 408_827, 700_562]), |dice| {
         let mut mix = Mix::draw(dice);
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
         let mut rig = mix.run(dice, |_| 1);
