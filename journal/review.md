@@ -75,8 +75,21 @@ The configuration depended on the enforcer for the shape of `edge`, and so the A
 `config`. `up`'s child processes and the narrator have files of their own, and two unused dependencies went.
 
 A search for repeated runs of six lines found five identical pairs, all of them signatures or lists of fields, and a search for public
-functions with no caller found none. Left as they are:
+functions with no caller found none. One thing was left as it is:
+`bench` takes its free ports from `testkit`, which is therefore linked into the program. One copy of that logic is worth it.
 
-- `bench` takes its free ports from `testkit`, which is therefore linked into the program. One copy of that logic is worth it.
-- An edge with both FlowSpec and blackholes drops everything by FlowSpec too, for a row that accepts blackholes.
-- An enforcer whose `edge.kind` is changed leaves its old filters behind. It cannot know that the table or daemon is still its own.
+## Two faults at the edges
+
+**FlowSpec beside a blackhole dropped everything.** The filter was widened to all protocols so that `/filters` would tell the truth, and
+the FlowSpec routes were built from the widened one. An operator sets both to filter finely where routers can and coarsely where they
+cannot, so now only the listing is widened. Such a rule takes up to four routes of the budget, like any other, where it took one.
+
+**A changed `edge.kind` left the old filters for ever.** The enforcer now saves the devices that it has driven, in a new table
+beside its rules, and clears those that are no longer its own.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| Clear once the new edge has taken over. | At the start | A mistake in the new settings would unblock every flood. The cost is that an ended rule stays at the old edge while the new one fails. |
+| Remember an edge once it has answered. | At the start | One that never worked, as for want of `CAP_NET_ADMIN`, could never be cleared. |
+| A GoBGP that refuses connections is clear. | Trying for ever | Its routes end with its process, and stopping it is the usual last step of a move. |
+| Clear once, and forget. | Keeping it empty | It may be another enforcer's next. If it is already, that one restores its filters at its next reading. |

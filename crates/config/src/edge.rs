@@ -1,8 +1,9 @@
 //! An enforcer's `edge`: where its filters go.
 
+use std::fmt;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use serde::{Deserialize, Deserializer, de};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
@@ -26,12 +27,12 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// What it takes charge of on its machine, in words.
-    pub(crate) fn device(&self) -> Option<String> {
+    /// What it takes charge of on its machine.
+    pub fn device(&self) -> Option<Device> {
         match self {
             Self::Simulated { .. } => None,
-            Self::Nftables {} => Some("nftables".into()),
-            Self::Bgp(bgp) => Some(format!("the GoBGP at {}", bgp.api)),
+            Self::Nftables {} => Some(Device::Nftables),
+            Self::Bgp(bgp) => Some(Device::Gobgp(bgp.api)),
         }
     }
 
@@ -46,6 +47,22 @@ impl Settings {
             Self::Simulated { hides_drops } => *hides_drops,
             Self::Nftables {} => false,
             Self::Bgp(bgp) => !bgp.exports_discarded,
+        }
+    }
+}
+
+/// Something on an enforcer's machine in which filters outlive it. Enforcers save these, so new kinds go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Device {
+    Nftables,
+    Gobgp(SocketAddr),
+}
+
+impl fmt::Display for Device {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nftables => f.write_str("nftables"),
+            Self::Gobgp(api) => write!(f, "the GoBGP at {api}"),
         }
     }
 }

@@ -140,7 +140,7 @@ pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &Source) -> Result<(), 
             }
         }
         if let Some(edge) = node.edge.as_ref().and_then(edge::Settings::device)
-            && let Some(other) = edges.insert((&node.host, edge.clone()), &node.name)
+            && let Some(other) = edges.insert((&node.host, edge), &node.name)
         {
             return Err(refuse(format!(
                 "{other} keeps {edge} on {}, and each would undo the other's work",

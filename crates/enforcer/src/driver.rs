@@ -13,10 +13,10 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
 use crate::Handle;
-use crate::edge::{Keeper, as_held};
+use crate::edge::{Keeper, former, holds};
 use crate::installed::Installed;
 use crate::metrics::Metrics;
-use crate::store::{Saved, Store};
+use crate::store::{Devices, Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
 
 /// Installations are reported no more often than this, or a burst of rules at hundreds of edges would keep
@@ -32,12 +32,12 @@ pub async fn start(
     env: Env,
     settings: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
-    let (store, saved) = Store::open(&env.disk).await?;
+    let (store, saved, devices) = Store::open(&env.disk).await?;
     let mut installed = Installed::new(settings.hides_drops());
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
-            if let Some((filter, at)) = as_held(&settings, &Arc::new(filter.clone())).zip(*installed_at) {
-                installed.insert(filter, at);
+            if let Some(at) = installed_at.filter(|_| holds(&settings, filter)) {
+                installed.insert(Arc::new(filter.clone()), at);
             }
         }
         let filters = saved.filters.into_iter().map(|(filter, _)| (filter.rule_id.clone(), filter));
@@ -47,21 +47,22 @@ pub async fn start(
         installed: Arc::new(Mutex::new(installed)),
         clock: env.clock.clone(),
         metrics: Metrics::register(&env.monitor),
-        has_counters: settings.has_counters(),
+        settings: Arc::new(settings),
     };
-    Ok((handle.clone(), run(env, settings, handle, store, saved)))
+    Ok((handle.clone(), run(env, handle, store, saved, devices)))
 }
 
 async fn run(
     env: Env,
-    settings: Settings,
     handle: Handle,
     store: Store,
     saved: Option<Arc<RuleSet>>,
+    devices: Devices,
 ) -> Infallible {
     let uplink = Uplink::start(env).await;
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
+    let former = former::run(handle.clone(), store.clone(), devices);
     let driver = Driver {
         saved_version: saved.as_ref().map(|saved| saved.version),
         wanted: Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest().clone(), saved),
@@ -76,11 +77,12 @@ async fn run(
         saved_at: Instant::default(),
         reported: (Instant::default(), Time::default()),
     };
-    let keeper = Keeper::new(settings, for_edge, handle, done);
+    let keeper = Keeper::new(for_edge, handle, done);
     tokio::select! {
         biased;
         never = driver.run(news) => never,
         never = keeper.run() => never,
+        never = former => never,
     }
 }
 
@@ -177,7 +179,7 @@ impl Driver {
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
         let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
-        let trouble = installed.failure.clone().or(refusal).or(shortfall);
+        let trouble = installed.failure.clone().or(refusal).or(shortfall).or(installed.leftovers.clone());
 
         metrics.filters.set(installed.entries.len() as i64);
         metrics.provisional.set(self.wanted.provisional_count() as i64);

@@ -5,6 +5,7 @@
 //! what was last known, without waiting for a reading.
 
 mod bgp;
+pub(crate) mod former;
 mod nftables;
 mod room;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Filter, Volume};
+use floodwall_model::{ClassSet, Filter, Volume};
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
@@ -68,7 +69,6 @@ trait Edge {
 
 /// A back end's ties to the rest of the enforcer.
 pub(crate) struct Keeper {
-    settings: Settings,
     /// Emptied before each round, so it holds no more than comes within `PATIENCE`.
     orders: mpsc::UnboundedReceiver<Order>,
     handle: Handle,
@@ -82,28 +82,37 @@ pub(crate) struct Keeper {
     order: Option<Order>,
 }
 
-/// What a kind of edge really does for a filter, if anything.
-pub(crate) fn as_held(settings: &Settings, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+/// Whether a kind of edge does anything for a filter.
+pub(crate) fn holds(settings: &Settings, filter: &Filter) -> bool {
     match settings {
-        _ if filter.classes.is_empty() => None,
-        Settings::Bgp(settings) => bgp::as_held(settings, filter),
-        Settings::Simulated { .. } | Settings::Nftables {} => Some(filter.clone()),
+        _ if filter.classes.is_empty() => false,
+        Settings::Bgp(bgp) => bgp.flowspec.is_some() || bgp::is_blackholed(bgp, filter),
+        Settings::Simulated { .. } | Settings::Nftables {} => true,
+    }
+}
+
+/// The most that a kind of edge drops for a filter that it holds.
+pub(crate) fn effect(settings: &Settings, filter: &Arc<Filter>) -> Arc<Filter> {
+    match settings {
+        Settings::Bgp(bgp) if bgp::is_blackholed(bgp, filter) => {
+            Arc::new(Filter { classes: ClassSet::ALL, ..Filter::clone(filter) })
+        }
+        _ => filter.clone(),
     }
 }
 
 impl Keeper {
     pub(crate) fn new(
-        settings: Settings,
         orders: mpsc::UnboundedReceiver<Order>,
         handle: Handle,
         done: watch::Sender<()>,
     ) -> Self {
         let changed = handle.installed().entries.keys().copied().collect();
-        Self { settings, orders, handle, done, filters: Filters::new(), changed, order: None }
+        Self { orders, handle, done, filters: Filters::new(), changed, order: None }
     }
 
     pub(crate) async fn run(self) -> Infallible {
-        match self.settings.clone() {
+        match Settings::clone(&self.handle.settings) {
             Settings::Simulated { .. } => self.simulate().await,
             Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
             Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
@@ -113,10 +122,12 @@ impl Keeper {
 
     async fn simulate(mut self) {
         while let Some(order) = self.orders.recv().await {
-            let version = order.version;
+            let (version, authority) = (order.version, order.authority);
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
-            self.handle.installed().handle_installed(&self.filters, changed, version, now);
+            let mut installed = self.handle.installed();
+            installed.handle_installed(&self.filters, changed, version, now);
+            installed.has_taken_over = authority == Authority::Current;
             self.done.send_replace(());
         }
     }
@@ -149,6 +160,7 @@ impl Keeper {
     async fn reconcile(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<(), EdgeError> {
         if !is_known {
             self.handle.count_drops(edge.inspect().await?);
+            self.handle.installed().has_answered = true;
         }
         self.take_orders();
         let Some(order) = self.order.as_ref().filter(|it| it.authority > Authority::Saved || edge.is_empty())
@@ -176,6 +188,7 @@ impl Keeper {
         let mut installed = self.handle.installed();
         installed.handle_installed(&filters, changed, version, self.handle.clock.now());
         installed.handle_shortfall(shortfall);
+        installed.has_taken_over = order.authority == Authority::Current;
         Ok(())
     }
 
@@ -187,7 +200,7 @@ impl Keeper {
 
     fn handle_order(&mut self, mut order: Order) {
         for (target, filter) in std::mem::take(&mut order.changes) {
-            match filter.and_then(|filter| as_held(&self.settings, &filter)) {
+            match filter.filter(|filter| holds(&self.handle.settings, filter)) {
                 Some(filter) => self.filters.insert(target, filter),
                 None => self.filters.remove(&target),
             };

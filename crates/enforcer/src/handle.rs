@@ -8,12 +8,14 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use floodwall_config::edge::Settings;
 use floodwall_model::{Action, Class, Filter, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::edge::effect;
 use crate::installed::Installed;
 use crate::metrics::Metrics;
 
@@ -23,8 +25,7 @@ pub struct Handle {
     pub(crate) installed: Arc<Mutex<Installed>>,
     pub(crate) clock: Clock,
     pub(crate) metrics: Metrics,
-    /// The back end reads the edge's own counters, so reports from outside would count twice.
-    pub(crate) has_counters: bool,
+    pub(crate) settings: Arc<Settings>,
 }
 
 /// A filter that the edge holds.
@@ -41,7 +42,7 @@ impl Handle {
     pub fn filters(&self) -> Vec<InstalledFilter> {
         let installed = self.installed();
         let filters = installed.entries.values().map(|entry| InstalledFilter {
-            filter: entry.filter.clone(),
+            filter: effect(&self.settings, &entry.filter),
             installed_at: entry.installed_at,
             dropped: entry.meter.total,
         });
@@ -133,7 +134,8 @@ struct DropBody {
 async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
     let refuse =
         |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
-    if handle.has_counters {
+    // Reports from outside would count twice.
+    if handle.settings.has_counters() {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
     let drops = match serde_json::from_slice::<DropsBody>(&body) {

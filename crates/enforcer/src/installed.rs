@@ -43,6 +43,12 @@ pub(crate) struct Installed {
     pub(crate) failure: Option<String>,
     pub(crate) shortfall: Option<Shortfall>,
     is_shortfall_new: bool,
+    /// The edge has answered since the enforcer started, so it may have been given filters.
+    pub(crate) has_answered: bool,
+    /// It has carried out an order that a majority of the controllers stand behind.
+    pub(crate) has_taken_over: bool,
+    /// Why an edge that this enforcer drove before may still hold filters.
+    pub(crate) leftovers: Option<String>,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
 }

@@ -1,12 +1,23 @@
-//! The last committed set, on disk, so that the edge keeps its rules while no controller answers.
+//! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
+//! devices that may hold filters, so that none is forgotten when the enforcer is given another.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodwall_config::edge::Device;
 use floodwall_model::{Filter, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, Shelf};
 use redb::{Database, ReadableDatabase, TableDefinition, TableError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u32 = 1;
-const SAVED: TableDefinition<(), &[u8]> = TableDefinition::new("rules");
+const SAVED: Table = TableDefinition::new("rules");
+/// 0.2.0 had no such table.
+const DEVICES: Table = TableDefinition::new("devices");
+
+type Table = TableDefinition<'static, (), &'static [u8]>;
+pub(crate) type Devices = BTreeSet<Device>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Saved {
@@ -15,29 +26,35 @@ pub(crate) struct Saved {
     pub(crate) filters: Vec<(Filter, Option<Time>)>,
 }
 
-pub(crate) struct Store(Shelf);
+#[derive(Clone)]
+pub(crate) struct Store(Arc<Shelf>);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
-    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>), DiskError> {
+    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Devices), DiskError> {
         let shelf = Shelf::new(disk.clone(), "rules", FORMAT);
-        let saved = match shelf.load(read).await {
+        let both = |database: &Database| Ok((read(database, SAVED)?, read(database, DEVICES)?));
+        let (saved, devices) = match shelf.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                None
+                (None, None)
             }
             saved => saved?,
         };
-        Ok((Self(shelf), saved))
+        Ok((Self(Arc::new(shelf)), saved, devices.unwrap_or_default()))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
-        self.0.write(move |database| write(database, &saved))
+        self.0.write(move |database| write(database, SAVED, &saved))
+    }
+
+    pub(crate) fn save_devices(&self, devices: Devices) -> Offloaded<Result<(), DiskError>> {
+        self.0.write(move |database| write(database, DEVICES, &devices))
     }
 }
 
-fn read(database: &Database) -> Result<Option<Saved>, redb::Error> {
-    let bytes = match database.begin_read()?.open_table(SAVED) {
+fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option<T>, redb::Error> {
+    let bytes = match database.begin_read()?.open_table(table) {
         Err(TableError::TableDoesNotExist(_)) => return Ok(None),
         table => redb::ReadableTable::get(&table?, ())?.map(|bytes| bytes.value().to_vec()),
     };
@@ -45,9 +62,9 @@ fn read(database: &Database) -> Result<Option<Saved>, redb::Error> {
     saved.map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
-fn write(database: &Database, saved: &Saved) -> Result<(), redb::Error> {
-    let bytes = postcard::to_stdvec(saved).expect("every filter has a postcard form");
+fn write(database: &Database, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
+    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
     let transaction = database.begin_write()?;
-    transaction.open_table(SAVED)?.insert((), &*bytes)?;
+    transaction.open_table(table)?.insert((), &*bytes)?;
     Ok(transaction.commit()?)
 }

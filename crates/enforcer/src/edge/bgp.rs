@@ -9,10 +9,9 @@ mod gobgp;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use floodwall_config::edge::Bgp;
-use floodwall_model::{ClassSet, Filter, Volume};
+use floodwall_model::{Filter, Volume};
 use ipnet::IpNet;
 
 use self::gobgp::Gobgp;
@@ -31,11 +30,8 @@ pub(super) struct Speaker {
     negotiated: BTreeSet<(u8, u8)>,
 }
 
-pub(super) fn as_held(settings: &Bgp, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
-    match routes::blackhole(settings, filter) {
-        Some(_) => Some(Arc::new(Filter { classes: ClassSet::ALL, ..Filter::clone(filter) })),
-        None => settings.flowspec.is_some().then(|| filter.clone()),
-    }
+pub(super) fn is_blackholed(settings: &Bgp, filter: &Filter) -> bool {
+    routes::blackhole(settings, filter).is_some()
 }
 
 impl Speaker {

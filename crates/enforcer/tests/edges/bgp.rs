@@ -35,6 +35,11 @@ protocol bgp {
     flow4 { import all; export none; }; flow6 { import all; export none; };
 }";
 const DISCARD: &str = "ext_community: (generic, 0x80060000, 0x0)";
+const BOTH: &str = "
+kind = 'bgp'
+api = '127.0.0.1:50051'
+flowspec = {}
+blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
 
 struct Speakers {
     gobgp: Option<Daemon>,
@@ -258,6 +263,94 @@ async fn a_family_that_gobgp_or_its_sessions_lack_keeps_only_its_own_rules_from_
     until((Some(1), Some(trouble.into())), || rig.reported()).await;
     assert_eq!(rig.targets(), ["10.0.0.7/32"]);
     speakers.expect(&[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn flowspec_beside_a_blackhole_matches_only_the_flood() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(BOTH).await;
+    let blackhole = ("10.0.0.7/32", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)");
+    for (version, class, route) in [
+        (1, Class::Ntp, "flow4 { dst 10.0.0.7/32; proto 17; sport 123; }"),
+        (2, Class::Udp, "flow4 { dst 10.0.0.7/32; proto 17; }"),
+    ] {
+        rig.install(version, &[Filter { blackhole: true, ..filter("10.0.0.7/32", &[class]) }]).await;
+        speakers.expect(&[blackhole, (route, DISCARD)]).await;
+        assert_eq!(rig.handle.filters()[0].filter.classes.protocols().count(), 6);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd, bird2 and nftables"]
+async fn a_former_edge_is_cleared_once_the_new_one_has_the_filters() {
+    let mut speakers = Speakers::start();
+    let in_nftables = || shell("nft list ruleset").matches("chain to_").count();
+    let mut rig = Rig::start("kind = 'nftables'").await;
+    let hosts = (0..1000).map(|host| format!("10.0.{}.{}/32", 2 + host / 250, host % 250));
+    let filters: Vec<_> = hosts.map(|host| Filter { blackhole: true, ..filter(&host, &[]) }).collect();
+    rig.install(1, &filters).await;
+
+    speakers.gobgp = None;
+    rig.move_to(BOTH).await;
+    wait_ms(3000).await;
+    assert_eq!(in_nftables(), 1000);
+    speakers.start_gobgp();
+    until((2000, 0), || (speakers.received().len(), in_nftables())).await;
+
+    rig.move_to("kind = 'nftables'").await;
+    until((0, 1000), || (speakers.received().len(), in_nftables())).await;
+    rig.move_to("kind = 'simulated'").await;
+    until(0, in_nftables).await;
+    until((Some(1), None), || rig.reported()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_former_edge_that_hangs_delays_no_filter_and_is_reported_until_it_is_clear() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(BOTH).await;
+    let filters = ["10.0.0.7/32", "10.0.0.8/32"].map(|target| filter(target, &[]));
+    rig.install(1, &filters[..1]).await;
+    until(1, || speakers.received().len()).await;
+
+    shell(
+        "nft 'table inet hang { chain input { type filter hook input priority 0; tcp dport 50051 drop; }; }'",
+    );
+    rig.move_to("kind = 'simulated'").await;
+    wait_ms(3000).await;
+    rig.commit(2, &filters);
+    wait_ms(500).await;
+    assert_eq!(rig.targets().len(), 2);
+    rig.move_to("kind = 'simulated'").await;
+    let trouble =
+        "has yet to clear its former edge, the GoBGP at 127.0.0.1:50051: the edge has not answered for 8 s";
+    until((Some(2), Some(trouble.into())), || rig.reported()).await;
+
+    shell("nft delete table inet hang");
+    speakers.expect(&[]).await;
+    until((Some(2), None), || rig.reported()).await;
+
+    // From now on the daemon may be another enforcer's.
+    let heir = Rig::start(BOTH).await;
+    heir.install(1, &filters).await;
+    rig.move_to("kind = 'simulated'").await;
+    rig.reports.lock().unwrap().clear();
+    wait_ms(3000).await;
+    assert!(rig.reports.lock().unwrap().iter().all(|report| report.trouble.is_none()));
+    assert_eq!(speakers.received().len(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_former_gobgp_that_has_stopped_needs_no_clearing() {
+    let mut speakers = Speakers::start();
+    let mut rig = Rig::start(BOTH).await;
+    rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
+    speakers.gobgp = None;
+    rig.move_to("kind = 'simulated'").await;
+    rig.install(2, &[]).await;
+    speakers.expect(&[]).await;
 }
 
 #[test]

@@ -118,6 +118,13 @@ impl Rig {
         (self.handle, self.enforcer) = (handle, tokio::spawn(run));
     }
 
+    /// Restarts the enforcer with another edge, once it has had time to save.
+    pub(crate) async fn move_to(&mut self, settings: &str) {
+        wait_ms(2500).await;
+        self.settings = toml::from_str(settings).unwrap();
+        self.restart(|_| {}).await;
+    }
+
     pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Policy)) {
         edit(&mut self.plan.policy);
         self.plan.version += 1;
