@@ -222,4 +222,58 @@ At 4ff5495, with the carrier's load:
 | decoding blocks | 8% |
 
 No part of this can give the factor of two that the goal needs. Doing less can: only two replicas of three need to merge at
-any moment, and only one needs to summarise. Both change what a replica can answer by itself, and neither was built.
+any moment, and only one needs to summarise.
+
+| option | estimate from that profile | why it was not built |
+| --- | --- | --- |
+| The third replica keeps its blocks unmerged, copies each summary, and merges only when a sibling falters | It still pays for TLS, sightings, the copy and the minute: about 30%. That is a tenth off the cluster. | A second way for a window to be counted, and a burst of merging at the moment of a failure. |
+| Only one merges, and the others take over | A fifth off the cluster. | Taking over means merging the last second first, so a block in a failure would take about 900 ms and not 540. |
+
+Neither reaches the goal. Six times FastNetMon's figure would be 3.3 M records a CPU-second on this machine, where `nfcapd`, which
+only receives and stores, does 2.6 M.
+
+## One word for an entry
+
+Live windows were half of a replica's memory. Of an entry's 16 bytes, the collector, the arrival time and the sampling rate are the
+same for thousands, so a window now keeps those once, and an entry of a few whole samples takes 8. The spread pieces of long flows
+still take 16. A fallback of 40 bytes would have been simpler, and would have more than doubled the memory behind slow exporters.
+
+Alternately at the carrier load, 36 s a run. The second build also has the smaller collectors.
+
+| build | largest aggregator (MiB) | cluster (MiB) | aggregators (cores) |
+| --- | --- | --- | --- |
+| 8dacc1d | 468, 446, 444 | 7,121, 7,009, 7,004 | 4.6, 4.7, 4.3 |
+| 6f2e156 | 325, 368, 330 | 5,818, 6,197, 5,884 | 4.2, 4.8, 4.4 |
+
+The guess was that half the bytes would also save a tenth of the CPU. It saved none that could be measured.
+
+Two more were tried on a third of the carrier, on a busy machine, and left out:
+
+- **mimalloc 3**, two runs each: aggregators took 0.78 and 0.77 cores against 0.85 and 0.79, and each collector 60 MiB against 47.
+- **Two malloc arenas**, one run each: 386 MiB a replica against 434. But the thread that detects would share a lock with those that
+  summarise.
+
+## Flows that last
+
+The benchmark's flows had all been instants, and a real router's are not. `--flow-ms` makes half of them last for a random time up
+to that. One shard, 20 collectors, a busy machine, one run each:
+
+| flows up to | records a second | delta bytes a record | a replica's CPU a record | block, p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 0 | 4 M | 3.8 | 65 ns | 530 |
+| 1 s | 4 M | 8.9 | 120 ns | 532 |
+| 15 s | 1 M | 41 | 1,100 ns, and saturated | 678 |
+| 30 s | 0.25 M | 83 | 2,600 ns | 553 |
+
+Every count was in its bound. A record becomes a piece in each second that it covers, each piece is taken off the rooms of two
+windows, and past the memory budget those windows are compacted and then judged cell by cell. So sizing for slow exporters is by
+pieces, and not by records.
+
+The first run at 15 s had 279 false blocks. The generator had started no flow before the run did, which piled the early flows' traffic
+into its first second, so those limits were really crossed.
+
+| tried | result |
+| --- | --- |
+| Compacting past the budget on another thread, and replaying the blocks that came meanwhile (`experiments/compaction-off-thread.patch`) | p99 563 ms against 553, and the same CPU. Such a summary takes only about 20 ms. Left out. |
+| Searching a compacted window by its encoded bytes | The search waits for memory, and not for decoding. Left out. |
+| Holding old windows' pieces at the collector for longer, so that more of them add up | Not built. It is the next thing to try, and would cost a slow exporter's floods that much more time. |

@@ -138,3 +138,13 @@ only at a write is set aside too. `experiments/flipped_bits.py` starts a real re
 | runs, and alerts until the file is removed | 2 | 4 |
 
 Those four were all "previous I/O error", which a full or failing disk could also give, so the file is left alone.
+
+## Saved on one controller, and not on the next
+
+With starved replicas, the checker saw a minute `saved` and then, from another controller, unsaved. Only the proposer knows at first
+that its minute is chosen. A controller waits 200 ms for a third replica once two have said no, so a slow proposer was outvoted by the
+two that had made its majority.
+
+Showing `saved` only on two replicas' word would have closed that, but any one replica must be able to serve a saved minute. Instead a
+replica that has voted no longer says no, and the controller then waits for the proposer. A controller that cannot reach the proposer at
+all can still say unsaved, until the others hear from it.

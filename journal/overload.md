@@ -129,3 +129,38 @@ before. The checker then missed none, but 3 of 60 took 3.2 to 3.8 s. That is sta
 
 A stretch used to be merged as it was read, so queries and beats waited behind it, for over 2 s at a tenth of a core. It now waits at
 the head of the queue. A replica that is behind also no longer reads a second twice for the rules.
+
+## Mending that cost more than merging
+
+On four shards of slow machines, a replica that had reached a whole core stayed there ([the soaks](black-box-checks.md)). To see why,
+three replicas were made to share one core under random faults, and then each piece of background work was counted in `tight-recovery`.
+
+The guess was that reopened windows, which are judged cell by cell, were the cost. They were 3%. The cost was work done twice:
+
+| waste | now |
+| --- | --- |
+| A replica that had missed deltas copied the complete windows, and then merged the resends for them as well, at about twice the usual cost. A replica slower than its siblings did so for ever. | It acknowledges them unmerged. Some replica has judged those windows whole. |
+| A resent close that a copy had brought already counted as a change. The minute's running sum then started over. | It is no change. |
+| A partial window went into that sum after 8 s, and its resends made the sum start over. One restart added 51 windows in ten seconds, for the usual ten. | It waits while resends are expected. |
+| Resends too old to start a rule were judged. | Their alarms wait for a newer record. |
+| A flood that its rule matches was profiled again every 150 ms. | Its judgement ends once what the rule leaves is under the limit. |
+
+The overload on four shards was never reproduced on one machine, so these causes are not proved to be its own.
+
+## Who gives way
+
+With all three replicas at half their time, the checker still saw blocks of up to 3.7 s, on some machines only. Rationing them to
+1/2.7 made that happen in every run. Merging then had 16% of a replica's time, and adding up windows and minutes, on other threads,
+about 60%. Four seeds of 60 floods each, on a busy machine:
+
+| option | floods later than 3 s |
+| --- | --- |
+| as it was | 16 |
+| Only the first replica summarises open windows | 24. The scenario stops all three when the first has had its share. |
+| None does, and none works ahead on its minute | 14. The minute's end then cost more at once. |
+| **None answers for open windows or unsettled minutes** | 7, all in the first three seconds of the shortage, before anything is dropped |
+| Short stretches between the long ones | Not built. They fit only while a replica has over 0.4 of its time, when blocks are not late. |
+
+A block matters more than a dashboard's last three seconds, so the fourth was kept. It applies only while deltas are being dropped, and no
+replica dropped one in the first twenty minutes of a soak on six shards. Giving way as soon as deltas wait would cover those three
+seconds too, but would turn the burst after every healed cut into 503s.
