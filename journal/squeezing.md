@@ -137,6 +137,49 @@ The black-box checker then blocked 0.89 times a limit with no fault at all, on a
 is a correction of a few milliseconds that moved a fifth turn across the edge of a slice, which a test now reproduces.
 Such a turn is no evidence.
 
+## A net behind the estimates
+
+Of 61 IPFIX spans over 1.11 in 18,000 mixes, 51 were under 1.28, mostly steps of 90 to 150 ms within the noise of unordered
+flows. No estimate can find those in time. But 0.9 times a limit and 1.25 times are a factor of 1.39 apart, and the detector had used
+none of that.
+
+| option | verdict |
+| --- | --- |
+| Allow a span no more evidence than arrivals justify | On paper. A draining delay justifies anything, and half the failures were near one. It also goes by the router's total, which says little of one destination. |
+| Thin a span's surplus by up to a sixth | On paper. The surplus shows only at the span's end, so the last records would bear it all, and a short pulse with them. |
+| Block only above 1.15 | It adds 75 ms to every flood at twice the limit. |
+| The same, if the span's first half is already busy | On paper. It also delays floods that come in records of a second. |
+| **Ask for 1.28 times the spans before, up to 1.15, or three seconds over the limit** | Kept. It needs no clock, is for each target, and leaves one under 0.78 times alone. |
+
+Put before the real detector, the same mixes then had 28 IPFIX blocks, and tracing those found plain faults. A long flow whose start could
+not be read by the former clock was put at one moment. Old stamps were read by a chart that lagged, and passed for new ones. A step
+just after another was always acquitted. Flows that ended after their header, because a silence hid the step, were overlooked.
+
+Steps were imagined for three reasons. Two empty messages share a number, so their changing places looked like a header that ran back.
+A burst in a delay looked like a step although no flow had receded. And the front is a single flow, so flows' mean age must now rise too:
+
+| rise asked of the mean age | imagined steps in 3,000 runs | spans over 1.11 in 9,000 |
+| --- | --- | --- |
+| none | 8 | 26 |
+| 30 ms, 50 ms | 4, 1 | 26, 26 |
+| **70 ms** | 0 | 26 |
+| 70 ms, in place of the test of the surplus | 13 | 25 |
+
+| seeds from 800000, not used before | runs | before | after |
+| --- | --- | --- | --- |
+| 0.9 times a limit is blocked | 12,000 | 61 | 12 |
+| a span is over 1.11 | 6,000 | 26 | 22 |
+| a burst at 1.25 times does not show | 6,000 | 5 | 4 |
+| one over 0.875 times is not blocked | 3,000 | 4 | 6 |
+| a flood is late | 6,000 | 2 | 3 |
+| a step is imagined with no fault | 6,000 | 7 | 0 |
+
+The fourth row is probably the price: a burst that has lost some evidence to doubt must now reach 1.12 and not 1. The net also fails just after
+a stretch with no evidence, since the spans before then look idle.
+
+Two trades were refused, because each failed one of the usual seeds. Never taking a step during a known delay saved 5 bursts in 15,000 runs, and
+let in a new false block, at 1.61. Remembering a backlog's disorder for a second, and not 300 ms, saved 3 in 6,000.
+
 ## What no collector can tell
 
 **Pulses.** Take pulses of 0.85 times a limit, 1.01 s apart, and the same pulses 0.99 s apart. The first must never be
@@ -159,7 +202,7 @@ assumed, unless half of what the pause would owe comes under one stamp (seed 412
 seconds. Those stamps carry twice the traffic. Another router really has twice the traffic for that half second, which
 is a span of 1.27 times, and its datagrams are delayed by 500 ms from then on. Both send the same stamps and headers at
 the same moments, until the delay ends, and that may be after the 3 s that a block has. With no sign of a delay, the
-first is assumed. With one, the second is.
+first is assumed. With one, the second is, unless flows recede as far as a step would make them.
 
 ## Still open
 
@@ -167,11 +210,10 @@ These are not proved impossible. `MIXES=N..N+1` runs one.
 
 | case | seeds |
 | --- | --- |
-| A step back is within the noise of unordered flows, at 200 records a second. | 301106, 303328, 304513, 305260 |
-| A larger step back during a delay, with flows of a second. Not diagnosed. | 301530, 303403 |
+| A step back of 200 to 900 ms within seconds of a delay or another step gets 0.9 times blocked. One of 390 ms or more that does not turn the header back is the case above. | 800831, 802506, 806311, 807989, 810111 |
+| The same with flows in order, which should have shown it. Not diagnosed. | 800146, 801152, 804580 |
 | An sFlow agent's other traffic stops for 300 ms in each second, around its stall: up to 1.21. In the two that were read, that traffic paid off the agent's debt while the victim still owed. | 417511, 503907, 504677, 514206, 529968 |
 | An sFlow agent stalls and then sends in bursts, after two steps back: 1.33. Not diagnosed. | 521530 |
 | A flood begins just before or inside its sFlow agent's stall, beside other faults. It is late. | 513807, 607735 |
-| A burst that comes with a delay is missed. | 300362, 300725, 300866 |
-| A flood that begins just before a step back and a delay is late. | 300303 |
-| A step is imagined among bursts of unordered flows. | 300221, 300462 |
+| A burst that comes with a delay is missed. A step is imagined, or a backlog's flows seem to recede. | 700583, 700892, 804906 |
+| A flood that begins with a step back or a delay is late. | 802248, 802985, 804945 |

@@ -260,7 +260,7 @@ fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
 
 #[test]
 fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_lateness() {
-    let (mut over_in_all, mut under_in_all) = (0, 0);
+    let (mut over_in_all, mut under_in_all, mut either_way) = (0, 0, 0);
     // With six bursts nearly every host is over its limit, and with three many are not.
     for (seed, bursts) in (0..60).flat_map(|seed| [(seed, 3), (seed, 6)]) {
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -292,10 +292,12 @@ fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_latene
             let must = (1..=160).any(|end| span(end) > 100 && is_plain(end));
             let is_blocked = blocked.contains(&IpNet::from(host).to_string());
             assert!(is_blocked == over || is_blocked == must, "seed {seed}, {bursts} bursts, {host}");
+            either_way += i32::from(over != must);
             *if over { &mut over_in_all } else { &mut under_in_all } += 1;
         }
     }
     assert!(over_in_all > 100 && under_in_all > 100, "{over_in_all} over, {under_in_all} under");
+    assert!(either_way * 50 < over_in_all, "{either_way} of {over_in_all} could go either way");
 }
 
 #[test]
