@@ -193,14 +193,22 @@ No seed that is known fails on the present code. The [runs](#runs) say how many 
 | 2020000 to 2020599 | 0 | 69a110a, with the fix for S2001609 |
 | 2030000 to 2031999, and S2020000 to S2020999 | 0 | the same |
 | S3000000 to S3001999 | 1 | 8dacc1d. A wrong check, S3001616 |
+| 3000000 to 3002999 | 0 | cb74dfa before a rebase, with the fixes for S2010600 and 2007479 |
+| S3002000 to S3002999, and R3000000 to R3000599 | 0 | 9e32838, with the fix for S2001489 |
+| 3010000 to 3011499 | 0 | 86cb8a3 |
+| 3100000 to 3100249, S3100000 to S3100149, and R3100000 to R3100079 | 1 | the same. This is S3100063 |
+| S3010000 to S3010999 | 0 | cf9b463, with its fix |
+| 3020000 to 3020499, with shards added so as to take effect as floods begin | 0 | the same |
+| 3030000 to 3031499, and R3010000 to R3010599 | 0 | 9825001 |
+| S3020000 to S3021199, and R3020000 to R3020499 | 0 | 6f2e156 |
 
 ## It can fail
 
-Each patch of [`experiments/mutations`](../experiments/mutations), on 823f0e9 and seeds 0 to 23, which pass without it:
+Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be and seeds 0 to 23, which pass without it:
 
 | broken | seeds that failed | caught by |
 | --- | --- | --- |
-| deduplication | 6 | P2: something counted twice; P1: a false block |
+| deduplication | 5 | P2: a complete window's total was wrong; P1: a false block |
 | partial marking | 8 | P2: a complete window was low |
-| the quiet timer | 9 | P3: a rule went early |
+| the quiet timer | 10 | P3: a rule went early |
 | the sync before a save | 2 | P4: a saved minute was lost |
