@@ -253,6 +253,9 @@ Two more were tried on a third of the carrier, on a busy machine, and left out:
 - **Two malloc arenas**, one run each: 386 MiB a replica against 434. But the thread that detects would share a lock with those that
   summarise.
 
+A replica now gives its free memory back, as collectors do: 366 MiB against 438 after two minutes, for the same CPU. With all three
+doing so at the same moments, p99 was 551 ms against 538, so each takes its own random times.
+
 ## Flows that last
 
 The benchmark's flows had all been instants, and a real router's are not. `--flow-ms` makes half of them last for a random time up

@@ -84,7 +84,7 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     let monitor = Monitor::new(&clock);
     usage::register(&monitor);
     #[cfg(target_env = "gnu")]
-    if matches!(me.role, Role::Collector | Role::Enforcer) {
+    if me.role != Role::Controller {
         tokio::spawn(heap::trim_now_and_then());
     }
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
