@@ -279,7 +279,12 @@ impl Former {
         let filled = self.chart.filled();
         let oldest = flow.sent.from - self.lags.longest_start - TOLERANCE;
         let is_inverted = flow.stamps.from > flow.stamps.to;
-        let old_start = self.read(flow.stamps.from).filter(|start| *start >= oldest || is_inverted).min();
+        // After a step ahead, the last estimate would make any start seem old.
+        let old_start = if is_inverted {
+            self.read(flow.stamps.from).min()
+        } else {
+            self.charted(flow.stamps.from).filter(|start| *start >= oldest)
+        };
         // It began by the former clock, so its length is unknown. At one moment, it would be a burst.
         if is_inverted && old_start.is_none() && oldest <= self.ended.to {
             return Place::nowhere(span);

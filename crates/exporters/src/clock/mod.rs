@@ -280,6 +280,8 @@ impl Clock {
             );
             self.settling = Some(Settling::new(arrived, self.offset));
         }
+        // The datagram that shows a step ahead may itself hold only flows from before it.
+        let stamps = stamps.filter(|stamps| !stepped || !self.may_be_old(stamps.latest_end, arrived));
         self.watch_front(stamps, ticks, residual, arrived);
         self.rounds.observe(residual, pause, self.offset);
         let latest =
@@ -322,6 +324,16 @@ impl Clock {
         )
     }
 
+    /// A stamp from before a step ahead seems older by that step, which is no habit of its router.
+    fn less_step_ahead(&self, stamps: Stamps) -> Stamps {
+        let Some(era) = self.previous.filter(|era| !era.was_set_back) else { return stamps };
+        let step = era.offset - self.offset;
+        let [from, to] = [stamps.oldest.from, stamps.oldest.to].map(|stamp| {
+            if stamp + self.offset < era.ended.from { (stamp + step).min(stamps.latest_end) } else { stamp }
+        });
+        Stamps { oldest: Span { from, to }, ..stamps }
+    }
+
     /// Follows a residual below the offset, unless it shows a step ahead. Returns whether it does.
     fn fall(&mut self, residual: Residual, arrived: Ms) -> bool {
         let fall = self.offset - residual.value;
@@ -351,7 +363,7 @@ impl Clock {
     fn watch_front(&mut self, stamps: Option<Stamps>, ticks: bool, residual: Residual, arrived: Ms) {
         if let Some(stamps) = stamps {
             self.has_seen_flows = true;
-            self.front.observe(stamps, arrived);
+            self.front.observe(self.less_step_ahead(stamps), arrived);
             self.overlap.observe(stamps, arrived, self.offset);
         }
         self.unsure_since = self.front.is_out_of_place().then(|| self.unsure_since.unwrap_or(arrived));

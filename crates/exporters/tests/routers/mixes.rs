@@ -283,6 +283,10 @@ fn faults_never_lose_a_flow_or_put_one_without_a_place_in_a_complete_window() {
         }
         mix.faults = (0..dice.roll(1..4)).map(|_| (dice.roll(FAULTS), mix.draw_fault(dice))).collect();
         let rig = mix.run(dice, |_| 1);
+        let doubtful = rig.counted.iter().filter(|flow| !flow.is_evidence).count();
+        if doubtful * 3 > rig.counted.len() {
+            return Err(format!("{doubtful} flows are no evidence: {mix:?}"));
+        }
         // IPFIX flows that recede may only be late, so they keep their places although they are no evidence.
         // Their windows can then be complete and wrong, which is a known gap in docs/guarantees.md.
         let steps = mix.faults.iter().any(|(_, fault)| matches!(fault, Fault::Step { .. }));

@@ -179,3 +179,19 @@ fn no_step_keeps_flows_from_being_evidence_for_long() {
         }
     }
 }
+
+#[test]
+fn a_step_ahead_that_is_taken_back_keeps_long_flows_from_being_evidence_only_briefly() {
+    for step in [3_000, 20_000, 100_000, 3_600_000] {
+        for (period, lag) in [(20, 0), (250, 700), (1_000, 0)] {
+            let mut rig = Rig::with(Format::Ipfix, |router| {
+                (router.period, router.lag, router.flow_ms) = (period, lag, 1_000)
+            });
+            rig.run_to(8_900).router().wall += step;
+            rig.run_to(14_500).router().wall -= step;
+            let doubtful = rig.run_to(40_000).counted.iter().filter(|flow| !flow.is_evidence);
+            let last = doubtful.map(|flow| flow.end).max();
+            assert!(last < Some(19_000), "{last:?} after {step} ms, with bursts every {period} ms");
+        }
+    }
+}
