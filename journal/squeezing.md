@@ -165,17 +165,21 @@ A burst in a delay looked like a step although no flow had receded. And the fron
 | **70 ms** | 0 | 26 |
 | 70 ms, in place of the test of the surplus | 13 | 25 |
 
-| seeds from 800000, not used before | runs | before | after |
+| seeds from 800000 | runs | before | after |
 | --- | --- | --- | --- |
 | 0.9 times a limit is blocked | 12,000 | 61 | 12 |
-| a span is over 1.11 | 6,000 | 26 | 22 |
+| a span is over 1.11 | 6,000 | 26 | 23 |
 | a burst at 1.25 times does not show | 6,000 | 5 | 4 |
 | one over 0.875 times is not blocked | 3,000 | 4 | 6 |
-| a flood is late | 6,000 | 2 | 3 |
+| a flood is late | 6,000 | 2 | 2 |
 | a step is imagined with no fault | 6,000 | 7 | 0 |
 
 The fourth row is probably the price: a burst that has lost some evidence to doubt must now reach 1.12 and not 1. The net also fails just after
 a stretch with no evidence, since the spans before then look idle.
+
+Only one of those seeds was used for a fix. In 802248 the second reading of old stamps had blinded a router for good after a step of an
+hour there and back. Under it lay an older fault: flows from before a step ahead were learned as the router's lag, so that after
+a step back every flow fitted both clocks. The mixes now also bound how much may be no evidence.
 
 Two trades were refused, because each failed one of the usual seeds. Never taking a step during a known delay saved 5 bursts in 15,000 runs, and
 let in a new false block, at 1.61. Remembering a backlog's disorder for a second, and not 300 ms, saved 3 in 6,000.
@@ -216,4 +220,4 @@ These are not proved impossible. `MIXES=N..N+1` runs one.
 | An sFlow agent stalls and then sends in bursts, after two steps back: 1.33. Not diagnosed. | 521530 |
 | A flood begins just before or inside its sFlow agent's stall, beside other faults. It is late. | 513807, 607735 |
 | A burst that comes with a delay is missed. A step is imagined, or a backlog's flows seem to recede. | 700583, 700892, 804906 |
-| A flood that begins with a step back or a delay is late. | 802248, 802985, 804945 |
+| A flood that begins with a step back or a delay is late. | 802985, 804945 |
