@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Asks one controller for windows and minutes while the way to it is narrow, and for 20 s almost shut.
 
-usage: unmbit -n narrow_link.py FLOODWALL FOLDER MBIT
+usage: unshare -n narrow_link.py FLOODWALL FOLDER MBIT
 
 It needs root and `tc`. FOLDER is emptied first. The answers need about 40 Mbit/s from the second minute on.
 """
@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 import urllib.request
+from pathlib import Path
 
 binary, folder, mbit = sys.argv[1], sys.argv[2], float(sys.argv[3])
 LOAD = ["--customers", "22000", "--addresses", "1000000", "--rate", "300000", "--routers", "16", "--formats", "ipfix",
@@ -51,7 +52,7 @@ try:
     base = next(node["http"] for node in json.loads(run(binary, "nodes", cluster, "--json"))
                 if node["name"] == "controller-2")
     children = run("pgrep", "-P", str(processes[0].pid)).split()
-    pid = next(int(child) for child in children if "controller-2" in open(f"/proc/{child}/cmdline").read())
+    pid = next(int(child) for child in children if "controller-2" in Path(f"/proc/{child}/cmdline").read_text())
     addresses = [line.split()[3] for line in run("ss", "-ltnp").splitlines() if f"pid={pid}," in line]
     port = next(address.split(":")[-1] for address in addresses if address not in base)
     run("ip", "link", "set", "lo", "mtu", "9000")

@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 import urllib.request
+from pathlib import Path
 
 binary, folder, share = sys.argv[1], sys.argv[2], float(sys.argv[3])
 LOAD = ["--customers", "3000", "--addresses", "100000", "--rate", "100000", "--routers", "16", "--formats", "ipfix",
@@ -53,7 +54,7 @@ try:
     base = next(node["http"] for node in json.loads(run(binary, "nodes", cluster, "--json"))
                 if node["name"] == "controller-2")
     children = run("pgrep", "-P", str(processes[0].pid)).split()
-    pid = next(int(child) for child in children if "controller-2" in open(f"/proc/{child}/cmdline").read())
+    pid = next(int(child) for child in children if "controller-2" in Path(f"/proc/{child}/cmdline").read_text())
     floods = ["--floods", "1000", "--floods-within", "10", "--seconds", str(STARVED.start)]
     processes.append(subprocess.Popen([binary, "sim", cluster, *LOAD, *floods], stdout=subprocess.DEVNULL))
     first, outcomes, used = int(time.time()) + 1, [], cpu_seconds()
