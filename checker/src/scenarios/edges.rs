@@ -21,6 +21,11 @@ pub(super) const EDGE: &str = "enforcer-0";
 /// The setting that gives it the kernel's packet filter.
 pub(super) const NFTABLES: (&str, &str) =
     ("name = \"enforcer-0\"", "name = \"enforcer-0\"\nedge.kind = \"nftables\"");
+const BGP: (&str, &str) = (
+    "name = \"enforcer-0\"",
+    "name = \"enforcer-0\"\nedge = { kind = 'bgp', api = '127.0.0.1:50051', flowspec = {}, \
+     blackhole = { next_hop_v4 = '192.0.2.1', next_hop_v6 = '100::1' } }",
+);
 pub(super) const PATIENCE: Duration = Duration::from_millis(100);
 
 fn socket_for(to: IpAddr) -> Result<UdpSocket> {
@@ -161,11 +166,7 @@ impl Drop for Speaker {
 
 /// Starts a run whose first edge speaks BGP. Returns its daemon and the router too.
 fn start_with_bgp(setting: &Setting, mut plan: Plan) -> Result<(Run, Speaker, Speaker)> {
-    plan.settings.push((
-        "name = \"enforcer-0\"",
-        "name = \"enforcer-0\"\nedge = { kind = 'bgp', api = '127.0.0.1:50051', flowspec = {}, \
-         blackhole = { next_hop_v4 = '192.0.2.1', next_hop_v6 = '100::1' } }",
-    ));
+    plan.settings.push(BGP);
     ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
         .into_iter()
         .try_for_each(ip)?;
@@ -300,5 +301,31 @@ pub(super) fn long_hold(setting: &Setting) -> Result<Report> {
     let rules = [over, hidden].map(|target| run.at(LOOKING + 75.0).rule("controller-0", target));
     let holds = rules[0].is_null() && rules[1]["id"] == id && router.discards(hidden);
     run.expect(holds, "P3: a lifted rule ends only if its flood has", format!("{rules:?}"));
+    run.finish()
+}
+
+/// An enforcer moves from the kernel to BGP and back. Each edge is cleared, once the other has the filter.
+pub(super) fn moving(setting: &Setting) -> Result<Report> {
+    let (mut plan, host) = (Plan::usual(setting.seed, 50.0), "100.64.0.7");
+    plan.customers.add("wide", net("100.64.0.0/16"), None);
+    plan.flood(net(host), HOST_LIMIT * 2.05, 8.0..50.0);
+    let (mut run, _daemon, router) = start_with_bgp(setting, plan)?;
+    ip("route add local 100.64.0.0/16 dev lo")?;
+    for (time, from, to) in [(14.0, BGP.1, NFTABLES.1), (30.0, NFTABLES.1, BGP.1)] {
+        run.at(time).kill(EDGE)?;
+        run.cluster.edit_settings(from, to)?;
+        run.restart(EDGE, Disk::Own)?;
+        run.expect_within(10.0, "a former edge is cleared", |run| {
+            let mut edges =
+                [udp_reaches(net(host).addr()).is_ok_and(|reaches| !reaches), router.discards(net(host))];
+            // The new edge may have taken over between the two looks.
+            let blocks = edges.contains(&true) || udp_reaches(net(host).addr()).is_ok_and(|reaches| !reaches);
+            run.expect(blocks, "a flood stays blocked while its enforcer moves", to);
+            if to == BGP.1 {
+                edges.reverse();
+            }
+            edges == [true, false]
+        });
+    }
     run.finish()
 }

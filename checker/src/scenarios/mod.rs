@@ -82,6 +82,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("slow-path", routers::slow_path),
     ("late-records", routers::late_records),
     ("bursty-exporters", routers::bursty_exporters),
+    ("moving-edges", edges::moving),
     ("replace", members::replace),
     ("hooks", hooks::hooks),
     ("new-rates", sampling::new_rates),
