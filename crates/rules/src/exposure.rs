@@ -9,17 +9,30 @@
 //!
 //! With all four in multiples of the limit, the hidden part is under the limit if
 //! `(onset − in sight) × (1 + in sight) < proof`.
+//!
+//! That needs prompt export. A long record is spread evenly, so it shows its flood in seconds after the filter went in,
+//! whatever became of it then. Such a flood is known by seconds that are nearly empty at first, and fill up later.
 
 use floodwall_model::{Class, Epoch, Volume};
 use floodwall_wire::evidence::Reading;
 
 use crate::{Origin, Rule};
 
+/// A second with less than this part of the limit is nearly empty.
+const NEARLY_EMPTY: f64 = 0.25;
+/// Replicas read a second within this many of each other.
+const READING_SPREAD: Epoch = 2;
+
 #[derive(Debug, Default)]
 pub(crate) struct Exposure {
     /// The most in any span that ends in the second of the proof, and in the next.
     onset: [Option<f64>; 2],
     exposed_in: Option<Epoch>,
+    /// The newest second that has been read, counted from the proof's.
+    newest: Epoch,
+    /// A bit for each second from the proof's on that some reading has found not to be nearly empty.
+    filled: u128,
+    comes_late: bool,
 }
 
 impl Exposure {
@@ -30,7 +43,14 @@ impl Exposure {
             proof.limit.limit.load(counted.map(|(_, volume)| *volume).sum())
         };
         let seen = load(&reading.seen);
-        match (epoch - proof.span_end.plus_ms(-1).epoch(), self.onset) {
+        let second = epoch - proof.span_end.plus_ms(-1).epoch();
+        self.newest = self.newest.max(second);
+        if seen >= NEARLY_EMPTY && (2..128).contains(&second) {
+            let is_news = self.filled & 1 << second == 0;
+            self.comes_late |= is_news && seen >= 1.0 && second + READING_SPREAD <= self.newest;
+            self.filled |= 1 << second;
+        }
+        match (second, self.onset) {
             (second @ (0 | 1), onset) if onset[second as usize] < Some(seen) => {
                 (self.onset[second as usize], self.exposed_in) = (Some(seen), None);
             }
@@ -45,6 +65,6 @@ impl Exposure {
 
     /// The latest second in which the flood went on, and less than the limit was hidden of it.
     pub(crate) fn exposed_in(&self) -> Option<Epoch> {
-        self.exposed_in
+        self.exposed_in.filter(|_| !self.comes_late)
     }
 }

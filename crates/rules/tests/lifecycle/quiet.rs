@@ -477,6 +477,20 @@ fn a_dead_edge_holds_a_flood_that_fell_with_its_filter_or_before_it_surely_had_o
 }
 
 #[test]
+fn a_dead_edge_holds_a_flood_whose_long_record_is_spread_over_the_seconds_after_its_filter() {
+    let (mut rig, flood) = (Rig::new(), Second::seen(&[(Class::Udp, 2000)]));
+    rig.now = rig.now.plus_ms(100);
+    let proof = rig.now.epoch();
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(1, &flood.clone().dropped([Some(0), Some(0)]));
+    rig.pass(1, &flood.clone().dropped([Some(0), None]));
+    let unseen = Second::quiet().dropped([Some(0), None]);
+    rig.pass(10, &unseen);
+    (proof + 2..proof + 10).for_each(|epoch| rig.send_readings(epoch, &flood));
+    assert!(rig.lasts(&unseen).unwrap() > 500);
+}
+
+#[test]
 fn an_edge_that_returns_stops_no_count_between_its_installation_and_its_first_drops() {
     let (mut rig, without) = (Rig::new(), Second::quiet().dropped([Some(0), None]));
     rig.pass(4, &without);
