@@ -229,6 +229,9 @@ The bound takes the flood to be steady as it begins. If it is not, a rule still 
 over the limit, stops while the hidden part goes on. A flood that stops before the edge surely had the filter is still held: it
 looks exactly like one that the filter has just hidden.
 
+The first version forgot what had stayed in sight whenever the flood's first second was mended. In the next soak one rule of 8,006 went
+3 s late, counted from the moment that a dead host was back to resend that second. That is the likely cause, and the seconds are now kept.
+
 ### A count that kept a controller behind
 
 Counting cost rules times seconds times silent edges, and to a controller that is behind with the reports every edge is silent.

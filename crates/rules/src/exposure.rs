@@ -22,17 +22,21 @@ use crate::{Origin, Rule};
 const NEARLY_EMPTY: f64 = 0.25;
 /// Replicas read a second within this many of each other.
 const READING_SPREAD: Epoch = 2;
+/// The most loud seconds that are kept, the loudest first.
+const KEPT: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Exposure {
     /// The most in any span that ends in the second of the proof, and in the next.
     onset: [Option<f64>; 2],
-    exposed_in: Option<Epoch>,
     /// The newest second that has been read, counted from the proof's.
     newest: Epoch,
     /// A bit for each second from the proof's on that some reading has found not to be nearly empty.
     filled: u128,
     comes_late: bool,
+    proof: f64,
+    /// The loud seconds after those that no later one has matched. The onset may be mended long after the flood.
+    in_sight: Vec<(Epoch, f64)>,
 }
 
 impl Exposure {
@@ -50,14 +54,16 @@ impl Exposure {
             self.comes_late |= is_news && seen >= 1.0 && second + READING_SPREAD <= self.newest;
             self.filled |= 1 << second;
         }
-        match (second, self.onset) {
-            (second @ (0 | 1), onset) if onset[second as usize] < Some(seen) => {
-                (self.onset[second as usize], self.exposed_in) = (Some(seen), None);
+        self.proof = load(&proof.traffic);
+        match second {
+            0 | 1 => {
+                let onset = &mut self.onset[second as usize];
+                *onset = Some(onset.map_or(seen, |most| most.max(seen)));
             }
-            (2.., [Some(first), Some(next)])
-                if seen >= 1.0 && (first.max(next) - seen) * (1.0 + seen) < load(&proof.traffic) =>
-            {
-                self.exposed_in = self.exposed_in.max(Some(epoch));
+            2.. if seen >= 1.0 && self.in_sight.last().is_none_or(|last| *last < (epoch, seen)) => {
+                self.in_sight.retain(|(_, earlier)| *earlier > seen);
+                self.in_sight.push((epoch, seen));
+                self.in_sight.truncate(KEPT);
             }
             _ => {}
         }
@@ -65,6 +71,8 @@ impl Exposure {
 
     /// The latest second in which the flood went on, and less than the limit was hidden of it.
     pub(crate) fn exposed_in(&self) -> Option<Epoch> {
-        self.exposed_in.filter(|_| !self.comes_late)
+        let onset = self.onset[0]?.max(self.onset[1]?);
+        let exposed = self.in_sight.iter().rfind(|(_, seen)| (onset - seen) * (1.0 + seen) < self.proof);
+        exposed.map(|(epoch, _)| *epoch).filter(|_| !self.comes_late)
     }
 }

@@ -508,3 +508,19 @@ fn what_an_edge_cannot_count_is_not_shown_as_zero() {
     let dropped: Vec<_> = rig.edge_views(&rig.rule(VICTIM)).iter().map(|edge| edge.dropped).collect();
     assert_eq!(dropped, [None, Some(packets(0))]);
 }
+
+#[test]
+fn a_floods_first_second_that_is_mended_after_its_end_is_judged_against_what_stayed_in_sight() {
+    for (mended, is_held) in [(2100, false), (3000, true)] {
+        let (mut rig, without) = (Rig::new(), [Some(0), None]);
+        rig.now = rig.now.plus_ms(100);
+        let first = rig.now.epoch();
+        rig.flood(VICTIM, Class::Udp);
+        for packets in [2000, 2000, 1800, 1800, 1800, 1800, 1800, 1500, 0, 0, 0] {
+            rig.pass(1, &Second::seen(&[(Class::Udp, packets)]).dropped(without));
+        }
+        rig.send_readings(first, &Second::seen(&[(Class::Udp, mended)]));
+        let lasted = rig.lasts(&Second::quiet().dropped(without)).unwrap();
+        assert_eq!(lasted > 64, is_held, "mended to {mended}, it lasted {lasted} s");
+    }
+}
