@@ -101,6 +101,7 @@ seeds, both in code that was under an hour old.
 | S2001489 | True time was two hours off. | Every controller restarted. Two could meet, and the only node in reach had just started with the wrong one's time. | See [true time](true-time.md#remembering-which-clock-was-wrong). |
 | 2007479 | One window was `partial`, "counted under another configuration". | The leader lost power 240 ms into a reload. The next one committed it 3.4 s after it was proposed, and its lead was 2 to 3 s. | See below. |
 | S3100063 | **A one-second burst was never blocked.** | A new shard took over its target a third of the way through, so neither saw it over the limit. | For that second, collectors also send the old shard what has moved, for detection only. The old shard has the seconds before, and its replicas have not just started. |
+| 3041567 | **A rule went 54 s after its flood.** | Its only edge died 200 ms after taking the filter. A ten-second record from before that was spread over the next four seconds, so the flood seemed to have stayed in sight, and the edge to hide nothing. That reasoning was an hour old. | It is not applied to a flood whose seconds are nearly empty at first and fill up later. The simulated router overstates the case: it exports a flow whole if the flow began before the filter. |
 
 ### A reload that the next leader commits
 
@@ -117,7 +118,11 @@ controller that restarts during a reload no longer waits for that plan before it
 
 ## Still open
 
-No seed that is known fails on the present code. The [runs](#runs) say how many were tried.
+These replay on 3800d7b. The [runs](#runs) say how many were tried.
+
+| seed | what happens | why it stands |
+| --- | --- | --- |
+| 3103047 | A minute that was shown as saved is shown as unsaved by another controller. Its counts are the same. | One replica learned that it was saved, and was cut off 36 ms later. The other two took 2.4 s to learn it. The one that had voted refuses to say "no", but the third's "no" is then taken alone. "Saved" would have to wait until two replicas know it, as "complete" does. It fails on 86cb8a3 too. |
 
 ## Checks that were wrong
 
@@ -201,6 +206,8 @@ No seed that is known fails on the present code. The [runs](#runs) say how many 
 | 3020000 to 3020499, with shards added so as to take effect as floods begin | 0 | the same |
 | 3030000 to 3031499, and R3010000 to R3010599 | 0 | 9825001 |
 | S3020000 to S3021199, and R3020000 to R3020499 | 0 | 6f2e156 |
+| 3040000 to 3041999 | 1 | 68f83be. This is 3041567 |
+| short ranges from 3100000 up, beside work on the rules | 1 more | this is 3103047 |
 
 ## It can fail
 
