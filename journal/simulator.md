@@ -123,6 +123,7 @@ These replay on 3800d7b. The [runs](#runs) say how many were tried.
 | seed | what happens | why it stands |
 | --- | --- | --- |
 | 3103047 | A minute that was shown as saved is shown as unsaved by another controller. Its counts are the same. | One replica learned that it was saved, and was cut off 36 ms later. The other two took 2.4 s to learn it. The one that had voted refuses to say "no", but the third's "no" is then taken alone. "Saved" would have to wait until two replicas know it, as "complete" does. It fails on 86cb8a3 too. |
+| 4006597 | An open window has 2.6% more packets than were sent, in the right number of records. | An sFlow stall began at its edge, and the backlog was spread over a silence that reached into it. The window ends partial and says so, but an open one names no reason. It fails on 86cb8a3 too. |
 
 ## Checks that were wrong
 
@@ -208,6 +209,7 @@ These replay on 3800d7b. The [runs](#runs) say how many were tried.
 | S3020000 to S3021199, and R3020000 to R3020499 | 0 | 6f2e156 |
 | 3040000 to 3041999 | 1 | 68f83be. This is 3041567 |
 | short ranges from 3100000 up, beside work on the rules | 1 more | this is 3103047 |
+| **4000000 to 4009999** | **1** | 3800d7b, in 19 minutes on 24 cores. This is 4006597 |
 
 ## It can fail
 
