@@ -124,6 +124,7 @@ These replay on 3800d7b. The [runs](#runs) say how many were tried.
 | --- | --- | --- |
 | 3103047 | A minute that was shown as saved is shown as unsaved by another controller. Its counts are the same. | One replica learned that it was saved, and was cut off 36 ms later. The other two took 2.4 s to learn it. The one that had voted refuses to say "no", but the third's "no" is then taken alone. "Saved" would have to wait until two replicas know it, as "complete" does. It fails on 86cb8a3 too. |
 | 4006597 | An open window has 2.6% more packets than were sent, in the right number of records. | An sFlow stall began at its edge, and the backlog was spread over a silence that reached into it. The window ends partial and says so, but an open one names no reason. It fails on 86cb8a3 too. |
+| R4000360 | **A complete window lacks a long flow,** 7 to 9% of its packets. | A router declares a timeout of 3 s and exports 700 ms late. Windows wait for the larger of the two, and its first long record needed their sum. The usual slack covers that, but a stall began 66 ms before the record was due. Adding the delay in `Stream::lag`, as `lag_of_the_lost` does, makes the seed pass. That moves when windows close, and has had no other test. It fails on 86cb8a3 too. |
 
 ## Checks that were wrong
 
