@@ -229,8 +229,8 @@ any moment, and only one needs to summarise.
 | The third replica keeps its blocks unmerged, copies each summary, and merges only when a sibling falters | It still pays for TLS, sightings, the copy and the minute: about 30%. That is a tenth off the cluster. | A second way for a window to be counted, and a burst of merging at the moment of a failure. |
 | Only one merges, and the others take over | A fifth off the cluster. | Taking over means merging the last second first, so a block in a failure would take about 900 ms and not 540. |
 
-Neither reaches the goal. Six times FastNetMon's figure would be 3.3 M records a CPU-second on this machine, where `nfcapd`, which
-only receives and stores, does 2.6 M.
+Neither reaches the goal. Six times FastNetMon's figure would be 2.8 to 3.3 M records a CPU-second on this machine, where `nfcapd`,
+which only receives and stores, does 2.3 to 2.6 M.
 
 ## One word for an entry
 
