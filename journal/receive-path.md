@@ -171,3 +171,17 @@ four counters, 33 for workers' batches, 17 for reading ahead, and 6 each for dup
 The same profiles showed 8% of a collector's time in copying and freeing the rule set. The three controllers' mirrors shared one,
 so each change copied it. Each now has its own. Collectors took 0.16 cores against 0.17 in the runs above, which is within their
 noise, and the copying is gone from the profile. Of what is left the kernel has 29%, and no function over 8%.
+
+## What the smaller collector costs at its highest rates
+
+Alternately, four runs each, over four seconds from the first datagram. Between the two builds, the records that wait for a clock were
+packed, among other changes.
+
+| cores, M records a second | lost at 879c72b (%) | at 3800d7b | MiB, before and after |
+| --- | --- | --- | --- |
+| 1, 4 | 1.5, 0, 0.3, 1.7 | 1.7, 0.4, 0.4, 1.1 | 102, 74 |
+| 2, 5 | 1.8, 0.9, 0, 0 | 1.1, 4.6, 4.9, 9.8 | 154, 132 |
+| 4, 6 | 0.1, 7.8, 0, 1.9 | 6.5, 9.1, 19.9, 5.2 | 175, 145 |
+
+So the highest rate without loss has fallen. Packing runs on the decoding thread, which is the limit there, so it is the likely cause; that
+was not isolated. It stays for now: those rates are 25 times a collector's share of the carrier, and the memory is saved on all sixty.
