@@ -118,7 +118,8 @@ controller that restarts during a reload no longer waits for that plan before it
 
 ## Still open
 
-These replay on 3800d7b. The [runs](#runs) say how many were tried.
+**No range of 10,000 has passed whole.** The last had one failure, and the 10,000 harder seeds beside it one. Neither was a false,
+late or missed block, or a rule that ended early. These replay on 3800d7b:
 
 | seed | what happens | why it stands |
 | --- | --- | --- |
@@ -211,6 +212,8 @@ These replay on 3800d7b. The [runs](#runs) say how many were tried.
 | 3040000 to 3041999 | 1 | 68f83be. This is 3041567 |
 | short ranges from 3100000 up, beside work on the rules | 1 more | this is 3103047 |
 | **4000000 to 4009999** | **1** | 3800d7b, in 19 minutes on 24 cores. This is 4006597 |
+| **S4000000 to S4008999** | **0** | the same |
+| **R4000000 to R4000999** | **1** | the same. This is R4000360 |
 
 ## It can fail
 
