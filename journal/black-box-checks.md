@@ -4,7 +4,98 @@
 code. Runs on separate machines say so. All others were on one 32-vCPU virtual machine that other work kept busy,
 at a load average of 20 to 220. The newest runs come first.
 
+## For 0.3.0
+
+**On the final commit, 3800d7b, all 100 scenarios passed, and the half-hour soak failed on one partial window.** No soak of over four
+minutes passed in this round.
+
+The checker gained 13 scenarios: signatures, trusted sources, rate limits, limits by class, alerts, routers' corrections,
+`decode`, the customer file, `suggest`, damaged disks, floods on busy targets, a failover during a reload, and moving an edge.
+Deletion by age is still unchecked, since the shortest retention needs 1,440 saved minutes.
+
+### Soaks
+
+The machines and the load are [as before](#the-carrier-on-separate-machines), with `--hot-victim 40`, and six shards in all but run 15.
+No run had a missed flood, a false block, a lost rule, a complete or saved count out of its bound, or a crash. On six shards none had a
+503 without cause, and every node was back within 10 s.
+
+| run | commit, seed | seconds | faults from outside, and seeded | result |
+| --- | --- | --- | --- | --- |
+| 10 | 8dacc1d, 9501 | 915 | 5, 86 | **Failed**, as `Late`: AC for 5 rules. It also showed AF and the likely cause of AD. |
+| 11 | 28b8270, 9505 | 1,895 | 5, 294 | **Failed**, as `Late`: AG, and AH for one rule. |
+| 12 | 6f2e156, 9507 | 895 | 7, 54 | **Failed**, as `Late`: AI for one rule, by 3 s. |
+| 13 | 68f83be, 9509 | 205 | a [power cut everywhere](#a-power-cut-everywhere) | Passed. All three saved minutes came back unchanged. |
+| 14 | 3800d7b, 9511 | 1,895 | 5, 293 | **Failed**, as `Wrong`: AA, for one window. It missed no deadline. |
+| 15 | 3800d7b, 9513 | 1,345 | 2, 171 | **Failed**, as `Late`: AB and N. It had four shards, and ran beside run 14 on other machines. |
+
+Each cell has the median, the 99th percentile and the longest time to block, in ms, and then the complete windows.
+Where a fault came more than once, it is the slowest. Run 10's machines were about 1.5 times as fast as the others.
+
+| stretch | run 10 | run 11 | run 12 | run 14 | run 15 |
+| --- | --- | --- | --- | --- | --- |
+| the whole run | 552, 785, 828; 773 of 903 | 560, 710, 2,263; 1,601 of 1,883 | 568, 790, 876; 659 of 883 | 566, 688, 836; 1,657 of 1,883 | 584, 807, 1,123; 1,167 of 1,333 |
+| no fault | 548, 581, 601; 351 of 358 | 553, 612, 677; 513 of 521 | 558, 630, 735; 418 of 428 | 558, 616, 733; 563 of 575 | 574, 745, 861; 451 of 468 |
+| a slow disk | 565, 591, 680; 42 of 42 | 553, 600, 671; 43 of 43 | | 556, 594, 618; 42 of 42 | |
+| power cut: a controller's host | 574, 646, 655; 7 of 22 | 582, 2,143, 2,263; 7 of 22 | 596, 658, 690; 7 of 22 | 595, 669, 695; 8 of 23 | |
+| a site cut off for 15 s | 768, 819, 828; 25 of 27 | 769, 814, 817; 25 of 28 | 774, 839, 876; 25 of 27 | 773, 824, 836; 23 of 27 | 784, 907, 975; 7 of 27 |
+| a host destroyed and replaced | 613, 655, 661; 7 of 55 | 618, 674, 708; 8 of 61 | 634, 688, 714; 7 of 61 | 624, 675, 714; 8 of 63 | |
+| seeded faults | 553, 596, 622; 334 of 378 | 564, 632, 796; 998 of 1,186 | 574, 652, 705; 171 of 216 | 571, 641, 725; 1,005 of 1,130 | 585, 756, 1,123; 702 of 815 |
+| the busiest aggregator, in cores | 0.50 | 0.77 | 0.76 | 0.73 | 0.90 |
+| rules that outlived their floods by over 66 s | 977 of 8,206 | 1,437 of 18,012 | 421 of 8,006 | 1,881 of 18,012 | 1,116 of 12,508 |
+
+The last row is new. A failover may restart a quiet count, so any fault of a controller excuses a late rule, and that
+had hidden how many there are. Most go in batches, up to 50 s late. In those that were traced, that was when a controller that was lately restarted, paused or
+cut off became the leader with a younger count than the others'. Asking each controller for every rule's count and `held`
+every 3 s showed that, and traced AC, AD and AF. `perf` sampled the aggregators and controllers for a few seconds in runs 10 and 11.
+
+### What they found
+
+| | where | what happened | state |
+| --- | --- | --- | --- |
+| AC | run 10 | Edges that died up to 2.8 s after a filter held its rule until they were back, although the flood was still exported whole. | fixed in 86cb8a3, but for a flood that ends within seconds |
+| AD | run 10 | Counts fell to 0 for a moment and came back whole: when one collector of 60 was cut off, and when dead edges returned. A rule that is due just then goes late. | fixed in 86cb8a3 and bea4a68 |
+| AF | run 10 | When a cut-off site came back, seconds that had been quiet were read again as unknown. 482 rules went 45 s late. | fixed in 86cb8a3 |
+| AG | run 11 | The leader lost power when one edge alone had its last commit. That edge ignored the other controllers' provisional filters until the election, so 15 floods took up to 2.26 s. | fixed in bea4a68 |
+| AH | run 11 | A replaced host's routers were worth more to a rule while they warmed up than their dead collectors had been. It went 104 s after its flood. | fixed in bea4a68 |
+| AI | run 12 | A host died half a second after a filter was sent. Its edges held the rule until they were back, although the flood went on for 23 s. | fixed in 79b766b; run 14 had none |
+| AA | run 14 | The second after a replaced host's collectors began was 1,322 records (0.011%) above the truth, while open and then as partial for "warming up". The window before was about 260,000 low. That host's routers were up to 214 ms late for 0.8 s, as its nodes started. So it looks like misplacement, which is not proved. The check was left as it is. | **open** |
+| AB | run 15 | A shard was overloaded at times, and recovered. There were 26 answers of 503, 13 stale ones and 8 undisturbed windows that stayed partial, and 107 rules went up to a minute late. | **open** on four shards |
+| N | run 15 | One replica took 15.3 s to serve on an empty disk, and 14.0 s on an old one. | **open** on four shards |
+| AJ | `customer-files`, 9502 | A row that was commented out was read as a customer called `# acme`. | fixed in 5797f1b |
+| T | `tight-recovery`, 9503 | A minute that had just ended got no answer in 4 s, and 11 later windows were never mended. | changed by 6f2e156; two runs since passed, but so did one before |
+| Z | `overload`, 9506 | Nine floods of 60 were late at both edges. | changed in 6f2e156; two runs since passed, but so did one before |
+
+### Every run of the scenarios
+
+The whole suite includes `soak`. It ran on idle 8-core machines, three scenarios at a time on each.
+
+| commit, seed | what | passed | failed |
+| --- | --- | --- | --- |
+| 8dacc1d, 9502 | ten new ones, on the busy machine | 8 of 10 | AJ. `signatures` had a malformed address, and passed once that was mended. |
+| c8d65ca, 9503 | the whole suite | 93 of 95 | AJ, T |
+| 14bbce8, 9504 | those that reload, and two new ones, on the busy machine | 14 of 14 | |
+| 28b8270, 9506 | the whole suite | 96 of 97 | Z |
+| 6f2e156, 9508 | the whole suite | 97 of 97 | |
+| 09d0db8, 9510 | `moving-edges`, on the busy machine | 1 of 1 | |
+| 3800d7b, 9512 | the whole suite, `long-hold` and `ten-minutes` | 100 of 100 | |
+
+### Changed checks and tests
+
+A reload now takes effect after 6 s and not 3. `new-limits` and `surges` therefore reload 3 s sooner, and `retire` expects
+its count to begin 3 s later. None had failed.
+
+Every altered line of floodwall's tests and of the simulator's checks since 0.2.0 was read for strictness.
+
+| change | verdict |
+| --- | --- |
+| The detector's oracle lets a span of 1 to 1.15 times a limit go either way, on a target that was already busy. | **Looser.** It follows a [change of behaviour](../docs/rules.md#near-the-limit) that the interface allows. The test now asserts that under 2% of its cases are in that band. |
+| A new test of IPFIX faults leaves out steps and disorder where it demands partial windows. | Narrowed after it failed. That case is a [known gap](../docs/guarantees.md#known-gaps). |
+| The simulator: an orphan's ten seconds; a collector's learning from its first read; a minute's copy from its real save; uncertain time with no majority of controllers. | Accepted. Each follows the promise, and none excuses a wrong complete count or a false block. |
+| The dealer's hold; routers' clocks, from 0.8 to 0.9 times a limit; line cards and loss; the detector's log. | Stricter. |
+
 ## After 0.2.0
+
+The states are those at 8dacc1d.
 
 The checker gained 26 scenarios: real edges, hooks, `retire` and `replace`, sampling rates, retention, overload, and
 most of what 0.2.0 listed as known gaps. Those came first, so that each fix had a run that failed without it.
