@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 6924e2521e0e01f60d0cec9aad2fad485ce7b15d, the first on which the carrier's load
+The baseline, which the journal calls `baseline`, is commit 6924e2521e0e01f60d0cec9aad2fad485ce7b15d, the first on which the carrier's load
 passed for two minutes. It is late: earlier commits were tried and collapsed ([detection.md](detection.md)), so
 it already has the first round of tuning.
 
