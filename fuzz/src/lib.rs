@@ -29,7 +29,7 @@ pub fn plans() -> Plans {
     let row = |prefix: IpNet| Row {
         customer: prefix.to_string(),
         prefix,
-        limits: Limits { host: limit(100), subnet: limit(400), prefix: limit(1_000), by_class: Vec::new() },
+        limits: Limits { host: limit(100), subnet: limit(400), prefix: limit(1_000), ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,

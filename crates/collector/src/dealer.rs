@@ -263,7 +263,7 @@ mod tests {
         let row = Row {
             customer: "acme".into(),
             prefix: "10.0.0.0/16".parse().unwrap(),
-            limits: Limits { host: limit, subnet: limit, prefix, by_class: vec![] },
+            limits: Limits { host: limit, subnet: limit, prefix, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
             blackhole: false,

@@ -78,7 +78,7 @@ impl LimitTable {
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
             .map(|(index, limit)| ClassLimit { classes: classes(index), limit: *limit })
             .collect();
-        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class }
+        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class, ..Limits::NONE }
     }
 }
 

@@ -2,29 +2,15 @@
 //!
 //! A misread limit blocks innocent traffic, so a number with two readings (`1,500M`) is refused.
 
-/// What a limit counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Unit {
-    Packets,
-    Bits,
-}
+pub use floodwall_model::Unit;
 
-impl Unit {
-    pub const fn name(self) -> &'static str {
-        match self {
-            Self::Packets => "pps",
-            Self::Bits => "bps",
-        }
-    }
-
-    fn is_spelled(self, word: &str) -> bool {
-        let spellings: &[&str] = match self {
-            Self::Packets => &["", "pps", "p/s", "pkt/s", "packets/s"],
-            Self::Bits => &["", "bps", "b/s", "bit", "bits", "bit/s", "bits/s"],
-        };
-        let means_bytes = matches!(word, "Bps" | "B/s");
-        !means_bytes && spellings.iter().any(|spelling| word.eq_ignore_ascii_case(spelling))
-    }
+fn is_spelled(unit: Unit, word: &str) -> bool {
+    let spellings: &[&str] = match unit {
+        Unit::Packets => &["", "pps", "p/s", "pkt/s", "packets/s"],
+        Unit::Bits => &["", "bps", "b/s", "bit", "bits", "bit/s", "bits/s"],
+    };
+    let means_bytes = matches!(word, "Bps" | "B/s");
+    !means_bytes && spellings.iter().any(|spelling| word.eq_ignore_ascii_case(spelling))
 }
 
 /// The rate that stands for no limit.
@@ -40,7 +26,7 @@ pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
     let (number, suffix) = text.split_at(text.rfind(|c: char| c.is_ascii_digit()).map_or(0, |at| at + 1));
     let suffix = suffix.trim();
     let power = suffix.chars().next().and_then(|first| "kmgt".find(first.to_ascii_lowercase()));
-    if !unit.is_spelled(suffix[usize::from(power.is_some())..].trim()) {
+    if !is_spelled(unit, suffix[usize::from(power.is_some())..].trim()) {
         return Err(unreadable());
     }
     let (mantissa, exponent) = match number.split_once(['e', 'E']) {

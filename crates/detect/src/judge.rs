@@ -232,6 +232,8 @@ impl Judge<'_> {
             target,
             level,
             limit: proof.limit,
+            plan: self.view.plan,
+            built_in: false,
             span_end: self.view.time_of(proof.end).min(self.now.max(self.view.time_of(proof.end - SLICES))),
             traffic: profile.by_class(proof.end),
             matched,

@@ -51,7 +51,7 @@ impl Part<'_> {
 pub(crate) struct View<'a> {
     pub(crate) row: &'a Row,
     id: RowId,
-    plan: u64,
+    pub(crate) plan: u64,
     first_epoch: Epoch,
     seconds: [Second<'a>; SECONDS],
 }

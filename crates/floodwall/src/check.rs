@@ -74,9 +74,23 @@ pub(crate) fn warn_of_unread_columns(customers: &Source) -> Result<()> {
     Ok(())
 }
 
+fn describe(Row { customer, prefix, limits, action, alert_only, blackhole }: &Row) -> serde_json::Value {
+    json!({
+        "customer": customer,
+        "prefix": prefix,
+        "limits": {
+            "host": limits.host, "subnet": limits.subnet, "prefix": limits.prefix, "by_class": limits.by_class,
+        },
+        "action": action,
+        "alert_only": alert_only,
+        "blackhole": blackhole,
+    })
+}
+
 /// Only the bundles of controllers' hosts have customers.
 fn report(args: &Args, warnings: &[String], rows: &[Row]) -> Result<()> {
     if args.json {
+        let rows: Vec<_> = rows.iter().map(describe).collect();
         return output::json(&json!({ "warnings": warnings, "rows": rows }));
     }
     for warning in warnings.iter().take(MOST_SHOWN) {

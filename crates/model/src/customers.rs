@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Level, Limit, Limits, Ranges};
+use crate::{Action, BuiltIn, ClassLimit, Level, Limit, Limits, Ranges};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -15,6 +15,7 @@ pub const NO_ROW: RowId = RowId::MAX;
 
 /// A row of the customer file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredRow", into = "StoredRow")]
 pub struct Row {
     pub customer: String,
     pub prefix: IpNet,
@@ -25,6 +26,27 @@ pub struct Row {
     pub alert_only: bool,
     /// The customer accepts blackhole routes, which drop everything.
     pub blackhole: bool,
+}
+
+/// A row as logs, snapshots and caches hold it. The last byte has `blackhole` in its lowest bit and the built-in
+/// limits above that. Version 0.3.0 stored only the lowest bit, so every limit in its plans counts as chosen.
+#[derive(Serialize, Deserialize)]
+struct StoredRow(String, IpNet, [Limit; 3], Vec<ClassLimit>, Action, bool, u8);
+
+impl From<StoredRow> for Row {
+    fn from(StoredRow(customer, prefix, levels, by_class, action, alert_only, flags): StoredRow) -> Self {
+        let [host, subnet, whole] = levels;
+        let limits = Limits { host, subnet, prefix: whole, by_class, built_in: BuiltIn(flags >> 1) };
+        Self { customer, prefix, limits, action, alert_only, blackhole: flags & 1 == 1 }
+    }
+}
+
+impl From<Row> for StoredRow {
+    fn from(Row { customer, prefix, limits, action, alert_only, blackhole }: Row) -> Self {
+        let levels = Level::ALL.map(|level| limits.at(level));
+        let flags = limits.built_in.0 << 1 | u8::from(blackhole);
+        Self(customer, prefix, levels, limits.by_class, action, alert_only, flags)
+    }
 }
 
 impl Row {
@@ -40,17 +62,20 @@ impl Row {
     /// The limit on one of this row's targets. A narrow row is its own subnet, and perhaps its own host;
     /// then each of those limits applies to it.
     pub fn limit(&self, target: IpNet) -> Limit {
-        let address = target.addr();
-        [
-            (Level::Host, self.limits.host),
-            (Level::Subnet, self.limits.subnet),
-            (Level::Prefix, self.limits.prefix),
-        ]
-        .into_iter()
-        .filter(|(level, _)| self.target(*level, address) == target)
-        .map(|(_, limit)| limit)
-        .reduce(Limit::tighter)
-        .unwrap_or(self.limits.prefix)
+        self.tightest(target, Limits::at)
+    }
+
+    /// The same, from only the limits that somebody chose. Only traffic over this limit may be blocked.
+    pub fn chosen_limit(&self, target: IpNet) -> Limit {
+        self.tightest(target, Limits::chosen)
+    }
+
+    fn tightest(&self, target: IpNet, limit: fn(&Limits, Level) -> Limit) -> Limit {
+        (Level::ALL.into_iter())
+            .filter(|level| self.target(*level, target.addr()) == target)
+            .map(|level| limit(&self.limits, level))
+            .reduce(Limit::tighter)
+            .unwrap_or_else(|| limit(&self.limits, Level::Prefix))
     }
 }
 
@@ -152,7 +177,7 @@ mod tests {
 
     fn row(prefix: IpNet) -> Row {
         let limit = |pps| Limit { pps, bps: u64::MAX };
-        let limits = Limits { host: limit(300), subnet: limit(200), prefix: limit(400), by_class: vec![] };
+        let limits = Limits { host: limit(300), subnet: limit(200), prefix: limit(400), ..Limits::NONE };
         Row {
             customer: "a".into(),
             prefix,

@@ -16,7 +16,7 @@ pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
-pub use limits::{ClassLimit, Level, Limit, Limits};
+pub use limits::{BuiltIn, ClassLimit, Level, Limit, Limits, Unit};
 pub use missing::{Missing, MissingKind};
 pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};
 pub use ranges::Ranges;

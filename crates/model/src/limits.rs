@@ -13,6 +13,10 @@ pub enum Level {
     Prefix,
 }
 
+impl Level {
+    pub const ALL: [Self; 3] = [Self::Host, Self::Subnet, Self::Prefix];
+}
+
 /// Packets and bits a second on the wire. Both are above zero; `u64::MAX` is no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Limit {
@@ -21,6 +25,9 @@ pub struct Limit {
 }
 
 impl Limit {
+    /// No limit in either unit.
+    pub const NONE: Self = Self { pps: u64::MAX, bps: u64::MAX };
+
     /// One second's traffic as a multiple of this limit, in whichever unit is nearer to it.
     pub fn load(self, second: Volume) -> f64 {
         (second.packets as f64 / self.pps as f64).max(second.bytes as f64 * 8.0 / self.bps as f64)
@@ -39,17 +46,79 @@ pub struct ClassLimit {
     pub limit: Limit,
 }
 
+/// What a limit counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unit {
+    Packets,
+    Bits,
+}
+
+impl Unit {
+    pub const ALL: [Self; 2] = [Self::Packets, Self::Bits];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Packets => "pps",
+            Self::Bits => "bps",
+        }
+    }
+}
+
+/// Which of a row's six main limits nobody chose. A flood over such a limit raises an alert and is not blocked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct BuiltIn(pub(crate) u8);
+
+impl BuiltIn {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(0b11_1111);
+
+    fn bit(level: Level, unit: Unit) -> u8 {
+        1 << (2 * level as u8 + unit as u8)
+    }
+
+    pub fn contains(self, level: Level, unit: Unit) -> bool {
+        self.0 & Self::bit(level, unit) != 0
+    }
+
+    pub fn remove(&mut self, level: Level, unit: Unit) {
+        self.0 &= !Self::bit(level, unit);
+    }
+}
+
 /// A row's limits, with the defaults filled in.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Limits {
     pub host: Limit,
     pub subnet: Limit,
     pub prefix: Limit,
     /// Optional limits for each host, beside `host`.
     pub by_class: Vec<ClassLimit>,
+    /// The limits in `by_class` are always chosen.
+    pub built_in: BuiltIn,
 }
 
 impl Limits {
+    /// No limit on anything.
+    pub const NONE: Self = Self {
+        host: Limit::NONE,
+        subnet: Limit::NONE,
+        prefix: Limit::NONE,
+        by_class: Vec::new(),
+        built_in: BuiltIn::NONE,
+    };
+
+    /// The limit at a level, chosen or built in.
+    pub fn at(&self, level: Level) -> Limit {
+        [self.host, self.subnet, self.prefix][level as usize]
+    }
+
+    /// The limit at a level that may block: there is none in a unit that nobody chose.
+    pub fn chosen(&self, level: Level) -> Limit {
+        let Limit { pps, bps } = self.at(level);
+        let chosen = |unit, rate| if self.built_in.contains(level, unit) { u64::MAX } else { rate };
+        Limit { pps: chosen(Unit::Packets, pps), bps: chosen(Unit::Bits, bps) }
+    }
+
     /// The lowest limit on any of a host's traffic, unit by unit.
     pub fn tightest_for_host(&self) -> Limit {
         self.by_class.iter().map(|by_class| by_class.limit).fold(self.host, Limit::tighter)

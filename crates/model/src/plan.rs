@@ -193,6 +193,11 @@ impl Plans {
         self.iter().rfind(|plan| plan.from <= epoch).unwrap_or(self.earlier.first().unwrap_or(&self.newest))
     }
 
+    /// The plan with this version, while it is kept.
+    pub fn version(&self, version: u64) -> Option<&Arc<Plan>> {
+        self.iter().rfind(|plan| plan.version == version)
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Plan>> {
         self.earlier.iter().chain([&self.newest])
     }

@@ -32,7 +32,7 @@ fn plan() -> Plan {
     let row = |(index, prefix)| Row {
         customer: format!("customer-{index}"),
         prefix,
-        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, by_class: Vec::new() },
+        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,
@@ -59,6 +59,8 @@ fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
         target: IpAddr::from(((10 << 24) + offset).to_be_bytes()).into(),
         level: Level::Host,
         limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
+        plan: 1,
+        built_in: false,
         span_end: START,
         traffic: vec![(Class::Udp, Volume { packets: 2 * LIMIT.pps, bytes: 0 })],
         matched: ClassSet::NONE,

@@ -44,7 +44,7 @@ type Folders = BTreeMap<NodeName, DiskImage>;
 fn plan() -> Plan {
     let limit = |pps| Limit { pps, bps: u64::MAX };
     let limits =
-        Limits { host: limit(100_000), subnet: limit(1 << 30), prefix: limit(1 << 30), by_class: vec![] };
+        Limits { host: limit(100_000), subnet: limit(1 << 30), prefix: limit(1 << 30), ..Limits::NONE };
     let rows = ["10.0.0.0/16", "2001:db8::/32"].map(|prefix| Row {
         customer: "acme".into(),
         prefix: prefix.parse().unwrap(),

@@ -14,7 +14,7 @@ fn sketcher(host_leeway: u64, subnet_leeway: u64) -> Sketcher {
     let row = |net: &str| Row {
         customer: "acme".into(),
         prefix: net.parse().unwrap(),
-        limits: Limits { host, subnet, prefix, by_class: Vec::new() },
+        limits: Limits { host, subnet, prefix, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,

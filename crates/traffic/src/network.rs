@@ -75,7 +75,7 @@ impl Sizing {
             let pps = (records.ceil() * self.mean_sampling).ceil() as u64;
             Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
         });
-        let limits = Limits { host, subnet, prefix: whole, by_class: Vec::new() };
+        let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
         Row { customer, prefix, limits, action: Action::Drop, alert_only: false, blackhole: false }
     }
 }

@@ -71,7 +71,7 @@ impl Load {
         let row = |prefix: IpNet, host: u64| {
             let limit = |records: u64| Limit { pps: records * u64::from(RATE), bps: u64::MAX };
             let wide = limit(host * 10 + 100_000);
-            let limits = Limits { host: limit(host), subnet: wide, prefix: wide, by_class: Vec::new() };
+            let limits = Limits { host: limit(host), subnet: wide, prefix: wide, ..Limits::NONE };
             Row {
                 customer: prefix.to_string(),
                 prefix,

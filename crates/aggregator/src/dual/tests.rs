@@ -93,7 +93,7 @@ fn sketcher() -> Sketcher {
     let row = Row {
         customer: "acme".into(),
         prefix: "0.0.0.0/8".parse().unwrap(),
-        limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+        limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,

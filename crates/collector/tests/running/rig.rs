@@ -148,7 +148,7 @@ impl Rig {
         let row = Row {
             customer: "acme".into(),
             prefix: "10.0.0.0/16".parse().unwrap(),
-            limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+            limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
             blackhole: false,

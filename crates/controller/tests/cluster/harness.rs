@@ -31,7 +31,7 @@ pub(crate) fn plan(customer: &str) -> Plan {
     let row = Row {
         customer: customer.into(),
         prefix: "198.18.0.0/16".parse().unwrap(),
-        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, by_class: Vec::new() },
+        limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,
@@ -131,6 +131,8 @@ impl Cluster {
             target,
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
+            plan: 1,
+            built_in: false,
             span_end: now,
             traffic: vec![(class, Volume { packets: 2000, bytes: 200_000 })],
             matched,

@@ -15,7 +15,7 @@ const TICK_MS: i64 = 20;
 /// Limits are in samples a second.
 pub fn row(prefix: &str, [host, subnet, whole]: [u64; 3]) -> Row {
     let limit = |samples| Limit { pps: samples * u64::from(RATE), bps: u64::MAX };
-    let limits = Limits { host: limit(host), subnet: limit(subnet), prefix: limit(whole), by_class: vec![] };
+    let limits = Limits { host: limit(host), subnet: limit(subnet), prefix: limit(whole), ..Limits::NONE };
     let (customer, prefix) = (format!("owner of {prefix}"), prefix.parse().unwrap());
     Row { customer, prefix, limits, action: Action::Drop, alert_only: false, blackhole: false }
 }

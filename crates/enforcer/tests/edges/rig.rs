@@ -80,7 +80,7 @@ impl Rig {
             |(customer, prefix)| Row {
                 customer: customer.into(),
                 prefix: net(prefix),
-                limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![] },
+                limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
                 action: Action::Drop,
                 alert_only: false,
                 blackhole: customer == "acme",

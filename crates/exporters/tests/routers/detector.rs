@@ -18,7 +18,7 @@ pub(crate) fn blocked_at(rig: &Rig, limit: f64) -> Option<i64> {
     let row = Row {
         customer: "acme".into(),
         prefix: "198.18.0.0/16".parse().unwrap(),
-        limits: Limits { host, subnet: wide, prefix: wide, by_class: vec![] },
+        limits: Limits { host, subnet: wide, prefix: wide, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,

@@ -57,7 +57,7 @@ async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
     let row = |number: u32| Row {
         customer: format!("customer-{}", number / 10),
         prefix: IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + number * 7)).into(),
-        limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: Vec::new() },
+        limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         blackhole: false,

@@ -27,12 +27,8 @@ pub(crate) fn limit(pps: u64) -> Limit {
 }
 
 pub(crate) fn row(customer: &str, prefix: &str) -> Row {
-    let limits = Limits {
-        host: limit(LIMIT),
-        subnet: limit(10 * LIMIT),
-        prefix: limit(100 * LIMIT),
-        by_class: vec![],
-    };
+    let limits =
+        Limits { host: limit(LIMIT), subnet: limit(10 * LIMIT), prefix: limit(100 * LIMIT), ..Limits::NONE };
     Row {
         customer: customer.into(),
         prefix: net(prefix),
@@ -175,6 +171,8 @@ impl Rig {
             target: net(target),
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: limit(LIMIT) },
+            plan: 1,
+            built_in: false,
             span_end: self.now,
             traffic: vec![(class, packets(2 * LIMIT))],
             matched,
