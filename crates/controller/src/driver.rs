@@ -199,6 +199,7 @@ impl Driver {
     fn handle_event(&mut self, event: Event) -> bool {
         let handle = &self.handle;
         handle.0.consensus.handle_event(&event);
+        handle.0.listener.handle_event(&event);
         match event {
             Event::Down(peer) if peer.role == Role::Controller => {
                 handle.decide(Decider::handle_lost_controller);

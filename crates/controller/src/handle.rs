@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub(crate) plans: watch::Sender<Option<Plans>>,
     /// What the files said when this controller started.
     pub(crate) configured: Arc<Plan>,
+    pub(crate) listener: crate::tap::Listener,
     state: watch::Receiver<State>,
     decider: Mutex<Decider>,
 }
@@ -61,6 +62,7 @@ impl Handle {
             queries: Calls::new(env.rng.random()),
             plans: watch::Sender::default(),
             configured,
+            listener: Default::default(),
             decider: Mutex::default(),
         }))
     }

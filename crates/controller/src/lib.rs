@@ -10,6 +10,7 @@ mod handle;
 mod metrics;
 mod pace;
 mod state;
+mod tap;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use floodwall_node::{DiskError, Downlink, Env};
 pub use files::Files;
 pub use handle::{Error, Handle};
 pub use state::Reloaded;
+pub use tap::Tap;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.
 pub async fn start(

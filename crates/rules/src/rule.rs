@@ -244,7 +244,8 @@ impl fmt::Display for EndedBy {
         match self {
             Self::Quiet => f.write_str("the flood was over"),
             Self::Unseen => f.write_str("the long hold ran out, and the edges could not count the flood"),
-            Self::Operator { by, .. } => write!(f, "withdrawn by {by}"),
+            Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
+            Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),
         }

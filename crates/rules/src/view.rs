@@ -115,6 +115,12 @@ impl Decider {
         seconds.copied().filter(|(epoch, _)| *epoch < context.now.epoch() - 1).collect()
     }
 
+    /// The enforcers that are out of reach, each with the version of the rule set that it last reported.
+    pub fn unreachable_edges(&self, context: Context<'_>) -> Vec<(NodeName, Option<u64>)> {
+        let unreachable = self.edges.by_name.iter().filter(|(_, edge)| !edge.is_reachable(context.instant));
+        unreachable.map(|(name, edge)| (name.clone(), edge.version())).collect()
+    }
+
     /// A rule's state and drops at each edge.
     pub fn edges(&self, rule: &Rule, context: Context<'_>) -> Vec<EdgeView> {
         let watch = self.watch_of(rule);

@@ -45,6 +45,8 @@ pub enum Message {
 
     Query(query::Query),
     Answer(query::Answer),
+    /// A question or an answer about the record of attacks, which each controller keeps for itself.
+    Attacks(bytes::Bytes),
 }
 
 impl Message {
@@ -68,7 +70,7 @@ impl Message {
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) => (from, to) == (Controller, Controller),
 
-            Self::Consensus(_) => (from, to) == (Controller, Controller),
+            Self::Consensus(_) | Self::Attacks(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),
             Self::Testimony(_) => (from, to) == (Aggregator, Controller),
 

@@ -87,9 +87,14 @@ pub struct Prefixes {
     pub rows: Vec<Prefix>,
     /// More rows match than the limit let through.
     pub more: bool,
+    /// How many rows match.
+    pub matching: usize,
+    /// The network that `q` was read as, if any.
+    #[schema(value_type = Option<String>)]
+    pub network: Option<IpNet>,
 }
 
-/// Searches the customer file.
+/// Searches the customer file. The best match comes first: the owner of an address, or the exact name.
 #[utoipa::path(get, path = "/customers", tag = "customers", params(SearchQuery),
     responses((status = OK, body = Prefixes)))]
 pub(super) async fn search(
@@ -99,20 +104,28 @@ pub(super) async fn search(
     let plan = api.plan()?;
     let search = move || {
         let text = query.q.unwrap_or_default().trim().to_lowercase();
-        let (network, may_be_prefix) = (parse_network(&text).ok(), text.contains(['.', ':']));
-        let matches = |row: &&Row| match network {
-            Some(network) => network.contains(&row.prefix) || row.prefix.contains(&network),
-            None => {
-                row.customer.to_lowercase().contains(&text)
-                    || (may_be_prefix && row.prefix.to_string().starts_with(&text))
-            }
+        // An address with a length, as an interface has, stands for its network.
+        let network = parse_network(&text).ok().or_else(|| text.parse().ok().as_ref().map(IpNet::trunc));
+        let may_be_prefix = text.contains(['.', ':']);
+        // The best match has the lowest rank: the owner before wider and nested rows, a whole name before a part.
+        let rank = |row: &Row| match network {
+            Some(network) if row.prefix.contains(&network) => Some(128 - row.prefix.prefix_len()),
+            Some(network) => network.contains(&row.prefix).then_some(u8::MAX),
+            None => match row.customer.to_lowercase() {
+                name if name == text => Some(0),
+                name if name.starts_with(&text) => Some(1),
+                name if name.contains(&text) => Some(2),
+                _ => (may_be_prefix && row.prefix.to_string().starts_with(&text)).then_some(3),
+            },
         };
-        let rows = plan.customers.rows().iter();
-        let mut found = rows
+        let mut found: Vec<_> = (plan.customers.rows().iter())
             .filter(|row| query.customer.as_ref().is_none_or(|name| row.customer == *name))
-            .filter(matches);
-        let rows = found.by_ref().take(most(query.limit)).map(|row| Prefix::new(row, &plan)).collect();
-        Prefixes { rows, more: found.next().is_some() }
+            .filter_map(|row| Some((rank(row)?, row)))
+            .collect();
+        found.sort_by_key(|(rank, _)| *rank);
+        let rows: Vec<_> =
+            found.iter().take(most(query.limit)).map(|(_, row)| Prefix::new(row, &plan)).collect();
+        Prefixes { more: found.len() > rows.len(), matching: found.len(), network, rows }
     };
     Ok(Json(offload(search).await))
 }
