@@ -32,7 +32,7 @@ pub fn plans() -> Plans {
         limits: Limits { host: limit(100), subnet: limit(400), prefix: limit(1_000), ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let member = |name: &str, role, shard| Member {
         name: name.into(),

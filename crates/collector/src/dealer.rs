@@ -266,7 +266,7 @@ mod tests {
             limits: Limits { host: limit, subnet: limit, prefix, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
-            blackhole: false,
+            escalation: Default::default(),
         };
         let (customers, policy) = (vec![row].into(), Policy::default());
         let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };

@@ -32,12 +32,7 @@ impl LimitName {
 
     /// Reads a value for this limit.
     pub(crate) fn read(self, text: &str, decimal: char) -> Result<u64, String> {
-        match rate::parse(text, self.unit, decimal)? {
-            ..LEAST_BPS if self.unit == Unit::Bits => {
-                Err(format!("{text:?} is less than a packet or two a second; is a k, M or G missing?"))
-            }
-            rate => Ok(rate),
-        }
+        read_rate(text, self.unit, decimal)
     }
 
     pub(crate) fn all() -> impl Iterator<Item = String> {
@@ -47,6 +42,16 @@ impl LimitName {
     /// All the names, for an error message.
     pub(crate) fn choices() -> String {
         format!("one of {} followed by _pps or _bps", SUBJECTS.join(", "))
+    }
+}
+
+/// Reads a rate at which something is to happen to a customer's traffic.
+pub(crate) fn read_rate(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
+    match rate::parse(text, unit, decimal)? {
+        ..LEAST_BPS if unit == Unit::Bits => {
+            Err(format!("{text:?} is less than a packet or two a second; is a k, M or G missing?"))
+        }
+        rate => Ok(rate),
     }
 }
 

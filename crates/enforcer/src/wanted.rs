@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Filter, Instant, NodeName, Plan, Time};
+use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Threshold, Time};
 use floodwall_node::RuleSet;
 use floodwall_rules::is_fresh;
 use floodwall_rules::policy::{self, Forbidden};
@@ -244,8 +244,9 @@ impl Wanted {
             _ if self.is_retired => self.set(filter.target, None),
             Ok(permit) => {
                 let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
-                let blackhole = filter.blackhole && permit.row.blackhole;
-                let checked = Filter { except, blackhole, ..filter.clone() };
+                let is_accepted = permit.row.escalation.threshold(filter.mitigation) != Threshold::Never;
+                let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
+                let checked = Filter { except, mitigation, ..filter.clone() };
                 self.set(filter.target, Some(Arc::new(checked)));
             }
             Err(why) => {

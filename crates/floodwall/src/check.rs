@@ -74,7 +74,7 @@ pub(crate) fn warn_of_unread_columns(customers: &Source) -> Result<()> {
     Ok(())
 }
 
-fn describe(Row { customer, prefix, limits, action, alert_only, blackhole }: &Row) -> serde_json::Value {
+fn describe(Row { customer, prefix, limits, action, alert_only, escalation }: &Row) -> serde_json::Value {
     json!({
         "customer": customer,
         "prefix": prefix,
@@ -83,7 +83,8 @@ fn describe(Row { customer, prefix, limits, action, alert_only, blackhole }: &Ro
         },
         "action": action,
         "alert_only": alert_only,
-        "blackhole": blackhole,
+        "blackhole": escalation.blackhole != floodwall_model::Threshold::Never,
+        "escalation": escalation,
     })
 }
 

@@ -138,7 +138,7 @@ mod tests {
                 classes: ClassSet::ALL,
                 except: Vec::new(),
                 action: Action::Drop,
-                blackhole: false,
+                mitigation: Default::default(),
             },
             customer: String::new(),
             origin: Origin::Automatic,

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BuiltIn, ClassLimit, Level, Limit, Limits, Ranges};
+use crate::{Action, BuiltIn, ClassLimit, Escalation, Level, Limit, Limits, Ranges};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -24,28 +24,47 @@ pub struct Row {
     pub action: Action,
     /// Floods are reported and not blocked.
     pub alert_only: bool,
-    /// The customer accepts blackhole routes, which drop everything.
-    pub blackhole: bool,
+    /// The floods for which the customer accepts a diversion, or a blackhole route.
+    pub escalation: Escalation,
 }
 
-/// A row as logs, snapshots and caches hold it. The last byte has `blackhole` in its lowest bit and the built-in
-/// limits above that. Version 0.3.0 stored only the lowest bit, so every limit in its plans counts as chosen.
+/// A row as logs, snapshots and caches hold it. The last byte has [`Escalation::BLACKHOLE`] in its lowest bit and the
+/// built-in limits above that. Version 0.3.0 stored only the lowest bit, so every limit in its plans counts as chosen.
 #[derive(Serialize, Deserialize)]
-struct StoredRow(String, IpNet, [Limit; 3], Vec<ClassLimit>, Action, bool, u8);
+struct StoredRow(String, IpNet, [Limit; 3], Vec<ClassLimit>, Action, Response, u8);
+
+/// Version 0.3.0 stored `alert_only` here, and the first two variants have its bytes.
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Block,
+    Alert,
+    Escalate { alert_only: bool, escalation: Escalation },
+}
 
 impl From<StoredRow> for Row {
-    fn from(StoredRow(customer, prefix, levels, by_class, action, alert_only, flags): StoredRow) -> Self {
+    fn from(StoredRow(customer, prefix, levels, by_class, action, response, flags): StoredRow) -> Self {
         let [host, subnet, whole] = levels;
         let limits = Limits { host, subnet, prefix: whole, by_class, built_in: BuiltIn(flags >> 1) };
-        Self { customer, prefix, limits, action, alert_only, blackhole: flags & 1 == 1 }
+        let flagged = if flags & 1 == 1 { Escalation::BLACKHOLE } else { Escalation::NONE };
+        let (alert_only, escalation) = match response {
+            Response::Block => (false, flagged),
+            Response::Alert => (true, flagged),
+            Response::Escalate { alert_only, escalation } => (alert_only, escalation),
+        };
+        Self { customer, prefix, limits, action, alert_only, escalation }
     }
 }
 
 impl From<Row> for StoredRow {
-    fn from(Row { customer, prefix, limits, action, alert_only, blackhole }: Row) -> Self {
+    fn from(Row { customer, prefix, limits, action, alert_only, escalation }: Row) -> Self {
         let levels = Level::ALL.map(|level| limits.at(level));
-        let flags = limits.built_in.0 << 1 | u8::from(blackhole);
-        Self(customer, prefix, levels, limits.by_class, action, alert_only, flags)
+        let flags = limits.built_in.0 << 1 | u8::from(escalation == Escalation::BLACKHOLE);
+        let response = match escalation {
+            Escalation::NONE | Escalation::BLACKHOLE if alert_only => Response::Alert,
+            Escalation::NONE | Escalation::BLACKHOLE => Response::Block,
+            _ => Response::Escalate { alert_only, escalation },
+        };
+        Self(customer, prefix, levels, limits.by_class, action, response, flags)
     }
 }
 
@@ -184,7 +203,7 @@ mod tests {
             limits,
             action: Action::Drop,
             alert_only: false,
-            blackhole: false,
+            escalation: Default::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 mod class;
 mod count;
 mod customers;
+mod escalation;
 mod exporter;
 mod limits;
 mod missing;
@@ -15,6 +16,7 @@ mod time;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
+pub use escalation::{Abilities, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
 pub use limits::{BuiltIn, ClassLimit, Level, Limit, Limits, Unit};
 pub use missing::{Missing, MissingKind};

@@ -3,7 +3,7 @@
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, ClassLimit, ClassSet, Level, Time, Volume};
+use crate::{Class, ClassLimit, ClassSet, Level, Mitigation, Time, Volume};
 
 /// A rule's name for life.
 pub type RuleId = std::sync::Arc<str>;
@@ -109,6 +109,21 @@ pub struct Filter {
     /// The ranges inside the target that it spares: other customers' and never-block ones.
     pub except: Vec<IpNet>,
     pub action: Action,
-    /// The customer accepts a blackhole route for it.
-    pub blackhole: bool,
+    /// The step that the rule has reached. An edge that cannot take that step goes on filtering.
+    pub mitigation: Mitigation,
+}
+
+impl Filter {
+    /// The step that it stands for. A blackhole drops everything, so it cannot stand for a rate limit.
+    pub fn step(&self) -> Mitigation {
+        match (self.mitigation, self.action) {
+            (Mitigation::Blackhole, Action::RateLimit { .. }) => Mitigation::Filter,
+            (mitigation, _) => mitigation,
+        }
+    }
+
+    /// The traffic that it takes from the target: under a blackhole, all of it.
+    pub fn stopped(&self) -> ClassSet {
+        if self.step() == Mitigation::Blackhole { ClassSet::ALL } else { self.classes }
+    }
 }

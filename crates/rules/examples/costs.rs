@@ -35,7 +35,7 @@ fn plan() -> Plan {
         limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let space = IpNet::new_assert([10, 0, 0, 0].into(), 11);
     let rows: Vec<_> = space.subnets(22).into_iter().flatten().enumerate().map(row).collect();

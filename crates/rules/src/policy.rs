@@ -1,6 +1,6 @@
 //! What may be blocked, whoever asks.
 
-use floodwall_model::{Action, ClassSet, Filter, Plan, Row, RuleId};
+use floodwall_model::{Action, ClassSet, Filter, Plan, Row, RuleId, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
@@ -35,7 +35,7 @@ impl Permit<'_> {
             classes: classes.as_matched(),
             except: self.except.clone(),
             action: action.unwrap_or(self.row.action),
-            blackhole: self.row.blackhole,
+            mitigation: self.row.escalation.step_for(Volume::ZERO),
         }
     }
 }
@@ -66,7 +66,7 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
 fn is_spared(inner: &Row, row: &Row) -> bool {
     inner.customer != row.customer
         || (inner.alert_only && !row.alert_only)
-        || (row.blackhole && !inner.blackhole)
+        || row.escalation.blackhole.is_lower_than(inner.escalation.blackhole)
         || (inner.action != Action::Drop && inner.action != row.action)
 }
 

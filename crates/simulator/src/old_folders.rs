@@ -51,7 +51,7 @@ fn plan() -> Plan {
         limits: limits.clone(),
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     });
     let members = (0..3)
         .map(|n| member(&format!("controller-{n}"), Role::Controller, None))

@@ -17,7 +17,7 @@ fn sketcher(host_leeway: u64, subnet_leeway: u64) -> Sketcher {
         limits: Limits { host, subnet, prefix, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let customers = vec![row("10.0.0.0/8"), row("2001:db8::/32")].into();
     let plan =

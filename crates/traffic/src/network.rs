@@ -76,7 +76,14 @@ impl Sizing {
             Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
         });
         let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
-        Row { customer, prefix, limits, action: Action::Drop, alert_only: false, blackhole: false }
+        Row {
+            customer,
+            prefix,
+            limits,
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Default::default(),
+        }
     }
 }
 

@@ -78,7 +78,7 @@ impl Load {
                 limits,
                 action: Action::Drop,
                 alert_only: false,
-                blackhole: false,
+                escalation: Default::default(),
             }
         };
         let networks = (0..self.times as u32 * ADDRESSES)

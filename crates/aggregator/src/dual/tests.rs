@@ -96,7 +96,7 @@ fn sketcher() -> Sketcher {
         limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
     let plan = Plan { version: 1, from: Epoch::MIN, customers, shards: 1, members: vec![], policy };

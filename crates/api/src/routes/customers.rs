@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use floodwall_config::{named_limits, parse_network};
-use floodwall_model::{NodeName, Plan, Row, ShardId};
+use floodwall_model::{NodeName, Plan, Row, ShardId, Threshold};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -27,7 +27,14 @@ pub struct Prefix {
     /// Set if its rules limit the rate, and do not drop everything.
     pub rate_limit_bps: Option<u64>,
     pub alert_only: bool,
+    /// The customer accepts a diversion to a scrubbing centre.
+    pub divert: bool,
+    /// The size that a flood must exceed for that. Null if every rule is diverted, or none.
+    pub divert_above: Option<Rate>,
+    /// The customer accepts blackhole routes, which drop everything.
     pub blackhole: bool,
+    /// The size that a flood must exceed for that. Null if every rule is a blackhole, or none.
+    pub blackhole_above: Option<Rate>,
     pub shard: ShardId,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<NodeName>,
@@ -46,7 +53,10 @@ impl Prefix {
             limits: limits.collect(),
             rate_limit_bps: rate_limit(row.action),
             alert_only: row.alert_only || plan.policy.alert_only,
-            blackhole: row.blackhole,
+            divert: row.escalation.divert != Threshold::Never,
+            divert_above: row.escalation.divert.size().map(Rate::from),
+            blackhole: row.escalation.blackhole != Threshold::Never,
+            blackhole_above: row.escalation.blackhole.size().map(Rate::from),
             shard,
             replicas: plan.replicas(shard).map(|replica| replica.name.clone()).collect(),
         }

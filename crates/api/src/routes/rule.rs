@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Action, Class, Epoch, Level, Limit, Protocol, RuleId, Time, Volume};
+use floodwall_model::{Action, Class, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_rules::{EdgeView, Origin, RuleView, State};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,10 @@ pub struct Rule {
     #[schema(value_type = String)]
     pub target: IpNet,
     pub customer: String,
-    /// The protocols that it matches, in whole or in part.
+    /// `filter`; `divert`, when its traffic goes through a scrubbing centre; or `blackhole`, when all of it is dropped.
+    #[schema(value_type = String)]
+    pub mitigation: Mitigation,
+    /// The protocols that it matches, in whole or in part. A blackhole matches all six.
     #[schema(value_type = Vec<String>)]
     pub protocols: Vec<Protocol>,
     /// Where it matches only part of a protocol, which part: `syn`, `fragment`, `dns`, `ntp` and so on.
@@ -136,8 +139,9 @@ impl Rule {
             id: rule.id().clone(),
             target: rule.target(),
             customer: rule.customer.clone(),
-            protocols: rule.filter.classes.protocols().collect(),
-            signatures: rule.filter.classes.signatures().collect(),
+            mitigation: rule.filter.step(),
+            protocols: rule.filter.stopped().protocols().collect(),
+            signatures: rule.filter.stopped().signatures().collect(),
             except: rule.filter.except.clone(),
             rate_limit_bps: rate_limit(rule.filter.action),
             state,

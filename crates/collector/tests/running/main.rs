@@ -241,7 +241,7 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
         classes: ClassSet::ALL,
         except: vec![],
         action: Action::Drop,
-        blackhole: false,
+        mitigation: Default::default(),
     };
     let filters = ["10.0.0.1/32", "10.0.0.0/24", "10.0.0.2/32"]
         .map(filter)

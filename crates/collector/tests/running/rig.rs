@@ -151,7 +151,7 @@ impl Rig {
             limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
-            blackhole: false,
+            escalation: Default::default(),
         };
         let plan = Plan {
             version: 1,

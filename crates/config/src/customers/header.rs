@@ -3,6 +3,7 @@
 use csv::{ReaderBuilder, StringRecord};
 
 use crate::limits::LimitName;
+use crate::rate::Unit;
 use crate::{Error, Source};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -16,19 +17,26 @@ pub(super) enum Column {
     Limit(LimitName),
     Action,
     AlertOnly,
-    Blackhole,
+    /// Whether the customer accepts a step, or with a unit, from which size.
+    Divert(Option<Unit>),
+    Blackhole(Option<Unit>),
     /// The operator's own notes, which are not read.
     Remark,
     /// No heading. Spreadsheets leave such columns, and they must be empty.
     Blank,
 }
 
-const NAMED: [(&str, Column); 5] = [
+const NAMED: [(&str, Column); 10] = [
     ("customer", Column::Customer),
     ("prefix", Column::Prefix),
     ("action", Column::Action),
     ("alert_only", Column::AlertOnly),
-    ("blackhole", Column::Blackhole),
+    ("divert", Column::Divert(None)),
+    ("divert_pps", Column::Divert(Some(Unit::Packets))),
+    ("divert_bps", Column::Divert(Some(Unit::Bits))),
+    ("blackhole", Column::Blackhole(None)),
+    ("blackhole_pps", Column::Blackhole(Some(Unit::Packets))),
+    ("blackhole_bps", Column::Blackhole(Some(Unit::Bits))),
 ];
 
 /// Words that only the heading of a setting would have.

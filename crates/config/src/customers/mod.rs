@@ -1,5 +1,6 @@
 //! The customer file: CSV, as typed or as a spreadsheet saved it.
 
+mod escalation;
 mod header;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
 use ipnet::IpNet;
 
+use self::escalation::StepCells;
 use self::header::{Column, Header};
 pub use self::write::{as_text_cell, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
@@ -110,7 +112,8 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         ));
     }
     let (mut customer, mut prefix) = (None, None);
-    let (mut action, mut alert_only, mut blackhole) = (Action::Drop, false, false);
+    let (mut action, mut alert_only) = (Action::Drop, false);
+    let (mut divert, mut blackhole) = (StepCells::default(), StepCells::default());
     for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
         let read = match header.columns.get(index).unwrap_or(&Column::Blank) {
             Column::Customer => parse_name(cell).map(|name| customer = Some(name)),
@@ -118,7 +121,10 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
             Column::Limit(name) => name.read(cell, header.decimal).map(|to| limits.set(*name, to)),
             Column::Action => parse_action(cell, header.decimal).map(|to| action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| alert_only = to),
-            Column::Blackhole => parse_flag(cell).map(|to| blackhole = to),
+            Column::Divert(None) => parse_flag(cell).map(|to| divert.accepted = Some(to)),
+            Column::Divert(Some(unit)) => divert.read_size(cell, *unit, header.decimal),
+            Column::Blackhole(None) => parse_flag(cell).map(|to| blackhole.accepted = Some(to)),
+            Column::Blackhole(Some(unit)) => blackhole.read_size(cell, *unit, header.decimal),
             Column::Remark => Ok(()),
             Column::Blank => {
                 let hint = "a value that holds the separator needs quotes";
@@ -133,7 +139,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         limits: limits.limits(),
         action,
         alert_only,
-        blackhole,
+        escalation: escalation::read(divert, blackhole)?,
     })
 }
 

@@ -43,8 +43,8 @@ fn optional_columns_set_class_limits_and_policy() {
     let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 50_000, bps: UNLIMITED } };
     assert_eq!(row.limits.by_class, [udp, syn]);
     assert_eq!(
-        (row.action, row.alert_only, row.blackhole),
-        (Action::RateLimit { bps: 100_000_000 }, true, true)
+        (row.action, row.alert_only, row.escalation),
+        (Action::RateLimit { bps: 100_000_000 }, true, floodwall_model::Escalation::BLACKHOLE)
     );
     assert_eq!((row.customer.as_str(), row.prefix.to_string().as_str()), ("#1 Hosting", "198.18.0.7/32"));
 }

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
-use floodwall_model::{Action, Row};
+use floodwall_model::{Action, Escalation, Row};
 
+use super::escalation;
 use crate::{Error, Source, named_limits, rate};
 
 /// What a spreadsheet takes as the start of a formula.
@@ -36,12 +37,16 @@ pub fn write_customers(rows: &[Row], old: Option<&Source>) -> Result<String, Err
     }
     let mut headings = vec!["customer".into(), "prefix".into()];
     headings.extend(subjects.iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")]));
-    headings.extend(["action", "alert_only", "blackhole"].map(String::from));
+    headings.extend(["action", "alert_only"].map(String::from));
+    let has_steps =
+        rows.iter().any(|row| !matches!(row.escalation, Escalation::NONE | Escalation::BLACKHOLE));
+    headings.extend(escalation::cells(Escalation::NONE, has_steps).into_iter().map(|(heading, _)| heading));
     headings.extend(remarks.headings.iter().map(Some).map(remark));
     let records = rows.iter().map(|row| {
         let notes = (0..remarks.headings.len())
             .map(|place| remark(remarks.by_prefix.get(&row.prefix).map(|cells| &cells[place])));
-        cells(row, &subjects).into_iter().chain(notes).collect()
+        let steps = escalation::cells(row.escalation, has_steps).into_iter().map(|(_, cell)| cell);
+        cells(row, &subjects).into_iter().chain(steps).chain(notes).collect()
     });
 
     let mut csv = csv::Writer::from_writer(Vec::new());
@@ -68,6 +73,6 @@ fn cells(row: &Row, subjects: &[&str]) -> Vec<String> {
         Action::Drop => "drop".into(),
         Action::RateLimit { bps } => format!("rate-limit {}", rate::format(bps)),
     });
-    cells.extend([row.alert_only, row.blackhole].map(|flag| if flag { "yes" } else { "no" }.into()));
+    cells.push(if row.alert_only { "yes" } else { "no" }.into());
     cells
 }

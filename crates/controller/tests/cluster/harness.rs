@@ -34,7 +34,7 @@ pub(crate) fn plan(customer: &str) -> Plan {
         limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
     Plan { version: 0, from: 0, customers, shards: 1, members: members(), policy }

@@ -68,7 +68,7 @@ mod tests {
             classes: classes.iter().copied().collect(),
             except: Vec::new(),
             action: Action::Drop,
-            blackhole: false,
+            mitigation: Default::default(),
         };
         filters.iter().map(filter).map(|filter| (filter.target, Arc::new(filter))).collect()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Action, Class, Filter};
+use floodwall_model::{Action, Class, Filter, Mitigation};
 use floodwall_node::memory::DiskImage;
 use floodwall_testkit::{Daemon, Network, shell};
 use tempfile::TempDir;
@@ -149,7 +149,11 @@ async fn blackhole_routes_go_around_other_customers_and_need_the_customers_leave
     let blackhole = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
     let rig = Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\n{blackhole}")).await;
     let targets = ["10.0.1.0/24", "10.0.1.129/32", "2001:db8::7/128"];
-    rig.install(1, &targets.map(|target| Filter { blackhole: true, ..filter(target, &[Class::Udp]) })).await;
+    rig.install(
+        1,
+        &targets.map(|target| Filter { mitigation: Mitigation::Blackhole, ..filter(target, &[Class::Udp]) }),
+    )
+    .await;
     speakers
         .expect(&[
             ("10.0.1.0/25", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)"),
@@ -275,7 +279,11 @@ async fn flowspec_beside_a_blackhole_matches_only_the_flood() {
         (1, Class::Ntp, "flow4 { dst 10.0.0.7/32; proto 17; sport 123; }"),
         (2, Class::Udp, "flow4 { dst 10.0.0.7/32; proto 17; }"),
     ] {
-        rig.install(version, &[Filter { blackhole: true, ..filter("10.0.0.7/32", &[class]) }]).await;
+        rig.install(
+            version,
+            &[Filter { mitigation: Mitigation::Blackhole, ..filter("10.0.0.7/32", &[class]) }],
+        )
+        .await;
         speakers.expect(&[blackhole, (route, DISCARD)]).await;
         assert_eq!(rig.handle.filters()[0].filter.classes.protocols().count(), 6);
     }
@@ -288,7 +296,8 @@ async fn a_former_edge_is_cleared_once_the_new_one_has_the_filters() {
     let in_nftables = || shell("nft list ruleset").matches("chain to_").count();
     let mut rig = Rig::start("kind = 'nftables'").await;
     let hosts = (0..1000).map(|host| format!("10.0.{}.{}/32", 2 + host / 250, host % 250));
-    let filters: Vec<_> = hosts.map(|host| Filter { blackhole: true, ..filter(&host, &[]) }).collect();
+    let filters: Vec<_> =
+        hosts.map(|host| Filter { mitigation: Mitigation::Blackhole, ..filter(&host, &[]) }).collect();
     rig.install(1, &filters).await;
 
     speakers.gobgp = None;

@@ -32,7 +32,7 @@ pub(crate) fn filter(target: &str, classes: &[Class]) -> Filter {
         classes: classes.as_matched(),
         except: vec![],
         action: Action::Drop,
-        blackhole: false,
+        mitigation: Default::default(),
     }
 }
 
@@ -83,7 +83,10 @@ impl Rig {
                 limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
                 action: Action::Drop,
                 alert_only: false,
-                blackhole: customer == "acme",
+                escalation: match customer {
+                    "acme" => Escalation { divert: Threshold::Always, ..Escalation::BLACKHOLE },
+                    _ => Escalation::NONE,
+                },
             },
         );
         let plan = Plan {

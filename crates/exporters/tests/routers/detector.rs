@@ -21,7 +21,7 @@ pub(crate) fn blocked_at(rig: &Rig, limit: f64) -> Option<i64> {
         limits: Limits { host, subnet: wide, prefix: wide, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
     let plans =

@@ -60,7 +60,7 @@ async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
         limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     };
     let customers = (0..10_000).map(row).collect::<Vec<_>>().into();
     let large = Plans::new(Plan { customers, ..Plan::clone(&plan(2, 0, members())) }.into());

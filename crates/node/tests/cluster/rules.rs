@@ -20,7 +20,7 @@ fn history(rng: &mut StdRng, versions: u64) -> Vec<RuleSet> {
             classes: ClassSet::ALL,
             except: Vec::new(),
             action: Action::RateLimit { bps: version },
-            blackhole: false,
+            mitigation: Default::default(),
         };
         if set.filters.remove(&filter.rule_id).is_none() || rng.random() {
             set.filters.insert(filter.rule_id.clone(), filter);

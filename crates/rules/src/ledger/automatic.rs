@@ -138,7 +138,7 @@ impl Ledger {
             classes: crossing.classes.as_matched(),
             except: Vec::new(),
             action: Default::default(),
-            blackhole: false,
+            mitigation: Default::default(),
         };
         let mut alert = self.automatic(filter, Origin::Alert(why), crossing, plan, at);
         alert.hold_seconds = Some(HOLD_SECONDS);

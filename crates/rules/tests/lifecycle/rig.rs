@@ -35,7 +35,7 @@ pub(crate) fn row(customer: &str, prefix: &str) -> Row {
         limits,
         action: Action::Drop,
         alert_only: false,
-        blackhole: false,
+        escalation: Default::default(),
     }
 }
 

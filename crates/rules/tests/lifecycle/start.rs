@@ -131,7 +131,8 @@ fn a_rule_spares_other_customers_and_never_block_ranges_and_follows_the_plan() {
 #[test]
 fn a_rule_spares_a_customers_own_row_that_has_not_accepted_what_the_rule_does() {
     let mut rig = Rig::new();
-    let accepting = |prefix| floodwall_model::Row { blackhole: true, ..row("acme", prefix) };
+    let escalation = floodwall_model::Escalation::BLACKHOLE;
+    let accepting = |prefix| floodwall_model::Row { escalation, ..row("acme", prefix) };
     let action = floodwall_model::Action::RateLimit { bps: 1_000_000 };
     let limited = floodwall_model::Row { action, ..accepting("10.0.3.0/24") };
     let rows = vec![accepting("10.0.0.0/16"), accepting("10.0.1.0/24"), row("acme", "10.0.2.0/24"), limited];

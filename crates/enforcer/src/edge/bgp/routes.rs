@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 
 use floodwall_config::edge::{Bgp, Blackhole, Community};
-use floodwall_model::{Action, Class, ClassSet, Filter};
+use floodwall_model::{Action, Class, ClassSet, Filter, Mitigation};
 use floodwall_rules::policy;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -102,7 +102,7 @@ pub(super) fn routes(filters: &Filters, trusted: &[IpNet], settings: &Bgp) -> BT
 
 /// A blackhole drops everything, so it needs the customer's leave and cannot stand for a rate limit.
 pub(super) fn blackhole<'a>(settings: &'a Bgp, filter: &Filter) -> Option<&'a Blackhole> {
-    settings.blackhole.as_ref().filter(|_| filter.blackhole && filter.action == Action::Drop)
+    settings.blackhole.as_ref().filter(|_| filter.step() == Mitigation::Blackhole)
 }
 
 /// How many FlowSpec routes a filter takes, if it shares none with another.

@@ -1,0 +1,105 @@
+//! The columns that say from which size a customer's floods are diverted or blackholed.
+
+use floodwall_model::{Escalation, Limit, Mitigation, Threshold};
+
+use crate::limits::read_rate;
+use crate::rate::{self, Unit};
+
+/// What one row says in the three columns of a step.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct StepCells {
+    pub(super) accepted: Option<bool>,
+    size: Option<Limit>,
+}
+
+impl StepCells {
+    pub(super) fn read_size(&mut self, cell: &str, unit: Unit, decimal: char) -> Result<(), String> {
+        let size = self.size.get_or_insert(Limit::NONE);
+        *if unit == Unit::Packets { &mut size.pps } else { &mut size.bps } = read_rate(cell, unit, decimal)?;
+        Ok(())
+    }
+
+    fn threshold(self, step: Mitigation) -> Result<Threshold, String> {
+        match (self.accepted, self.size) {
+            (Some(true), None) => Ok(Threshold::Always),
+            (_, None | Some(Limit::NONE)) => Ok(Threshold::Never),
+            (Some(false), _) => Err(format!("{step} is no, but {step}_pps or {step}_bps gives a size")),
+            (_, Some(size)) => Ok(Threshold::Above(size)),
+        }
+    }
+}
+
+pub(super) fn read(divert: StepCells, blackhole: StepCells) -> Result<Escalation, String> {
+    let (divert, blackhole) =
+        (divert.threshold(Mitigation::Divert)?, blackhole.threshold(Mitigation::Blackhole)?);
+    if divert != Threshold::Never && !divert.is_lower_than(blackhole) {
+        return Err("every flood that is large enough to divert would be blackholed; \
+                    give blackhole_pps or blackhole_bps a larger size"
+            .into());
+    }
+    Ok(Escalation { divert, blackhole })
+}
+
+/// Each heading with a row's cell under it. A file in which no row has steps by size needs only `blackhole`.
+pub(super) fn cells(escalation: Escalation, in_full: bool) -> Vec<(String, String)> {
+    let mut cells = Vec::new();
+    for step in [Mitigation::Divert, Mitigation::Blackhole] {
+        let threshold = escalation.threshold(step);
+        if in_full || step == Mitigation::Blackhole {
+            cells.push((step.to_string(), if threshold == Threshold::Never { "no" } else { "yes" }.into()));
+        }
+        if in_full {
+            let Limit { pps, bps } = threshold.size().unwrap_or(Limit::NONE);
+            let cell = |size| if size == rate::UNLIMITED { String::new() } else { rate::format(size) };
+            cells.extend([(format!("{step}_pps"), cell(pps)), (format!("{step}_bps"), cell(bps))]);
+        }
+    }
+    cells
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LimitTable, Source, parse_customers, write_customers};
+
+    fn read_file(text: &str) -> Result<floodwall_model::Customers, String> {
+        let source = Source { path: "customers.csv".into(), text: text.into() };
+        parse_customers(&source, &LimitTable::default()).map_err(|error| error.to_string())
+    }
+
+    fn read_row(cells: &str) -> Result<floodwall_model::Customers, String> {
+        read_file(&format!(
+            "customer,prefix,divert,divert_bps,blackhole,blackhole_pps\nacme,10.0.0.0/8,{cells}"
+        ))
+    }
+
+    #[test]
+    fn a_size_or_a_yes_opts_in_and_is_written_back() {
+        use Threshold::{Above, Always, Never};
+        let (bits, packets) =
+            (Limit { bps: 5_000_000_000, ..Limit::NONE }, Limit { pps: 9_000, ..Limit::NONE });
+        for (cells, divert, blackhole) in [
+            (",,,", Never, Never),
+            (",5G,yes,9k", Above(bits), Above(packets)),
+            ("yes,,,9k", Always, Above(packets)),
+            ("no,,yes,", Never, Always),
+            (",,yes,unlimited", Never, Never),
+        ] {
+            let customers = read_row(cells).unwrap();
+            assert_eq!(customers.rows()[0].escalation, Escalation { divert, blackhole }, "{cells}");
+            assert_eq!(read_file(&write_customers(customers.rows(), None).unwrap()).unwrap(), customers);
+        }
+    }
+
+    #[test]
+    fn contradictory_cells_are_refused_with_the_cause() {
+        for (cells, cause) in [
+            (",,no,9k", "blackhole is no, but"),
+            (",5G,yes,", "would be blackholed"),
+            (",5,,", "is a k, M or G missing?"),
+        ] {
+            let error = read_row(cells).unwrap_err();
+            assert!(error.contains(cause), "{cells}: {error}");
+        }
+    }
+}
