@@ -8,7 +8,7 @@ use floodwall_model::ExporterCounters;
 use crate::Flows;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::held::{Held, Unfinished};
-use crate::pace::LONGEST_LAG;
+use crate::lags::LONGEST_LAG;
 use crate::rate_changes::RateChanges;
 use crate::resequencer::{Early, Resequencer};
 use crate::sequence::Order;
@@ -115,7 +115,7 @@ impl Exporter {
         }
         let mut stream = moved.unwrap_or_else(|| Stream::new(datagram, self.local(arrived)));
         if arrived - self.first_heard < LONGEST_LAG {
-            stream.pace.lag.observe(self.inherited_lag.min(LONGEST_LAG), self.local(arrived));
+            stream.lags.inherit(self.inherited_lag, self.local(arrived));
         }
         self.streams.insert(id, stream);
     }
@@ -346,12 +346,12 @@ impl Exporter {
     }
 
     pub(crate) fn lag_of_the_lost(&self) -> Ms {
-        self.awaited().map(|stream| stream.lag_of_the_lost(&self.router)).max().unwrap_or(0)
+        self.awaited().map(|stream| stream.lags.of_the_lost(&self.router)).max().unwrap_or(0)
     }
 
     /// The longest lag that it has shown lately, whatever it declares.
     pub(crate) fn seen_lag(&self) -> Ms {
-        self.awaited().map(|stream| stream.pace.lag.get()).max().unwrap_or(0)
+        self.awaited().map(|stream| stream.lags.seen()).max().unwrap_or(0)
     }
 
     pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {
@@ -366,7 +366,7 @@ impl Exporter {
         for stream in self.streams.values() {
             let carrying = stream.carrying(window, &self.router);
             let lost =
-                Span { to: carrying.to.max(window.to + stream.lag_of_the_lost(&self.router)), ..carrying };
+                Span { to: carrying.to.max(window.to + stream.lags.of_the_lost(&self.router)), ..carrying };
             stream.sequence.lack(lost, &mut lack);
             stream.marks.lack(carrying, &mut lack);
         }

@@ -43,12 +43,13 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         sampling_rate_overridden: router.sampling_rate.is_some(),
         clock_error_ms: wall_offset.map(|offset| -offset - shift),
         clock_precision_ms: most(&|stream| stream.timeline.precision()).unwrap_or(SECOND),
-        export_lag_ms: most(&|stream| stream.pace.lag.get()).unwrap_or(0),
+        export_lag_ms: most(&|stream| stream.lags.seen()).unwrap_or(0),
         wait_ms: most(&|stream| stream.wait(router)).unwrap_or(SHORTEST_WAIT),
         fast_enough: most(&|stream| stream.lag(router)).is_some_and(|lag| lag <= PROMPT),
         loss_known: streams().all(|stream| !stream.sequence.is_broken()),
         counters: exporter.counters.clone(),
         warnings: Vec::new(),
+        faults: Vec::new(),
     };
     health.warnings = warnings(&health, exporter, local);
     health.warnings.extend(exporter.rates.warning(local));

@@ -1,15 +1,9 @@
-//! The habits of one stream: how often it sends, and how old its records are by then.
+//! The habits of one stream: how often it sends, and how much.
 
 use std::collections::VecDeque;
 
 use crate::span::{Ms, SECOND};
 
-/// A lag is remembered for between one and two of these: long enough for the longest flows to recur.
-const LAG_MEMORY: Ms = 150 * SECOND;
-/// No window waits longer than this for any exporter.
-pub(crate) const LONGEST_LAG: Ms = 150 * SECOND;
-/// Long enough for the windows that a backlog concerns to close.
-const DELAY_MEMORY: Ms = 5 * SECOND;
 const ROUNDS: usize = 8;
 
 /// The greatest of the values seen lately.
@@ -48,12 +42,6 @@ pub(crate) struct Tally {
 pub(crate) struct Pace {
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
-    /// The longest time from a flow's start to the sending of its record: over minutes, and over a second
-    /// or two.
-    pub(crate) lag: RecentMax,
-    pub(crate) present_lag: RecentMax,
-    /// The longest time from a flow's end to the sending of its record, in the last few seconds.
-    pub(crate) delay: RecentMax,
     /// A round lasts until the first datagram a second or more after its start.
     round_began: Ms,
     round: Tally,
@@ -69,9 +57,6 @@ impl Pace {
         Self {
             first_heard: now,
             last_heard: now,
-            lag: RecentMax::new(LAG_MEMORY, now),
-            present_lag: RecentMax::new(SECOND, now),
-            delay: RecentMax::new(DELAY_MEMORY, now),
             round_began: now,
             round: Tally::default(),
             round_pause: 0,
@@ -108,11 +93,6 @@ impl Pace {
         sorted.sort_unstable();
         self.usual_pause = sorted[(sorted.len() - 1) * 2 / 3];
         self.median_pause = sorted[(sorted.len() - 1) / 2];
-    }
-
-    pub(crate) fn observe_lag(&mut self, lag: Ms, now: Ms) {
-        self.lag.observe(lag.min(LONGEST_LAG), now);
-        self.present_lag.observe(lag, now);
     }
 
     /// What it sends in a second. Datagrams and numbers are at least one, so that they can divide.

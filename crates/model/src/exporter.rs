@@ -43,6 +43,8 @@ pub struct ExporterHealth {
     pub counters: ExporterCounters,
     /// What an operator should look into, in words.
     pub warnings: Vec<String>,
+    /// Those of the warnings that mean that its traffic is going uncounted, or could not be blocked.
+    pub faults: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,9 @@ use floodwall_model::{Class, Count, Epoch, Time};
 
 use crate::{Slices, Tally};
 
+/// No window is kept for more seconds than this after it ends.
+const OLDEST_SHARE: Epoch = 180;
+
 /// A flow record or packet sample, in true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sample {
@@ -15,7 +18,7 @@ pub struct Sample {
     pub trusted: bool,
     /// It is the rest of a record that another sample counts, and adds only packets and bytes.
     pub is_rest: bool,
-    /// The caller caps the span: the work grows with each second in it.
+    /// However long ago. The shares of windows that are no longer kept are left out.
     pub start: Time,
     pub end: Time,
     /// As exported, before scaling.
@@ -47,7 +50,7 @@ impl Sample {
         let before = |amount: u64, moment: Time| {
             (u128::from(amount) * moment.ms_since(start) as u128 / end.ms_since(start) as u128) as u64
         };
-        for epoch in start.epoch()..=end.epoch() {
+        for epoch in start.epoch().max(end.epoch() - OLDEST_SHARE)..=end.epoch() {
             let (from, to) = (start.max(Time::start_of(epoch)), end.min(Time::start_of(epoch + 1)));
             let share = |amount| before(amount, to) - before(amount, from);
             let count = Count {

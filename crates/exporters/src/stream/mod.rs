@@ -3,10 +3,11 @@
 mod batch;
 mod outflow;
 mod parked;
+mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use floodwall_flow::{Datagram, Format, SampleSource, Skip, StreamId, Timeouts};
+use floodwall_flow::{Datagram, Format, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,28 +15,22 @@ use self::parked::Parked;
 use crate::Flows;
 use crate::backlog::Backlog;
 use crate::chart::Thinner;
-use crate::gaps::{Lack, Marks, Reason};
-use crate::pace::{LONGEST_LAG, Pace};
+use crate::gaps::{Marks, Reason};
+use crate::lags::{LONGEST_LAG, Lags};
+use crate::pace::Pace;
 use crate::rate_changes::RateChanges;
+use crate::sample_loss::SampleLoss;
 use crate::sequence::{Numbers, Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Tenure;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
-use crate::windows::{KEPT, Outlet, SHORTEST_WAIT};
-use floodwall_model::routers::{MAX_ACTIVE_TIMEOUT_S, Router};
+use crate::windows::{KEPT, Outlet};
+use floodwall_model::routers::Router;
 
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
 /// Windows stop waiting for an exporter that has been silent this long.
 pub(crate) const GONE: Ms = 600 * SECOND;
-/// How much longer than its exporter's lag a window waits.
-const SLACK: Ms = SECOND;
-/// A window that a prompt exporter has not moved past closes as partial this long after its end.
-const PATIENCE: Ms = 3_500;
-/// How far a record may be placed from its true time.
-const MARGIN: Ms = 50;
-/// sFlow data sources whose drop counters are watched, in one stream.
-const MAX_SAMPLE_SOURCES: usize = 1_024;
 
 /// What a stream needs of its exporter and collector to pass records on.
 pub(crate) struct Context<'a, 'o, F> {
@@ -49,6 +44,7 @@ pub(crate) struct Stream {
     pub(crate) sequence: Sequence,
     pub(crate) timeline: Timeline,
     pub(crate) pace: Pace,
+    pub(crate) lags: Lags,
     pub(crate) marks: Marks,
     /// It has carried traffic, and not only options or interface counters.
     pub(crate) carries_flows: bool,
@@ -59,7 +55,6 @@ pub(crate) struct Stream {
     pub(crate) needs_options: bool,
     /// See [`crate::Sending::source`].
     source: u32,
-    timeouts: Timeouts,
     /// Everything sent before this has arrived or left a hole.
     sent_through: Ms,
     /// When it last ended a silence. A backlog may follow, in any order.
@@ -71,7 +66,7 @@ pub(crate) struct Stream {
     awaiting_clock: VecDeque<Parked>,
     /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
     awaiting_look: Vec<(Datagram, Ms, Ms)>,
-    agent_drops: BTreeMap<u64, (u32, Ms)>,
+    sample_loss: SampleLoss,
 }
 
 fn source_of(id: &StreamId) -> u32 {
@@ -93,7 +88,7 @@ impl Stream {
             tenure: Tenure::new(arrived),
             needs_options: false,
             source: source_of(&datagram.header.stream),
-            timeouts: Timeouts::default(),
+            lags: Lags::new(arrived),
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
@@ -102,7 +97,7 @@ impl Stream {
             backlog: Backlog::new(),
             awaiting_clock: VecDeque::new(),
             awaiting_look: Vec::new(),
-            agent_drops: BTreeMap::new(),
+            sample_loss: SampleLoss::default(),
         }
     }
 
@@ -161,19 +156,19 @@ impl Stream {
         }
         self.pace.observe(arrived, numbers.step.unwrap_or(0), datagram.flow_records);
         self.expected_until = self.pace.last_heard + GONE;
-        self.timeouts = datagram.timeouts;
+        self.lags.announced = datagram.timeouts;
         self.needs_options |= datagram.rate_from_options;
         self.carries_flows |= datagram.flow_records > 0 || datagram.skips.get(Skip::UnknownTemplate) > 0;
 
         let sent = self.timeline.sent(&datagram.header, arrived);
         self.sequence.observe(&numbers, order, arrived, sent, self.pace.per_second().numbers);
         cx.counters.restarts += u64::from(order == Order::Restart && !self.sequence.is_broken());
-        if order != Order::Late {
-            if arrived - self.resumed_at >= SLACK {
-                self.sent_through = self.sent_through.max(sent.from);
-            }
-            self.watch_agent_drops(&datagram.sample_sources, sent, cx.counters);
+        if order != Order::Late && arrived - self.resumed_at >= SECOND {
+            self.sent_through = self.sent_through.max(sent.from);
         }
+        let per_second = self.pace.per_second().records;
+        cx.counters.agent_drops +=
+            self.sample_loss.observe(datagram, order, sent, per_second, &mut self.marks);
         sent
     }
 
@@ -184,24 +179,6 @@ impl Stream {
         self.stepped_at = now;
     }
 
-    fn watch_agent_drops(&mut self, sources: &[SampleSource], sent: Span, counters: &mut ExporterCounters) {
-        // A source's last sample in a datagram has its newest count.
-        for source in sources.chunk_by(|a, b| a.id == b.id).filter_map(<[_]>::last) {
-            let room = self.agent_drops.len() < MAX_SAMPLE_SOURCES;
-            if let Some(last) = self.agent_drops.get_mut(&source.id) {
-                let dropped = source.drops.wrapping_sub(last.0) as i32;
-                if dropped > 0 {
-                    let part = dropped as f32 / self.pace.per_second().records.max(1.0);
-                    self.marks.add(Reason::AgentDrops, Span::between(last.1, sent.to), part);
-                    counters.agent_drops += dropped as u64;
-                }
-                *last = (source.drops, sent.from);
-            } else if room {
-                self.agent_drops.insert(source.id, (source.drops, sent.from));
-            }
-        }
-    }
-
     /// Counts losses and forgets what no window can ask about any more.
     pub(crate) fn tidy(&mut self, now: Ms, counters: &mut ExporterCounters) {
         let keep_from = now - KEPT - LONGEST_LAG;
@@ -209,87 +186,11 @@ impl Stream {
         self.marks.forget_before(keep_from);
     }
 
-    fn active_timeout(&self, router: &Router) -> Option<Ms> {
-        let seconds = router.active_timeout_s.map(u32::from).or(self.timeouts.active_s.filter(|s| *s > 0))?;
-        Some(Ms::from(seconds.min(MAX_ACTIVE_TIMEOUT_S)) * SECOND)
-    }
-
-    /// How long after traffic passes its record may be sent: the longest declared or recently seen.
-    pub(crate) fn lag(&self, router: &Router) -> Ms {
-        let idle = self.timeouts.idle_s.filter(|_| router.active_timeout_s.is_none());
-        let declared = self.active_timeout(router).max(idle.map(|seconds| Ms::from(seconds) * SECOND));
-        declared.unwrap_or(0).max(self.pace.lag.get()).min(LONGEST_LAG)
-    }
-
-    /// How old the traffic in a lost datagram may have been. A flow that ran for the whole active timeout is
-    /// then delayed like any other, although none that arrived may have shown so.
-    pub(crate) fn lag_of_the_lost(&self, router: &Router) -> Ms {
-        let longest = self.active_timeout(router).map_or(0, |timeout| timeout + self.pace.delay.get());
-        self.lag(router).max(longest.min(LONGEST_LAG))
-    }
-
-    pub(crate) fn wait(&self, router: &Router) -> Ms {
-        (self.lag(router) + SLACK).max(SHORTEST_WAIT)
-    }
-
-    pub(crate) fn is_silent(&self, now: Ms) -> bool {
-        self.pace.is_silence(now - self.pace.last_heard)
-    }
-
-    /// Whether it is silent, and windows still wait for it.
-    pub(crate) fn is_missed(&self, now: Ms) -> bool {
-        self.expected_until > now && self.is_silent(now)
-    }
-
-    /// When the datagrams that carry a window's traffic were sent.
-    pub(crate) fn carrying(&self, window: Span, router: &Router) -> Span {
-        Span { from: window.from - MARGIN, to: window.to + self.lag(router) + MARGIN }
-    }
-
-    /// Whether it has shown that nothing more of a window is to come.
-    fn has_passed(&self, window: Span, router: &Router) -> bool {
-        let doubts = self
-            .timeline
-            .doubted_since()
-            .into_iter()
-            .chain(self.backlog.silence().map(|silence| self.timeline.of_own(silence).from));
-        let through = doubts.fold(self.sent_through, Ms::min);
-        let carrying = self.carrying(window, router);
-        through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
-    }
-
-    /// Whether a window has waited long enough for this stream.
-    pub(crate) fn lets_close(&self, window: Span, now: Ms, router: &Router) -> bool {
-        let waited = now - window.to;
-        if window.from >= self.expected_until {
-            return true;
-        }
-        if waited < self.wait(router) || (!self.awaiting_clock.is_empty() && waited < PATIENCE) {
-            return false;
-        }
-        let next_datagram = if self.is_silent(now) { 0 } else { self.pace.usual_pause() * 5 / 4 + SLACK / 2 };
-        self.has_passed(window, router) || waited >= PATIENCE.max(self.lag(router) + next_datagram)
-    }
-
-    /// Adds what a window lacks for want of this stream's datagrams, as opposed to faults in them.
-    pub(crate) fn lack_of_progress(&self, window: Span, now: Ms, router: &Router, lack: &mut Lack) {
-        let warm_up = Span { from: self.pace.first_heard, to: self.pace.first_heard + WARM_UP - SECOND };
-        if warm_up.overlaps(Span { from: window.from, ..self.carrying(window, router) }) {
-            lack.add(Reason::WarmingUp, 1.0);
-        }
-        if self.lag(router) >= LONGEST_LAG && window.from < self.expected_until {
-            lack.add(Reason::TooSlow, 0.0);
-        }
-        if !self.has_passed(window, router) {
-            lack.add(if self.is_silent(now) { Reason::Silent } else { Reason::Delayed }, 1.0);
-        }
-    }
-
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
     pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
         let looked_at = self.awaiting_look.first().map(|(_, arrived, _)| *arrived);
         let held = looked_at.or(self.awaiting_clock.front().map(|parked| parked.arrived));
         let through = held.unwrap_or(self.sent_through);
-        (self.carries_flows && !self.is_silent(now)).then(|| through - self.pace.present_lag.get())
+        (self.carries_flows && !self.is_silent(now)).then(|| through - self.lags.present())
     }
 }

@@ -174,8 +174,7 @@ impl Stream {
         let lag = if unforeseen { arrived - start } else { sent.to - start };
         // What a backlog or a step makes of flows' ages is no reason to wait longer for minutes afterwards.
         if !was_moved && !self.timeline.follows_a_step(sent) {
-            self.pace.observe_lag(lag, arrived);
-            self.pace.delay.observe(sent.to - end, arrived);
+            self.lags.observe(lag, sent.to - end, arrived);
         }
     }
 }
