@@ -60,7 +60,8 @@ fn block() -> Block {
         sketcher.add(&Sample {
             dst,
             class,
-            trusted: false,
+            treatment: floodwall_sketch::Treatment::Evidence,
+            protocol_unknown: false,
             is_rest: false,
             start,
             end,

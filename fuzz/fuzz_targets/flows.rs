@@ -23,7 +23,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             sketcher.add(&Sample {
                 dst,
                 class,
-                trusted: false,
+                treatment: floodwall_sketch::Treatment::Evidence,
+                protocol_unknown: false,
                 is_rest: false,
                 start,
                 end,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_exporters::{Exporters, Flows, Refusal, Verdict};
 use floodwall_flow::{Decoder, Record};
 use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, Role, ShardId, Time};
-use floodwall_sketch::Sample;
+use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::delta::{Delta, Incarnation, Sighting};
 use floodwall_wire::dual::{Folded, Parcel, Source};
 use ipnet::IpNet;
@@ -118,8 +118,8 @@ impl Sink {
             self.examine_due(arrived);
             self.sightings.begin(flows.stream.source.ip(), arrived, end.epoch());
         }
-        // What is no evidence goes the way of trusted traffic, which is counted and crosses no limit.
-        let is_trusted = |record: &Record| !flows.is_evidence || self.trusted.contains(record.src);
+        let is_trusted = |record: &Record| self.trusted.contains(record.src);
+        let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
         let samples = records.iter().map(
             #[inline(always)]
             |record| {
@@ -129,7 +129,8 @@ impl Sink {
                 Sample {
                     dst,
                     class,
-                    trusted: is_trusted(record),
+                    treatment: if is_trusted(record) { Treatment::Trusted } else { untrusted },
+                    protocol_unknown: false,
                     is_rest: flows.is_rest,
                     start,
                     end,

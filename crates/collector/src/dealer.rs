@@ -298,13 +298,14 @@ mod tests {
                     dealer.handle_heavy_load(now);
                 }
                 let (dst, class) = (IpAddr::from([10, 0, subnet, tick as u8 % 4]), Class::Udp);
-                let (start, end, trusted) = (time, time, false);
+                let (start, end) = (time, time);
                 dealer.add(
                     None,
                     [Sample {
                         dst,
                         class,
-                        trusted,
+                        treatment: floodwall_sketch::Treatment::Evidence,
+                        protocol_unknown: false,
                         is_rest: false,
                         start,
                         end,

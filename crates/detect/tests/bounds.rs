@@ -28,7 +28,12 @@ fn random_sample(rng: &mut StdRng, skew: f64) -> Sample {
         packets,
         bytes: packets * rng.random_range(40..1500),
         rate,
-        trusted: rng.random_ratio(1, 20),
+        treatment: if rng.random_ratio(1, 20) {
+            floodwall_sketch::Treatment::Trusted
+        } else {
+            floodwall_sketch::Treatment::Evidence
+        },
+        protocol_unknown: false,
         ..sample
     }
 }

@@ -228,7 +228,7 @@ fn few_samples_block_only_when_the_span_before_crossed_too() {
 fn trusted_traffic_crosses_no_limit() {
     let mut shard = shard();
     shard.send(&victim(), Udp, 5000, 0..2000);
-    shard.samples.iter_mut().for_each(|(_, sample)| sample.trusted = true);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.treatment = floodwall_sketch::Treatment::Trusted);
     assert_eq!(shard.play(), []);
 }
 

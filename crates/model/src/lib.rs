@@ -1,5 +1,6 @@
 //! The vocabulary that every role shares. Nothing here does I/O.
 
+pub mod chance;
 mod class;
 mod count;
 mod customers;

@@ -92,7 +92,7 @@ impl Lanes {
 
     #[inline(always)]
     pub(crate) fn add(&mut self, sample: &Sample) {
-        let kind = Kind::new(sample.class, sample.trusted);
+        let kind = Kind::new(sample.class, sample.treatment != crate::Treatment::Evidence);
         if let Some(time) = sample.within_a_second()
             && !sample.is_rest
             && let Some(piece) = self.amounts.small(kind, sample)
@@ -229,7 +229,19 @@ mod tests {
         (dst, 0..16usize, any::<bool>(), 900..1100i64, -5..80i64, near(PACKET_BITS), near(BYTE_BITS), rate)
             .prop_map(|(dst, class, trusted, start, span, packets, bytes, rate)| {
                 let (class, start, end) = (Class::ALL[class], Time(start), Time(start + span));
-                Sample { dst, class, trusted, is_rest: false, start, end, packets, bytes, rate }
+                let treatment = if trusted { crate::Treatment::Trusted } else { crate::Treatment::Evidence };
+                Sample {
+                    dst,
+                    class,
+                    treatment,
+                    protocol_unknown: false,
+                    is_rest: false,
+                    start,
+                    end,
+                    packets,
+                    bytes,
+                    rate,
+                }
             })
     }
 
@@ -243,7 +255,7 @@ mod tests {
                 let (mut expected, mut found) = (BTreeMap::<_, Tally>::new(), Vec::new());
                 for sample in &samples {
                     lanes.add(sample);
-                    let kind = Kind::new(sample.class, sample.trusted);
+                    let kind = Kind::new(sample.class, sample.treatment != crate::Treatment::Evidence);
                     sample.spread(|epoch, slices, tally| {
                         *expected.entry((epoch, slices, sample.dst, kind)).or_default() += tally;
                     });

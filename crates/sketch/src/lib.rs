@@ -20,7 +20,7 @@ mod varint;
 
 pub use block::{Block, MalformedBlock, RATE_SLOTS, Unscaled};
 pub use entry::{ByKind, Entry, Kind, Slices, Tally};
-pub use sample::Sample;
+pub use sample::{Sample, Treatment};
 pub use sketcher::Sketcher;
 pub use summary::{By, Cell, Frozen, Line, MalformedSummary, Peak, Scope, Snapshot, Summary};
 

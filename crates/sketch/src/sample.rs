@@ -9,13 +9,25 @@ use crate::{Slices, Tally};
 /// No window is kept for more seconds than this after it ends.
 const OLDEST_SHARE: Epoch = 180;
 
+/// What a sample may do beside being counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Treatment {
+    /// It may start a rule, and hold one.
+    Evidence,
+    /// Its time is in doubt. It holds a rule, but starts none.
+    Doubted,
+    /// Its source is on the trusted list, so it counts towards no limit.
+    Trusted,
+}
+
 /// A flow record or packet sample, in true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sample {
     pub dst: IpAddr,
     pub class: Class,
-    /// Its source is on the trusted list.
-    pub trusted: bool,
+    pub treatment: Treatment,
+    /// The router did not say which protocol it is, so only a rule for all of them stops it.
+    pub protocol_unknown: bool,
     /// It is the rest of a record that another sample counts, and adds only packets and bytes.
     pub is_rest: bool,
     /// However long ago. The shares of windows that are no longer kept are left out.
@@ -75,7 +87,8 @@ mod tests {
         let sample = Sample {
             dst,
             class: Class::Udp,
-            trusted: false,
+            treatment: Treatment::Evidence,
+            protocol_unknown: false,
             is_rest: false,
             start,
             end,

@@ -30,7 +30,8 @@ fn sample(dst: IpAddr, rate: u32) -> Sample {
     Sample {
         dst,
         class: Class::Udp,
-        trusted: false,
+        treatment: floodwall_sketch::Treatment::Evidence,
+        protocol_unknown: false,
         is_rest: false,
         start,
         end,

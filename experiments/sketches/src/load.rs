@@ -118,7 +118,8 @@ impl Load {
         let sample = |dst, class, end, bytes| Sample {
             dst,
             class,
-            trusted: false,
+            treatment: floodwall_sketch::Treatment::Evidence,
+            protocol_unknown: false,
             is_rest: false,
             start: end,
             end,

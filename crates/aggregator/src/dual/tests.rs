@@ -107,11 +107,12 @@ fn long_flows(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Vec<Block>
     let start = Time::start_of(COVERED).plus_ms(path.error - 500);
     for number in times.iter().filter(|time| *time % 10 == 0 && path.others == 0) {
         let (dst, end) = (host(*number), start.plus_ms(2000));
-        let (class, trusted) = (Class::Udp, false);
+        let class = Class::Udp;
         sketcher.add(&Sample {
             dst,
             class,
-            trusted,
+            treatment: floodwall_sketch::Treatment::Evidence,
+            protocol_unknown: false,
             is_rest: false,
             start,
             end,

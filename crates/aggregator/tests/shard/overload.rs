@@ -94,7 +94,8 @@ impl Rig {
         self.sketcher.add(&Sample {
             dst,
             class,
-            trusted: false,
+            treatment: floodwall_sketch::Treatment::Evidence,
+            protocol_unknown: false,
             is_rest: false,
             start,
             end,

@@ -44,7 +44,8 @@ pub fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
     Sample {
         dst,
         class,
-        trusted: false,
+        treatment: floodwall_sketch::Treatment::Evidence,
+        protocol_unknown: false,
         is_rest: false,
         start: at,
         end: at,

@@ -33,7 +33,12 @@ pub(crate) fn blocked_at(rig: &Rig, limit: f64) -> Option<i64> {
             sketcher.add(&Sample {
                 dst: (VICTIM as u32).to_be_bytes().into(),
                 class: Class::Udp,
-                trusted: !flow.is_evidence,
+                treatment: if flow.is_evidence {
+                    floodwall_sketch::Treatment::Evidence
+                } else {
+                    floodwall_sketch::Treatment::Doubted
+                },
+                protocol_unknown: false,
                 is_rest: flow.is_rest,
                 start: Time(START + flow.start),
                 end: Time(START + flow.end),

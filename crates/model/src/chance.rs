@@ -1,0 +1,163 @@
+//! The test that tells a flood from the luck of random sampling.
+//!
+//! A router that samples one packet in `w` turns steady traffic into a Poisson count of samples, each of weight `w`.
+//! A second's count can then be over the limit while the traffic on the wire is well under it. So a rule needs, beside
+//! a crossing, some span whose samples would be too unlikely if the traffic were innocent. Samples of unequal weights,
+//! with sum S and sum of squares Q, are tested as a Poisson count of S²/Q samples of weight Q/S.
+//!
+//! `journal/chance.md` derives the constants and measures the rate of false blocks.
+
+use std::ops::{Add, AddAssign, Mul, Sub};
+
+/// The log-likelihood ratio that a span must reach.
+const THRESHOLD: f64 = 20.0;
+/// Traffic at this part of a limit is innocent, from this worth on. Between the two pairs the part rises evenly, so
+/// that an error in the measured worth matters little.
+const INNOCENT: [(f64, f64); 2] = [(0.75, 100.0), (0.9, 145.0)];
+/// A flow record hides the sizes of its packets, so bytes are taken to come in packets of at least this many.
+pub const FULL_PACKET_BYTES: f64 = 1500.0;
+/// The shortest and the longest span that is tested, in milliseconds.
+pub const SPANS_MS: [i64; 2] = [200, 60_000];
+/// With a lower worth, a flood at twice the limit may take over three seconds to prove.
+pub const ENOUGH_WORTH: f64 = 20.0;
+
+/// The lengths of the spans to test, in milliseconds: every 50 ms up to 1.25 s, and then a fifth longer each time.
+pub fn spans_ms() -> impl Iterator<Item = i64> {
+    let next = |length: &i64| match *length {
+        ..1250 => Some(length + 50),
+        length => (length < SPANS_MS[1]).then(|| (length * 6 / 5 / 50 * 50).min(SPANS_MS[1])),
+    };
+    std::iter::successors(Some(SPANS_MS[0]), next)
+}
+
+/// Some samples in one unit, packets or bytes, scaled to the wire.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Samples {
+    pub sum: f64,
+    /// The sum of the squares of the samples' weights.
+    pub squares: f64,
+}
+
+impl Samples {
+    /// The packets of a record, which has `packets` before scaling.
+    #[inline]
+    pub fn of_packets(packets: f64, rate: f64) -> Self {
+        Self { sum: packets * rate, squares: packets * rate * rate }
+    }
+
+    /// The bytes of a record, which has `bytes` in `packets` before scaling.
+    #[inline]
+    pub fn of_bytes(bytes: f64, packets: f64, rate: f64) -> Self {
+        let size = (bytes / packets.max(1.0)).max(FULL_PACKET_BYTES);
+        Self { sum: bytes * rate, squares: bytes * rate * size * rate }
+    }
+
+    /// How many samples like these a second at `limit` holds. The limit is in their unit.
+    pub fn worth(self, limit: f64) -> f64 {
+        limit * self.sum / self.squares
+    }
+
+    /// Whether these are more than chance gives in `seconds` of innocent traffic. The limit is in their unit.
+    #[inline]
+    pub fn beat_chance(self, limit: f64, seconds: f64) -> bool {
+        self.sum > INNOCENT[0].0 * limit * seconds
+            && surprise(self.sum / (limit * seconds), self.worth(limit)) * seconds >= THRESHOLD
+    }
+}
+
+/// The log-likelihood ratio that each second adds, of traffic at `load` times a limit against innocent traffic.
+fn surprise(load: f64, worth: f64) -> f64 {
+    let [(low, from), (high, to)] = INNOCENT;
+    let innocent = low + (high - low) * ((worth - from) / (to - from)).clamp(0.0, 1.0);
+    if load > innocent { worth * (load * (load / innocent).ln() - load + innocent) } else { 0.0 }
+}
+
+/// How many seconds an evenly paced flood at `load` times a limit takes to cross it and to beat chance. `None` if no
+/// span that is tested can prove it.
+pub fn seconds_to_prove(load: f64, worth: f64) -> Option<f64> {
+    let seconds = (THRESHOLD / surprise(load, worth)).max(1.0 / load);
+    (load > 1.0 && seconds * 1000.0 <= SPANS_MS[1] as f64).then_some(seconds)
+}
+
+impl Add for Samples {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self { sum: self.sum + other.sum, squares: self.squares + other.squares }
+    }
+}
+
+impl AddAssign for Samples {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sub for Samples {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        self + other * -1.0
+    }
+}
+
+/// A part of the samples, or as many again. Their weights stay as they are.
+impl Mul<f64> for Samples {
+    type Output = Self;
+
+    #[inline]
+    fn mul(self, part: f64) -> Self {
+        Self { sum: self.sum * part, squares: self.squares * part }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn beats_chance(load: f64, worth: f64, seconds: f64) -> bool {
+        Samples::of_packets(load * worth * seconds, 1000.0).beat_chance(worth * 1000.0, seconds)
+    }
+
+    #[test]
+    fn the_floods_that_must_be_blocked_beat_chance() {
+        for worth in 20..2000 {
+            assert!(beats_chance(2.0, worth.into(), 1.5), "{worth}");
+        }
+        // A burst that straddles the slices loses a little at its ends.
+        for worth in 100..2000 {
+            assert!(beats_chance(1.5 * 0.97, worth.into(), 1.0), "{worth}");
+        }
+    }
+
+    #[test]
+    fn innocent_traffic_never_does_however_long_it_lasts() {
+        assert!(!beats_chance(0.75, 50.0, 60.0) && !beats_chance(0.9, 150.0, 60.0));
+        assert!(!beats_chance(1.2, 50.0, 1.0), "60 samples where 37 are usual come every few minutes");
+        assert!(beats_chance(1.2, 50.0, 4.0));
+    }
+
+    #[test]
+    fn one_heavy_sample_among_light_ones_is_not_many() {
+        let light = Samples::of_packets(1400.0, 100.0);
+        assert!(!(light + Samples::of_packets(2.0, 128_000.0)).beat_chance(200_000.0, 1.0));
+        assert!((light + Samples::of_packets(2560.0, 100.0)).beat_chance(200_000.0, 1.0));
+    }
+
+    #[test]
+    fn bytes_are_worth_full_packets_or_larger_ones() {
+        assert_eq!(Samples::of_bytes(640.0, 10.0, 1000.0).worth(150e6), 100.0);
+        assert_eq!(Samples::of_bytes(18_000.0, 2.0, 1000.0).worth(90e6), 10.0);
+    }
+
+    #[test]
+    fn a_limit_of_low_worth_takes_longer_and_at_last_cannot_be_proved() {
+        assert_eq!(seconds_to_prove(2.0, 1000.0), Some(0.5));
+        assert_eq!(seconds_to_prove(2.0, 2.0).map(f64::round), Some(14.0));
+        assert_eq!([seconds_to_prove(2.0, 0.4), seconds_to_prove(1.0, 1e6)], [None; 2]);
+        assert_eq!((spans_ms().next(), spans_ms().last()), (Some(200), Some(60_000)));
+    }
+}
