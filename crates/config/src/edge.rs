@@ -2,7 +2,9 @@
 
 use std::fmt;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
 
+use floodwall_model::Abilities;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -34,6 +36,23 @@ impl Settings {
             Self::Nftables {} => Some(Device::Nftables),
             Self::Bgp(bgp) => Some(Device::Gobgp(bgp.api)),
         }
+    }
+
+    /// The steps beyond a filter that it can carry out. A simulated edge pretends to take them all.
+    pub fn abilities(&self) -> Abilities {
+        match self {
+            Self::Simulated { .. } => Abilities::ALL,
+            Self::Nftables {} => Abilities::NONE,
+            Self::Bgp(bgp) => Abilities {
+                divert: bgp.divert.is_some() || bgp.redirect().is_some(),
+                blackhole: bgp.blackhole.is_some(),
+            },
+        }
+    }
+
+    /// Whether a flood that it diverts shows nowhere, unless the scrubbing centre's counters are posted.
+    pub fn hides_diverted(&self) -> bool {
+        matches!(self, Self::Bgp(Bgp { divert: Some(divert), .. }) if !divert.exports_diverted)
     }
 
     /// Whether the enforcer reads the edge's own counters.
@@ -73,10 +92,22 @@ pub struct Bgp {
     /// GoBGP's gRPC address.
     pub api: SocketAddr,
     pub flowspec: Option<Flowspec>,
+    pub divert: Option<Divert>,
     pub blackhole: Option<Blackhole>,
     /// The operator's word that every router behind this edge samples traffic before it discards it.
     #[serde(default)]
     pub exports_discarded: bool,
+}
+
+impl Bgp {
+    /// An edge that announces nothing.
+    pub fn empty(api: SocketAddr) -> Self {
+        Self { api, flowspec: None, divert: None, blackhole: None, exports_discarded: false }
+    }
+
+    pub fn redirect(&self) -> Option<RouteTarget> {
+        self.flowspec.as_ref()?.redirect
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -84,6 +115,56 @@ pub struct Bgp {
 pub struct Flowspec {
     #[serde(default)]
     pub communities: Vec<Community>,
+    /// The route target of the VRF that leads to the scrubbing centre.
+    pub redirect: Option<RouteTarget>,
+    /// Gives each of the 250 IP protocols in `other` a route of its own, which is the only form that Nokia SR OS takes.
+    /// It is off because twelve such rules then fill the default budget (journal/edges-and-vendors.md).
+    #[serde(default)]
+    pub single_protocols: bool,
+}
+
+/// Diversion by an ordinary route for the prefix around a target.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Divert {
+    pub next_hop_v4: Ipv4Addr,
+    pub next_hop_v6: Ipv6Addr,
+    /// What tells the routers that the route is a diversion.
+    pub communities: Vec<Community>,
+    /// The longest prefixes to announce. By default they are the longest that the Internet carries.
+    #[serde(default = "length::<24>")]
+    pub length_v4: u8,
+    #[serde(default = "length::<48>")]
+    pub length_v6: u8,
+    /// The operator's word that a diverted flood still passes routers that export it.
+    #[serde(default)]
+    pub exports_diverted: bool,
+}
+
+fn length<const LENGTH: u8>() -> u8 {
+    LENGTH
+}
+
+/// The three forms of RFC 8955, section 7.4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum RouteTarget {
+    ShortAs(u16, u32),
+    Address(Ipv4Addr, u16),
+    LongAs(u32, u16),
+}
+
+impl TryFrom<String> for RouteTarget {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        fn pair<A: FromStr, B: FromStr>(text: &str, form: fn(A, B) -> RouteTarget) -> Option<RouteTarget> {
+            let (owner, number) = text.split_once(':')?;
+            Some(form(owner.parse().ok()?, number.parse().ok()?))
+        }
+        (pair(&text, Self::ShortAs).or(pair(&text, Self::Address)).or(pair(&text, Self::LongAs)))
+            .ok_or_else(|| format!("`{text}` is not a route target such as 64500:100 or 192.0.2.1:100"))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -118,7 +199,7 @@ impl TryFrom<String> for Community {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        fn parts<T: std::str::FromStr, const N: usize>(text: &str) -> Option<[T; N]> {
+        fn parts<T: FromStr, const N: usize>(text: &str) -> Option<[T; N]> {
             text.split(':').map(|part| part.parse().ok()).collect::<Option<Vec<T>>>()?.try_into().ok()
         }
         match text.as_str() {
@@ -137,8 +218,16 @@ fn usable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bgp, D::Error> {
     let bgp = Bgp::deserialize(deserializer)?;
     if !bgp.api.ip().is_loopback() {
         Err(de::Error::custom("GoBGP's API has no authentication, so `api` must be on loopback"))
-    } else if bgp.flowspec.is_none() && bgp.blackhole.is_none() {
-        Err(de::Error::custom("a BGP edge needs `flowspec = {}`, `blackhole = { ... }` or both"))
+    } else if bgp.flowspec.is_none() && bgp.divert.is_none() && bgp.blackhole.is_none() {
+        Err(de::Error::custom(
+            "a BGP edge needs `flowspec = {}`, `divert = { ... }` or `blackhole = { ... }`",
+        ))
+    } else if bgp.divert.as_ref().is_some_and(|divert| divert.communities.is_empty()) {
+        Err(de::Error::custom("`divert` needs a community, by which the routers tell its routes from others"))
+    } else if (bgp.divert.iter())
+        .any(|divert| !(16..=32).contains(&divert.length_v4) || !(32..=128).contains(&divert.length_v6))
+    {
+        Err(de::Error::custom("in `divert`, length_v4 is from 16 to 32 and length_v6 from 32 to 128"))
     } else {
         Ok(bgp)
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{ClassSet, Filter, Volume};
+use floodwall_model::{Filter, Mitigation, Volume};
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
@@ -86,19 +86,23 @@ pub(crate) struct Keeper {
 pub(crate) fn holds(settings: &Settings, filter: &Filter) -> bool {
     match settings {
         _ if filter.classes.is_empty() => false,
-        Settings::Bgp(bgp) => bgp.flowspec.is_some() || bgp::is_blackholed(bgp, filter),
+        Settings::Bgp(bgp) => bgp.flowspec.is_some() || step_at(settings, filter) != Mitigation::Filter,
         Settings::Simulated { .. } | Settings::Nftables {} => true,
     }
 }
 
-/// The most that a kind of edge drops for a filter that it holds.
+/// The step that a kind of edge takes for a filter.
+fn step_at(settings: &Settings, filter: &Filter) -> Mitigation {
+    Some(filter.step()).filter(|step| settings.abilities().has(*step)).unwrap_or_default()
+}
+
+/// What a kind of edge does for a filter that it holds.
 pub(crate) fn effect(settings: &Settings, filter: &Arc<Filter>) -> Arc<Filter> {
-    match settings {
-        Settings::Bgp(bgp) if bgp::is_blackholed(bgp, filter) => {
-            Arc::new(Filter { classes: ClassSet::ALL, ..Filter::clone(filter) })
-        }
-        _ => filter.clone(),
+    if filter.mitigation == Mitigation::Filter {
+        return filter.clone();
     }
+    let taken = Filter { mitigation: step_at(settings, filter), ..Filter::clone(filter) };
+    Arc::new(Filter { classes: taken.stopped(), ..taken })
 }
 
 impl Keeper {
@@ -173,9 +177,15 @@ impl Keeper {
         let room_for = room::room_for(order.rules, self.filters.values().map(|it| routes(it)), order.budget);
         edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
 
-        waiting.extend(
-            filters.extract_if(.., |_, filter| edge.obstacle(filter).is_some()).map(|(target, _)| target),
-        );
+        // A filter whose diversion or blackhole does not get through may still be filtering.
+        filters.retain(|target, filter| {
+            if edge.obstacle(filter).is_none() {
+                return true;
+            }
+            waiting.insert(*target);
+            Arc::make_mut(filter).mitigation = Mitigation::Filter;
+            holds(&self.handle.settings, filter) && edge.obstacle(filter).is_none()
+        });
         let shortfall = waiting.first().map(|first| {
             let why = edge.obstacle(&self.filters[first]);
             let why =

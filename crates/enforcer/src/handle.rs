@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use floodwall_config::edge::Settings;
-use floodwall_model::{Action, Class, Filter, Protocol, RuleId, Time, Volume};
+use floodwall_model::{Action, Class, Filter, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,7 @@ struct FiltersBody<'a> {
 struct FilterBody<'a> {
     rule_id: &'a RuleId,
     target: IpNet,
+    mitigation: Mitigation,
     protocols: Vec<Protocol>,
     /// A protocol that has signatures here is matched only by them.
     signatures: Vec<Class>,
@@ -106,6 +107,7 @@ async fn filters(State(handle): State<Handle>) -> Response {
         FilterBody {
             rule_id: &filter.rule_id,
             target: filter.target,
+            mitigation: filter.mitigation,
             protocols: filter.classes.protocols().collect(),
             signatures: filter.classes.signatures().collect(),
             except: &filter.except,

@@ -4,6 +4,7 @@ mod cluster;
 mod netflow;
 mod network;
 mod ports;
+mod speakers;
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ pub use cluster::{Cluster, Node, Spec};
 pub use netflow::{unix_ms, v5_datagram};
 pub use network::{Daemon, Network, shell};
 pub use ports::Ports;
+pub use speakers::{GOBGP, Speakers};
 
 /// Long enough for a starved machine. Tests wait for conditions and assert nothing about speed.
 const PATIENCE: Duration = Duration::from_secs(90);

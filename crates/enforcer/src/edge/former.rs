@@ -55,10 +55,7 @@ async fn clear(device: Device) -> Result<(), EdgeError> {
         Device::Gobgp(api) => match TcpStream::connect(api).await {
             // It has stopped, and its routes went with it.
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(()),
-            _ => {
-                empty(Speaker::new(Bgp { api, flowspec: None, blackhole: None, exports_discarded: false }))
-                    .await
-            }
+            _ => empty(Speaker::new(Bgp::empty(api))).await,
         },
     }
 }

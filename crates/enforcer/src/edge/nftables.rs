@@ -40,14 +40,10 @@ pub(super) struct Nftables {
 
 impl Edge for Nftables {
     async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
-        let list = || nft(&["--json", "list", "table", "inet", "floodwall"], "");
-        let json = match list().await {
-            Ok(json) => json,
-            Err(_) => {
-                nft(&["--file", "-"], &format!("add table {TABLE}")).await?;
-                list().await?
-            }
-        };
+        // This makes the table if it is gone, and wakes it if it is dormant. The JSON of nft 1.0.6 cannot tell
+        // which tables are dormant: it has stray memory in place of their flags.
+        nft(&["add", "table", "inet", "floodwall"], "").await?;
+        let json = nft(&["--json", "list", "table", "inet", "floodwall"], "").await?;
         Ok(self.read(serde_json::from_slice(&json)?))
     }
 
@@ -200,13 +196,17 @@ fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
             _ => None,
         }));
     }
-    let limit = if filter.action == Action::Drop { String::new() } else { format!("limit name \"{name}\"") };
+    let drop = format!("counter name \"{name}\" drop");
+    let verdicts = match filter.action {
+        Action::Drop => vec![drop],
+        // The first match decides, as in FlowSpec, so what a rate limit lets through meets no wider filter.
+        Action::RateLimit { .. } => vec![format!("limit name \"{name}\" {drop}"), "accept".into()],
+    };
     let spared = (!filter.except.is_empty())
         .then(|| format!("{family} daddr {{ {} }} return", filter.except.iter().join(", ")));
-    spared
-        .into_iter()
-        .chain(matches.iter().map(|matched| format!("{matched} {limit} counter name \"{name}\" drop")))
-        .collect()
+    let rules =
+        matches.iter().cartesian_product(&verdicts).map(|(matched, verdict)| format!("{matched} {verdict}"));
+    spared.into_iter().chain(rules).collect()
 }
 
 fn family(net: IpNet) -> &'static str {

@@ -1,103 +1,23 @@
 //! The BGP edge: GoBGP announces, and BIRD in another network says what it received.
 
-use std::collections::BTreeMap;
-use std::process::Command;
-
 use floodwall_config::edge::Settings;
 use floodwall_model::{Action, Class, Filter, Mitigation};
 use floodwall_node::memory::DiskImage;
-use floodwall_testkit::{Daemon, Network, shell};
-use tempfile::TempDir;
+use floodwall_testkit::{GOBGP, Speakers, shell};
 
 use crate::rig::*;
 
-const GOBGP: &str = "
-[global.config]
-as = 64500
-router-id = '192.0.2.1'
-local-address-list = ['192.0.2.1']
-[[neighbors]]
-config = { neighbor-address = '192.0.2.2', peer-as = 64500 }
-transport.config.passive-mode = true
-afi-safis = [
-    { config.afi-safi-name = 'ipv4-unicast' }, { config.afi-safi-name = 'ipv6-unicast' },
-    { config.afi-safi-name = 'ipv4-flowspec' }, { config.afi-safi-name = 'ipv6-flowspec' },
-]";
-const BIRD: &str = "
-router id 192.0.2.2;
-flow4 table flows4;
-flow6 table flows6;
-protocol device {}
-protocol bgp {
-    local 192.0.2.2 as 64500; neighbor 192.0.2.1 as 64500; strict bind;
-    connect delay time 1; connect retry time 1; error wait time 1, 1;
-    ipv4 { import all; export none; }; ipv6 { import all; export none; };
-    flow4 { import all; export none; }; flow6 { import all; export none; };
-}";
-const DISCARD: &str = "ext_community: (generic, 0x80060000, 0x0)";
+pub(crate) const DISCARD: &str = "ext_community: (generic, 0x80060000, 0x0)";
 const BOTH: &str = "
 kind = 'bgp'
 api = '127.0.0.1:50051'
 flowspec = {}
 blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
 
-struct Speakers {
-    gobgp: Option<Daemon>,
-    bird: Option<Daemon>,
-    folder: TempDir,
-}
-
-impl Speakers {
-    fn start() -> Self {
-        Self::with(GOBGP)
-    }
-
-    fn with(gobgp: &str) -> Self {
-        Network::enter();
-        let (router, folder) = (Network::behind("router"), tempfile::tempdir().unwrap());
-        std::fs::write(folder.path().join("gobgp.toml"), gobgp).unwrap();
-        std::fs::write(folder.path().join("bird.conf"), BIRD).unwrap();
-        shell("ip address add 192.0.2.1/30 dev router");
-        let bird = router.run(|| {
-            shell("ip address add 192.0.2.2/30 dev uplink");
-            Daemon::start(&format!("bird -f -c {0}/bird.conf -s {0}/bird.ctl", folder.path().display()))
-        });
-        let mut speakers = Self { gobgp: None, bird: Some(bird), folder };
-        speakers.start_gobgp();
-        speakers
-    }
-
-    fn start_gobgp(&mut self) {
-        let config = self.folder.path().join("gobgp.toml");
-        let command = format!("gobgpd -f {} --api-hosts 127.0.0.1:50051 --pprof-disable", config.display());
-        self.gobgp = Some(Daemon::start(&command));
-    }
-
-    /// Each of BIRD's routes, with its communities and, unless it is FlowSpec, its next hop.
-    fn received(&self) -> BTreeMap<String, String> {
-        let mut birdc = Command::new("birdc");
-        let output =
-            birdc.arg("-s").arg(self.folder.path().join("bird.ctl")).arg("show route table all all").output();
-        let mut routes: Vec<(String, Vec<&str>)> = Vec::new();
-        let text = String::from_utf8(output.unwrap().stdout).unwrap();
-        for line in text.lines() {
-            if let Some((route, _)) = line.split_once("[bgp1") {
-                routes.push((route.replace("unreachable", "").trim().into(), Vec::new()));
-            } else if let Some(attribute) = line
-                .trim()
-                .strip_prefix("BGP.")
-                .filter(|it| it.contains("community") || it.contains("next_hop"))
-            {
-                routes.last_mut().unwrap().1.push(attribute);
-            }
-        }
-        routes.into_iter().map(|(route, attributes)| (route, attributes.join("; "))).collect()
-    }
-
-    async fn expect(&self, routes: &[(&str, &str)]) {
-        let routes = routes.iter().map(|(route, attributes)| (route.to_string(), attributes.to_string()));
-        until(routes.collect(), || self.received()).await;
-    }
+/// Waits until BIRD has exactly these routes.
+pub(crate) async fn expect(speakers: &Speakers, routes: &[(&str, &str)]) {
+    let routes = routes.iter().map(|(route, attributes)| (route.to_string(), attributes.to_string()));
+    until(routes.collect(), || speakers.received()).await;
 }
 
 #[tokio::test]
@@ -117,7 +37,7 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
         ("flow6 { dst 2001:db8::7/128; next header 17; fragment is_fragment; }", DISCARD),
     ];
     let v4_routes = [
-        ("flow4 { dst 10.0.0.7/32; proto 1,58; }", DISCARD),
+        ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; sport 0,123,11211; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 6; tcp flags 0x2/0x2 && !0x10/0x10; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),
@@ -128,7 +48,7 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
             "ext_community: (generic, 0x80060000, 0x49742400)",
         ),
     ];
-    speakers.expect(&[&v4_routes[..], &v6_routes].concat()).await;
+    expect(&speakers, &[&v4_routes[..], &v6_routes].concat()).await;
 
     rig.replan(|policy| policy.trusted = vec![net("fd00::/8")]);
     rig.install(2, &[shared, filter("10.0.1.128/25", &[]), v6]).await;
@@ -137,9 +57,9 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
         ("flow4 { dst 10.0.1.128/25; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; src fd00::/8; }", ""),
     ];
-    speakers.expect(&[changed, v6_routes].concat()).await;
+    expect(&speakers, &[changed, v6_routes].concat()).await;
     rig.install(3, &[]).await;
-    speakers.expect(&[]).await;
+    expect(&speakers, &[]).await;
 }
 
 #[tokio::test]
@@ -154,17 +74,19 @@ async fn blackhole_routes_go_around_other_customers_and_need_the_customers_leave
         &targets.map(|target| Filter { mitigation: Mitigation::Blackhole, ..filter(target, &[Class::Udp]) }),
     )
     .await;
-    speakers
-        .expect(&[
+    expect(
+        &speakers,
+        &[
             ("10.0.1.0/25", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)"),
             ("2001:db8::7/128", "next_hop: 100::1; community: (65535,666) (65535,65281)"),
-        ])
-        .await;
+        ],
+    )
+    .await;
     let held: Vec<_> =
         rig.handle.filters().iter().map(|held| held.filter.classes.protocols().count()).collect();
     assert_eq!(held, [6, 6]);
     rig.install(2, &[]).await;
-    speakers.expect(&[]).await;
+    expect(&speakers, &[]).await;
 }
 
 #[tokio::test]
@@ -176,13 +98,13 @@ async fn routes_return_after_gobgp_restarts_orphans_go_and_foreign_routes_stay()
     let ours = format!("community: (64500,666); {DISCARD}; large_community: (4200000000, 1, 2)");
     let (seven, eight) = ("flow4 { dst 10.0.0.7/32; }", "flow4 { dst 10.0.0.8/32; }");
     rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
-    speakers.expect(&[(seven, &ours)]).await;
+    expect(&speakers, &[(seven, &ours)]).await;
 
     speakers.gobgp = None;
     until(true, || rig.reported().1.is_some()).await;
-    speakers.expect(&[]).await;
+    expect(&speakers, &[]).await;
     speakers.start_gobgp();
-    speakers.expect(&[(seven, &ours)]).await;
+    expect(&speakers, &[(seven, &ours)]).await;
 
     let gobgp = "gobgp --host 127.0.0.1 --port 50051 global rib";
     shell(&format!("{gobgp} -a ipv4-flowspec add match destination 10.0.0.7/32 then discard"));
@@ -190,7 +112,7 @@ async fn routes_return_after_gobgp_restarts_orphans_go_and_foreign_routes_stay()
     rig.world.crash(ENFORCER);
     rig.commit(2, &[filter("10.0.0.8/32", &[])]);
     rig.restart(|world| world.restore_disk(ENFORCER, DiskImage::default())).await;
-    speakers.expect(&[(seven, DISCARD), (eight, &ours), ("10.0.5.0/24", "next_hop: 192.0.2.1")]).await;
+    expect(&speakers, &[(seven, DISCARD), (eight, &ours), ("10.0.5.0/24", "next_hop: 192.0.2.1")]).await;
 }
 
 #[tokio::test]
@@ -243,14 +165,16 @@ async fn routers_get_no_more_routes_than_the_budget_and_the_controllers_hear_how
     until(4, || speakers.received().len()).await;
 
     rig.install(3, &[filter("10.0.0.4/31", &[]), nine]).await;
-    speakers
-        .expect(&[
+    expect(
+        &speakers,
+        &[
             ("flow4 { dst 10.0.0.4/31; }", DISCARD),
             ("flow4 { dst 10.0.0.4/31; src 192.0.2.0/24; }", ""),
             ("flow4 { dst 10.0.0.9/32; }", DISCARD),
             ("flow4 { dst 10.0.0.9/32; src 192.0.2.0/24; }", ""),
-        ])
-        .await;
+        ],
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -266,7 +190,7 @@ async fn a_family_that_gobgp_or_its_sessions_lack_keeps_only_its_own_rules_from_
     let trouble = "lacks 2001:db8::7/128 (1 of 1): no BGP session with a router has ipv6-flowspec";
     until((Some(1), Some(trouble.into())), || rig.reported()).await;
     assert_eq!(rig.targets(), ["10.0.0.7/32"]);
-    speakers.expect(&[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
 }
 
 #[tokio::test]
@@ -284,7 +208,7 @@ async fn flowspec_beside_a_blackhole_matches_only_the_flood() {
             &[Filter { mitigation: Mitigation::Blackhole, ..filter("10.0.0.7/32", &[class]) }],
         )
         .await;
-        speakers.expect(&[blackhole, (route, DISCARD)]).await;
+        expect(&speakers, &[blackhole, (route, DISCARD)]).await;
         assert_eq!(rig.handle.filters()[0].filter.classes.protocols().count(), 6);
     }
 }
@@ -337,7 +261,7 @@ async fn a_former_edge_that_hangs_delays_no_filter_and_is_reported_until_it_is_c
     until((Some(2), Some(trouble.into())), || rig.reported()).await;
 
     shell("nft delete table inet hang");
-    speakers.expect(&[]).await;
+    expect(&speakers, &[]).await;
     until((Some(2), None), || rig.reported()).await;
 
     // From now on the daemon may be another enforcer's.
@@ -359,7 +283,7 @@ async fn a_former_gobgp_that_has_stopped_needs_no_clearing() {
     speakers.gobgp = None;
     rig.move_to("kind = 'simulated'").await;
     rig.install(2, &[]).await;
-    speakers.expect(&[]).await;
+    expect(&speakers, &[]).await;
 }
 
 #[test]
@@ -368,6 +292,11 @@ fn bad_settings_are_refused_with_their_cause() {
         ("api = '192.0.2.1:50051'\nflowspec = {}", "must be on loopback"),
         ("api = '127.0.0.1:50051'", "needs `flowspec = {}`"),
         ("api = '127.0.0.1:50051'\nflowspec.communities = ['70000:1']", "`70000:1` is not a community"),
+        ("api = '127.0.0.1:50051'\nflowspec.redirect = '70000:70000'", "is not a route target"),
+        (
+            "api = '127.0.0.1:50051'\ndivert = { next_hop_v4 = '192.0.2.9', next_hop_v6 = '::9', communities = [] }",
+            "needs a community",
+        ),
         ("api = '127.0.0.1:50051'\nflowspec.comunities = []", "unknown field `comunities`"),
     ] {
         let error = toml::from_str::<Settings>(&format!("kind = 'bgp'\n{settings}")).unwrap_err().to_string();

@@ -1,6 +1,9 @@
 //! The real enforcer under scripted controllers, with each kind of edge.
 
 mod bgp;
+mod escalation;
+mod gobgp4;
 mod nftables;
 mod rig;
 mod simulated;
+mod vendors;

@@ -118,6 +118,18 @@ async fn a_rate_limit_lets_its_share_through_and_can_be_changed() {
 
 #[tokio::test]
 #[ignore = "needs root and nftables"]
+async fn what_a_rate_limit_lets_through_meets_no_wider_filter() {
+    let rig = start().await;
+    let limited =
+        Filter { action: Action::RateLimit { bps: 80_000 }, ..filter("10.0.0.7/32", &[Class::Ntp]) };
+    rig.install(1, &[filter("10.0.0.0/24", &[Class::Udp]), limited]).await;
+    let arrived = arriving("10.9.0.1:123", "10.0.0.7", 972, 60);
+    assert!((1..60).contains(&arrived), "{arrived}");
+    assert!(!arrives("10.9.0.1:53", "10.0.0.7") && !arrives("10.9.0.1:123", "10.0.0.8"));
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
 async fn whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone() {
     let rig = start().await;
     shell("nft 'add table inet theirs; add chain inet theirs input'");
@@ -128,6 +140,7 @@ async fn whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone
     for damage in [
         "delete table inet floodwall",
         "flush table inet floodwall",
+        "add table inet floodwall { flags dormant; }",
         "insert rule inet floodwall prerouting accept",
         "flush chain inet floodwall to_10.0.0.7/32",
         "add chain inet floodwall to_10.0.0.9/32; add rule inet floodwall to_10.0.0.9/32 drop",

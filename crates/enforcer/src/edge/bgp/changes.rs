@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use floodwall_rules::policy;
 
-use super::routes::{Key, Route};
+use super::nlri::Key;
+use super::routes::Route;
 
 /// A route to announce, or `None` to withdraw it.
 pub(super) type Change = (Key, Option<Route>);

@@ -1,7 +1,7 @@
-//! The three calls of GoBGP 3's gRPC API that the edge needs.
+//! The three calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
 //!
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
-//! here by their numbers in `gobgp.proto`.
+//! here by their numbers in `gobgp.proto`. Both versions number those fields alike.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,35 +11,61 @@ use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::codegen::tokio_stream;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Request, Status};
+use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
+use super::attributes;
 use super::changes::Change;
-use super::routes::{self, Key};
+use super::nlri::Key;
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
-/// How GoBGP shows the neighbour of a route that it did not learn from one.
-const NO_NEIGHBOUR: &str = "<nil>";
 const ESTABLISHED: i32 = 6;
 /// Keeps a request well under gRPC's limit of 4 MiB.
 const PATHS_A_REQUEST: usize = 1000;
 
-pub(super) struct Gobgp(Grpc<Channel>);
+/// What differs between the major versions.
+#[derive(Clone, Copy, PartialEq)]
+struct Version {
+    service: &'static str,
+    global_table: i32,
+    /// How it shows the neighbour of a route that it did not learn from one.
+    no_neighbour: &'static str,
+}
+
+const V3: Version = Version { service: "apipb.GobgpApi", global_table: 0, no_neighbour: "<nil>" };
+const V4: Version = Version { service: "api.GoBgpService", global_table: 1, no_neighbour: "" };
+
+pub(super) struct Gobgp {
+    client: Grpc<Channel>,
+    version: Version,
+}
+
+/// What the global table holds.
+#[derive(Default)]
+pub(super) struct Table {
+    pub(super) ours: BTreeSet<Key>,
+    /// Where the best route, which alone is advertised, is not ours.
+    pub(super) others_best: BTreeSet<Key>,
+}
 
 impl Gobgp {
     /// Connects when first used, and again after a failure.
     pub(super) fn new(api: SocketAddr) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{api}")).expect("an address makes a valid URL");
-        Self(Grpc::new(endpoint.connect_lazy()))
+        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3 }
     }
 
     /// The kinds of route, as AFI and SAFI, that both ends of some established session have agreed to exchange.
+    /// This call also finds the daemon's version, which may have changed with its last restart.
     pub(super) async fn negotiated(&mut self) -> Result<BTreeSet<(u8, u8)>, Status> {
-        let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPeer");
-        let codec = ProstCodec::<_, ListPeerResponse>::default();
-        let mut stream =
-            self.ready().await?.server_streaming(Request::new(()), method, codec).await?.into_inner();
+        let mut stream = match self.stream::<_, ListPeerResponse>("ListPeer", ()).await {
+            Err(status) if status.code() == Code::Unimplemented => {
+                self.version = if self.version == V3 { V4 } else { V3 };
+                self.stream("ListPeer", ()).await?
+            }
+            stream => stream?,
+        };
         let mut negotiated = BTreeSet::new();
         while let Some(response) = stream.message().await? {
             let state = response.peer.and_then(|peer| peer.state);
@@ -50,47 +76,55 @@ impl Gobgp {
         Ok(negotiated)
     }
 
-    /// Our routes of these kinds in the global table.
-    pub(super) async fn list(&mut self, safis: &[u8]) -> Result<Vec<Key>, Status> {
-        let mut keys = Vec::new();
+    /// The routes of these kinds.
+    pub(super) async fn list(&mut self, safis: &[u8]) -> Result<Table, Status> {
+        let mut table = Table::default();
         for (afi, safi) in safis.iter().flat_map(|safi| [(1, *safi), (2, *safi)]) {
-            match self.list_family(afi, safi).await {
+            match self.list_family(afi, safi, &mut table).await {
                 // GoBGP has no table for a family that its global `afi-safis` leave out, and no code for that.
                 Err(status) if status.message().starts_with("address family") => {}
-                listed => keys.extend(listed?),
+                listed => listed?,
             }
         }
-        Ok(keys)
+        Ok(table)
     }
 
-    async fn list_family(&mut self, afi: u8, safi: u8) -> Result<Vec<Key>, Status> {
-        let request = ListPathRequest { family: Family::new(afi, safi), enable_only_binary: true };
-        let method = PathAndQuery::from_static("/apipb.GobgpApi/ListPath");
-        let codec = ProstCodec::<_, ListPathResponse>::default();
-        let mut stream =
-            self.ready().await?.server_streaming(Request::new(request), method, codec).await?.into_inner();
-        let mut keys = Vec::new();
+    async fn list_family(&mut self, afi: u8, safi: u8, table: &mut Table) -> Result<(), Status> {
+        let Version { global_table, no_neighbour, .. } = self.version;
+        let request = ListPathRequest {
+            table_type: global_table,
+            family: Family::new(afi, safi),
+            enable_only_binary: true,
+        };
+        let mut stream = self.stream::<_, ListPathResponse>("ListPath", request).await?;
         while let Some(response) = stream.message().await? {
-            let paths = response.destination.into_iter().flat_map(|destination| destination.paths);
-            let ours =
-                paths.filter(|path| path.identifier == PATH_IDENTIFIER && path.neighbor_ip == NO_NEIGHBOUR);
-            keys.extend(ours.map(|path| Key { afi, safi, nlri: path.nlri_binary }));
+            for path in response.destination.into_iter().flat_map(|destination| destination.paths) {
+                let key = Key { afi, safi, nlri: path.nlri_binary };
+                if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
+                    table.ours.insert(key);
+                } else if path.best {
+                    table.others_best.insert(key);
+                }
+            }
         }
-        Ok(keys)
+        Ok(())
     }
 
     /// Makes the changes in the order given.
     pub(super) async fn update(&mut self, changes: &[Change]) -> Result<(), Status> {
         let paths = changes.iter().cloned().map(|(key, route)| match route {
             Some(route) => Path::new(key, route.attributes, false),
-            None => Path::new(key, routes::attributes(Ipv4Addr::UNSPECIFIED.into(), &[]), true),
+            None => Path::new(key, attributes::common(Ipv4Addr::UNSPECIFIED.into(), &[]), true),
         });
         let paths: Vec<_> = paths.collect();
         let requests: Vec<_> = paths
             .chunks(PATHS_A_REQUEST)
-            .map(|paths| AddPathStreamRequest { paths: paths.to_vec() })
+            .map(|paths| AddPathStreamRequest {
+                table_type: self.version.global_table,
+                paths: paths.to_vec(),
+            })
             .collect();
-        let method = PathAndQuery::from_static("/apipb.GobgpApi/AddPathStream");
+        let method = self.method("AddPathStream");
         let codec = ProstCodec::<_, ()>::default();
         self.ready()
             .await?
@@ -99,15 +133,28 @@ impl Gobgp {
         Ok(())
     }
 
+    async fn stream<Q, A>(&mut self, method: &str, request: Q) -> Result<Streaming<A>, Status>
+    where
+        Q: Message + 'static,
+        A: Message + Default + 'static,
+    {
+        let (method, codec) = (self.method(method), ProstCodec::<Q, A>::default());
+        Ok(self.ready().await?.server_streaming(Request::new(request), method, codec).await?.into_inner())
+    }
+
+    fn method(&self, name: &str) -> PathAndQuery {
+        format!("/{}/{name}", self.version.service).parse().expect("names make a valid path")
+    }
+
     async fn ready(&mut self) -> Result<&mut Grpc<Channel>, Status> {
-        self.0.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-        Ok(&mut self.0)
+        self.client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(&mut self.client)
     }
 }
 
-fn families(capabilities: &[Any]) -> BTreeSet<(u8, u8)> {
-    let multiprotocol = capabilities.iter().filter(|any| any.type_url.ends_with(".MultiProtocolCapability"));
-    multiprotocol
+fn families(capabilities: &[Capability]) -> BTreeSet<(u8, u8)> {
+    (capabilities.iter())
+        .filter(|any| any.type_url.is_empty() || any.type_url.ends_with(b".MultiProtocolCapability"))
         .filter_map(|any| MultiProtocolCapability::decode(&*any.value).ok()?.family)
         .filter_map(|family| family.afi.try_into().ok().zip(family.safi.try_into().ok()))
         .collect()
@@ -129,6 +176,8 @@ impl Family {
 
 #[derive(Clone, PartialEq, Message)]
 struct Path {
+    #[prost(bool, tag = "4")]
+    best: bool,
     #[prost(bool, tag = "5")]
     is_withdraw: bool,
     #[prost(message, optional, tag = "9")]
@@ -146,6 +195,7 @@ struct Path {
 impl Path {
     fn new(key: Key, attributes: Vec<Vec<u8>>, is_withdraw: bool) -> Self {
         Self {
+            best: false,
             is_withdraw,
             family: Family::new(key.afi, key.safi),
             neighbor_ip: String::new(),
@@ -158,12 +208,16 @@ impl Path {
 
 #[derive(Clone, PartialEq, Message)]
 struct AddPathStreamRequest {
+    #[prost(int32, tag = "1")]
+    table_type: i32,
     #[prost(message, repeated, tag = "3")]
     paths: Vec<Path>,
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct ListPathRequest {
+    #[prost(int32, tag = "1")]
+    table_type: i32,
     #[prost(message, optional, tag = "3")]
     family: Option<Family>,
     #[prost(bool, tag = "9")]
@@ -199,15 +253,16 @@ struct PeerState {
     #[prost(int32, tag = "13")]
     session_state: i32,
     #[prost(message, repeated, tag = "18")]
-    remote_cap: Vec<Any>,
+    remote_cap: Vec<Capability>,
     #[prost(message, repeated, tag = "19")]
-    local_cap: Vec<Any>,
+    local_cap: Vec<Capability>,
 }
 
+/// An `Any` in version 3. In version 4 it is a `oneof`, in which field 2 is the multiprotocol capability.
 #[derive(Clone, PartialEq, Message)]
-struct Any {
-    #[prost(string, tag = "1")]
-    type_url: String,
+struct Capability {
+    #[prost(bytes = "vec", tag = "1")]
+    type_url: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     value: Vec<u8>,
 }

@@ -1,0 +1,75 @@
+//! What a route says to do, as BGP path attributes (RFC 4271, 1997, 8092, 8955).
+
+use std::net::IpAddr;
+
+use floodwall_config::edge::{Community, RouteTarget};
+use floodwall_model::Action;
+
+use super::nlri::octets;
+
+const EXTENDED_COMMUNITIES: u8 = 16;
+const WELL_KNOWN: u8 = 0x40;
+const OPTIONAL: u8 = 0xc0;
+
+/// GoBGP takes any family's next hop in the plain attribute, and builds the multiprotocol one itself.
+pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>> {
+    const ORIGIN: u8 = 1;
+    const NEXT_HOP: u8 = 3;
+    const COMMUNITIES: u8 = 8;
+    const LARGE_COMMUNITIES: u8 = 32;
+    const IGP: u8 = 0;
+
+    let (mut standard, mut large) = (Vec::new(), Vec::new());
+    for community in communities {
+        match community {
+            Community::Standard(parts) => standard.extend(parts.iter().flat_map(|part| part.to_be_bytes())),
+            Community::Large(parts) => large.extend(parts.iter().flat_map(|part| part.to_be_bytes())),
+        }
+    }
+    [
+        (WELL_KNOWN, ORIGIN, vec![IGP]),
+        (WELL_KNOWN, NEXT_HOP, octets(next_hop)),
+        (OPTIONAL, COMMUNITIES, standard),
+        (OPTIONAL, LARGE_COMMUNITIES, large),
+    ]
+    .into_iter()
+    .filter(|(.., value)| !value.is_empty())
+    .map(|(flags, kind, value)| attribute(flags, kind, &value))
+    .collect()
+}
+
+/// A rate of zero bytes a second discards.
+pub(super) fn traffic_rate(action: Action) -> Vec<u8> {
+    const TRAFFIC_RATE_BYTES: [u8; 4] = [0x80, 0x06, 0, 0];
+    let bytes = match action {
+        Action::Drop => 0.0,
+        Action::RateLimit { bps } => bps as f32 / 8.0,
+    };
+    attribute(OPTIONAL, EXTENDED_COMMUNITIES, &[TRAFFIC_RATE_BYTES, bytes.to_be_bytes()].concat())
+}
+
+/// Sends the traffic to the VRF that imports this route target.
+pub(super) fn redirect(to: RouteTarget) -> Vec<u8> {
+    const REDIRECT: u8 = 0x08;
+    let value = match to {
+        RouteTarget::ShortAs(asn, number) => {
+            [&[0x80, REDIRECT], &asn.to_be_bytes()[..], &number.to_be_bytes()].concat()
+        }
+        RouteTarget::Address(address, number) => {
+            [&[0x81, REDIRECT], &address.octets()[..], &number.to_be_bytes()].concat()
+        }
+        RouteTarget::LongAs(asn, number) => {
+            [&[0x82, REDIRECT], &asn.to_be_bytes()[..], &number.to_be_bytes()].concat()
+        }
+    };
+    attribute(OPTIONAL, EXTENDED_COMMUNITIES, &value)
+}
+
+fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {
+    const LONG: u8 = 0x10;
+    let header = match (value.len() as u16).to_be_bytes() {
+        [0, length] => vec![flags, kind, length],
+        [high, low] => vec![flags | LONG, kind, high, low],
+    };
+    [&header, value].concat()
+}

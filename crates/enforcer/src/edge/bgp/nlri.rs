@@ -1,0 +1,161 @@
+//! What a route matches, in BGP's own encoding (RFC 4271, 8955, 8956).
+//!
+//! The components of a FlowSpec route must all match, so a filter takes a route for each whole protocol, and one each
+//! for SYNs, reflection ports and fragments. Named protocols never share a route, because Nokia SR OS refuses most
+//! lists of them.
+
+use std::net::IpAddr;
+
+use floodwall_model::{Class, ClassSet, Protocol};
+use ipnet::IpNet;
+use itertools::Itertools;
+
+pub(super) const UNICAST: u8 = 1;
+pub(super) const FLOWSPEC: u8 = 133;
+
+/// What a route matches.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Key {
+    pub(super) afi: u8,
+    pub(super) safi: u8,
+    pub(super) nlri: Vec<u8>,
+}
+
+/// FlowSpec component types, in the order in which a route must list them.
+mod component {
+    pub(super) const DESTINATION: u8 = 1;
+    pub(super) const SOURCE: u8 = 2;
+    pub(super) const PROTOCOL: u8 = 3;
+    pub(super) const SOURCE_PORT: u8 = 6;
+    pub(super) const TCP_FLAGS: u8 = 9;
+    pub(super) const FRAGMENT: u8 = 12;
+}
+
+/// The bits of a FlowSpec operator.
+mod operator {
+    pub(super) const END: u8 = 0x80;
+    pub(super) const AND: u8 = 0x40;
+    pub(super) const TWO_BYTES: u8 = 0x10;
+    pub(super) const LESS: u8 = 0x04;
+    pub(super) const GREATER: u8 = 0x02;
+    pub(super) const EQUAL: u8 = 0x01;
+    /// On bit masks.
+    pub(super) const NOT: u8 = 0x02;
+    pub(super) const ALL_SET: u8 = 0x01;
+}
+
+impl Key {
+    pub(super) fn unicast(prefix: IpNet) -> Self {
+        Self {
+            afi: afi(prefix),
+            safi: UNICAST,
+            nlri: [&[prefix.prefix_len()], &prefix_bytes(prefix)[..]].concat(),
+        }
+    }
+
+    /// All traffic to a destination.
+    pub(super) fn to(destination: IpNet) -> Self {
+        flowspec_key(destination, &[])
+    }
+
+    /// All traffic from a source to a destination.
+    pub(super) fn between(source: IpNet, destination: IpNet) -> Self {
+        flowspec_key(destination, &flowspec_prefix(component::SOURCE, source))
+    }
+}
+
+/// The FlowSpec routes that together match these classes of traffic to a target.
+pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool) -> Vec<Key> {
+    use operator::{ALL_SET, AND, EQUAL, NOT};
+    const SYN: u16 = 0x02;
+    const ACK: u16 = 0x10;
+    const LATER_FRAGMENT: u16 = 0x02;
+
+    if classes == ClassSet::ALL {
+        return vec![Key::to(target)];
+    }
+    let of = |protocol, rest: Vec<u8>| [terms(component::PROTOCOL, &[(EQUAL, protocol)]), rest].concat();
+    let mut matches = Vec::new();
+    for protocol in classes.whole_protocols() {
+        let numbers =
+            (0..=u8::MAX).filter(|number| Class::of(*number, 0, 0, false) == Class::Other).map(u16::from);
+        match protocol {
+            Protocol::Tcp => matches.push(of(6, Vec::new())),
+            Protocol::Udp => matches.push(of(17, Vec::new())),
+            Protocol::Icmp => matches.push(of(if target.addr().is_ipv4() { 1 } else { 58 }, Vec::new())),
+            Protocol::Gre => matches.push(of(47, Vec::new())),
+            Protocol::Esp => matches.push(of(50, Vec::new())),
+            Protocol::Other if single_protocols => {
+                matches.extend(numbers.map(|number| of(number, Vec::new())))
+            }
+            Protocol::Other => matches.push(terms(component::PROTOCOL, &ranges(numbers))),
+        }
+    }
+    let signatures: ClassSet = classes.signatures().collect();
+    let ports: Vec<_> =
+        signatures.iter().filter_map(Class::matched_port).sorted().map(|port| (EQUAL, port)).collect();
+    if !ports.is_empty() {
+        matches.push(of(17, terms(component::SOURCE_PORT, &ports)));
+    }
+    if signatures.contains(Class::Syn) {
+        matches.push(of(6, terms(component::TCP_FLAGS, &[(ALL_SET, SYN), (AND | NOT | ALL_SET, ACK)])));
+    }
+    if signatures.contains(Class::Fragment) {
+        matches.push(of(17, terms(component::FRAGMENT, &[(ALL_SET, LATER_FRAGMENT)])));
+    }
+    matches.iter().map(|rest| flowspec_key(target, rest)).collect()
+}
+
+/// The terms that match these rising numbers, as values and ranges.
+fn ranges(numbers: impl Iterator<Item = u16>) -> Vec<(u8, u16)> {
+    use operator::{AND, EQUAL, GREATER, LESS};
+    let ranges = numbers.map(|number| (number, number)).coalesce(|left, right| {
+        if left.1 + 1 == right.0 { Ok((left.0, right.1)) } else { Err((left, right)) }
+    });
+    let range_terms = |(first, last)| {
+        if first == last {
+            vec![(EQUAL, first)]
+        } else {
+            vec![(GREATER | EQUAL, first), (AND | LESS | EQUAL, last)]
+        }
+    };
+    ranges.flat_map(range_terms).collect()
+}
+
+fn terms(component: u8, terms: &[(u8, u16)]) -> Vec<u8> {
+    let mut bytes = vec![component];
+    for (index, (operator, value)) in terms.iter().enumerate() {
+        let operator = if index + 1 == terms.len() { operator | operator::END } else { *operator };
+        match value.to_be_bytes() {
+            [0, low] => bytes.extend([operator, low]),
+            [high, low] => bytes.extend([operator | operator::TWO_BYTES, high, low]),
+        }
+    }
+    bytes
+}
+
+fn flowspec_key(destination: IpNet, rest: &[u8]) -> Key {
+    let components = [&flowspec_prefix(component::DESTINATION, destination), rest].concat();
+    // No route here comes near 240 bytes, from where the length would take two.
+    Key { afi: afi(destination), safi: FLOWSPEC, nlri: [&[components.len() as u8], &components[..]].concat() }
+}
+
+fn flowspec_prefix(component: u8, net: IpNet) -> Vec<u8> {
+    let offset = net.addr().is_ipv6().then_some(0);
+    [component, net.prefix_len()].into_iter().chain(offset).chain(prefix_bytes(net)).collect()
+}
+
+fn prefix_bytes(net: IpNet) -> Vec<u8> {
+    octets(net.addr())[..usize::from(net.prefix_len().div_ceil(8))].to_vec()
+}
+
+pub(super) fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().to_vec(),
+        IpAddr::V6(address) => address.octets().to_vec(),
+    }
+}
+
+pub(super) fn afi(net: IpNet) -> u8 {
+    if net.addr().is_ipv4() { 1 } else { 2 }
+}

@@ -1,0 +1,58 @@
+//! The routes for each step of a rule.
+
+use floodwall_model::{Class, Filter, Mitigation};
+use floodwall_testkit::Speakers;
+
+use crate::bgp::{DISCARD, expect};
+use crate::rig::*;
+
+const BGP: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'";
+const BLACKHOLE: &str = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
+const BLACKHOLED: &str = "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)";
+
+fn at(mitigation: Mitigation, target: &str) -> Filter {
+    Filter { mitigation, ..filter(target, &[Class::Udp]) }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_redirect_takes_the_place_of_the_filter_and_spares_what_it_spared() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("{BGP}\nflowspec.redirect = '64500:100'")).await;
+    let spared = ("flow4 { dst 10.0.1.128/25; }", "");
+    rig.install(1, &[at(Mitigation::Divert, "10.0.1.0/24")]).await;
+    for (target, community) in [
+        ("64500:100", "0x8008fbf4, 0x64"),
+        ("192.0.2.9:100", "0x8108c000, 0x2090064"),
+        ("4200000000:100", "0x8208fa56, 0xea000064"),
+    ] {
+        rig.move_to(&format!("{BGP}\nflowspec.redirect = '{target}'")).await;
+        let redirect = format!("ext_community: (generic, {community})");
+        expect(&speakers, &[("flow4 { dst 10.0.1.0/24; }", &redirect), spared]).await;
+    }
+    // This edge has no blackhole, so that step is a filter here.
+    rig.install(2, &[at(Mitigation::Blackhole, "10.0.1.0/24")]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.1.0/24; proto 17; }", DISCARD), spared]).await;
+    assert_eq!(rig.handle.filters()[0].filter.stopped(), floodwall_model::Protocol::Udp.classes());
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_no_blackhole_holds_it() {
+    let speakers = Speakers::start();
+    let divert =
+        "divert = { next_hop_v4 = '192.0.2.77', next_hop_v6 = '100::7', communities = ['64500:777'] }";
+    let rig = Rig::start(&format!("{BGP}\n{divert}\n{BLACKHOLE}")).await;
+    let covering = ("10.0.4.0/24", "next_hop: 192.0.2.77; community: (64500,777)");
+    let [seven, eight, v6, unwilling] = ["10.0.4.7/32", "10.0.4.8/32", "2001:db8::7/128", "10.0.1.129/32"]
+        .map(|target| at(Mitigation::Divert, target));
+    rig.install(1, &[seven, eight.clone(), v6, unwilling]).await;
+    expect(&speakers, &[covering, ("2001:db8::/48", "next_hop: 100::7; community: (64500,777)")]).await;
+
+    rig.install(2, &[at(Mitigation::Blackhole, "10.0.4.7/32"), eight.clone()]).await;
+    expect(&speakers, &[covering, ("10.0.4.7/32", BLACKHOLED)]).await;
+    rig.install(3, &[at(Mitigation::Blackhole, "10.0.4.0/22"), eight]).await;
+    expect(&speakers, &[("10.0.4.0/22", BLACKHOLED)]).await;
+    rig.install(4, &[at(Mitigation::Filter, "10.0.4.8/32")]).await;
+    expect(&speakers, &[]).await;
+}

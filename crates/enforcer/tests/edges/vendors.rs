@@ -1,0 +1,90 @@
+//! What routers and GoBGP do with routes that are valid BGP.
+
+use floodwall_model::{Class, Filter, Mitigation};
+use floodwall_testkit::{GOBGP, Speakers, shell};
+
+use crate::bgp::{DISCARD, expect};
+use crate::rig::*;
+
+pub(crate) const RIB: &str = "gobgp --host 127.0.0.1 --port 50051 global rib";
+const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn each_protocol_has_a_route_of_its_own_so_that_widening_replaces_none() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(FLOWSPEC).await;
+    let both = |classes| ["10.0.0.7/32", "2001:db8::7/128"].map(|target| filter(target, classes));
+    let mut routes = vec![
+        ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
+        ("flow6 { dst 2001:db8::7/128; next header 58; }", DISCARD),
+    ];
+    rig.install(1, &both(&[Class::Icmp])).await;
+    expect(&speakers, &routes).await;
+    rig.install(2, &both(&[Class::Icmp, Class::Udp, Class::Gre])).await;
+    routes.extend([
+        ("flow4 { dst 10.0.0.7/32; proto 17; }", DISCARD),
+        ("flow4 { dst 10.0.0.7/32; proto 47; }", DISCARD),
+        ("flow6 { dst 2001:db8::7/128; next header 17; }", DISCARD),
+        ("flow6 { dst 2001:db8::7/128; next header 47; }", DISCARD),
+    ]);
+    expect(&speakers, &routes).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn with_single_protocols_no_route_has_a_list_or_a_range_of_them() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(&FLOWSPEC.replace("{}", "{ single_protocols = true }")).await;
+    rig.install(1, &[filter("10.0.0.7/32", &[Class::Other])]).await;
+    let others = (0..=255).filter(|number| ![1, 6, 17, 47, 50, 58].contains(number));
+    let routes =
+        others.map(|number| (format!("flow4 {{ dst 10.0.0.7/32; proto {number}; }}"), DISCARD.into()));
+    until(routes.collect(), || speakers.received()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_rule_is_not_called_installed_while_another_route_is_gobgps_best() {
+    let speakers = Speakers::start();
+    let blackhole = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
+    let rig = Rig::start(&format!("{FLOWSPEC}\n{blackhole}")).await;
+    let rival = |verb| shell(&format!("{RIB} {verb} 10.0.0.7/32 nexthop 192.0.2.1 local-pref 200"));
+    let steps = || rig.handle.filters().iter().map(|held| held.filter.mitigation).collect::<Vec<_>>();
+    let is_outranked = || rig.reported().1.is_some_and(|trouble| trouble.contains("another is the best"));
+    rig.install(1, &[]).await;
+    rival("add");
+    rig.reports.lock().unwrap().clear();
+    until(true, || rig.reports.lock().unwrap().len() >= 3).await;
+
+    rig.commit(2, &[Filter { mitigation: Mitigation::Blackhole, ..filter("10.0.0.7/32", &[Class::Udp]) }]);
+    until(true, is_outranked).await;
+    assert_eq!((rig.reported().0, steps()), (Some(1), vec![Mitigation::Filter]));
+    expect(
+        &speakers,
+        &[("10.0.0.7/32", "next_hop: 192.0.2.1"), ("flow4 { dst 10.0.0.7/32; proto 17; }", DISCARD)],
+    )
+    .await;
+
+    rival("del");
+    until(((Some(2), None), vec![Mitigation::Blackhole]), || (rig.reported(), steps())).await;
+    rival("add");
+    until((true, vec![Mitigation::Filter]), || (is_outranked(), steps())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_route_that_gobgps_import_policy_rejects_is_reported() {
+    let _speakers = Speakers::with(&format!(
+        "{GOBGP}\n[global.apply-policy.config]\ndefault-import-policy = 'reject-route'"
+    ));
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.commit(1, &[filter("10.0.0.7/32", &[])]);
+    let state =
+        || (rig.reported().1.is_some_and(|trouble| trouble.contains("a policy rejects it")), rig.targets());
+    until((true, vec![]), state).await;
+    for _ in 0..30 {
+        wait_ms(100).await;
+        assert_eq!(state(), (true, vec![]));
+    }
+}
