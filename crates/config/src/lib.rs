@@ -8,6 +8,7 @@
 //! hosts/HOST/       with several machines: the folder to copy to each
 //! ```
 
+mod base;
 mod customers;
 pub mod edge;
 mod edit;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::{Instant, NodeName, Plans, Role, Time};
+use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_rules::{Command, Decider};
 use floodwall_wire::Message;
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use crate::metrics::{Detail, Metrics};
 use crate::pace::Pace;
 use crate::state::{Change, Proposal, State};
-use crate::{Handle, files};
+use crate::{Base, Handle, PackedTexts, files};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -37,7 +37,8 @@ pub(crate) async fn run(
     handle: Handle,
     downlink: Downlink,
     member: impl Future<Output = Stopped> + Send + 'static,
-    files_written_at: Time,
+    base: Base,
+    texts: Option<PackedTexts>,
 ) -> Stopped {
     // In a task of its own, so that heartbeats take turns with evidence. It ends when the set is dropped.
     let mut tasks = JoinSet::new();
@@ -45,7 +46,7 @@ pub(crate) async fn run(
     let mut driver = Driver::new(handle.clone(), downlink);
     let clock = &handle.0.clock;
     let mut ticker = clock.ticker(TICK);
-    let mut report = std::pin::pin!(files::report(&handle, files_written_at).fuse());
+    let mut report = std::pin::pin!(files::report(&handle, base, texts).fuse());
     loop {
         let may_act = tokio::select! {
             biased;
@@ -127,7 +128,7 @@ impl Driver {
 
     fn handle_state(&mut self) -> bool {
         let state = self.state.borrow_and_update();
-        let Some(plans) = state.plans.as_ref().filter(|_| self.caught_up) else { return false };
+        let Some(plans) = state.plans().filter(|_| self.caught_up) else { return false };
         let newest = plans.newest();
         if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
             tracing::info!(version = newest.version, from = newest.from, "plan committed");
@@ -274,7 +275,7 @@ impl Driver {
     fn publish_rules(&mut self) -> bool {
         let state = self.state.borrow();
         let version = state.ledger.version();
-        let is_new = state.plans.is_some() && self.published.replace(version) != Some(version);
+        let is_new = state.plans().is_some() && self.published.replace(version) != Some(version);
         if is_new {
             let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter));
             self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });

@@ -12,8 +12,8 @@ use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
 use tokio::sync::watch;
 
-use crate::Reloaded;
-use crate::state::{Change, Draft, Outcome, Proposal, State};
+use crate::state::{Change, Outcome, Proposal, State};
+use crate::{Denial, Rejection};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -25,6 +25,10 @@ pub enum Error {
     /// The running cluster cannot move to the plan.
     #[error("{0}")]
     Plan(String),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Denied(#[from] Denial),
 }
 
 pub(crate) struct Shared {
@@ -40,7 +44,9 @@ pub(crate) struct Shared {
     /// What the files said when this controller started.
     pub(crate) configured: Arc<Plan>,
     pub(crate) listener: crate::tap::Listener,
-    state: watch::Receiver<State>,
+    /// Their digest, once they have been reported.
+    pub(crate) configured_digest: watch::Sender<Option<u64>>,
+    pub(crate) state: watch::Receiver<State>,
     decider: Mutex<Decider>,
 }
 
@@ -62,6 +68,7 @@ impl Handle {
             queries: Calls::new(env.rng.random()),
             plans: watch::Sender::default(),
             configured,
+            configured_digest: watch::Sender::default(),
             listener: Default::default(),
             decider: Mutex::default(),
         }))
@@ -137,23 +144,6 @@ impl Handle {
         }
     }
 
-    /// Commits a plan, which takes effect a few seconds later. Its version and first window are ignored.
-    pub async fn reload(&self, plan: Plan) -> Result<Reloaded, Error> {
-        let charter = self.0.consensus.charter().ok_or(Unavailable::Rejoining)?;
-        if let Some(why) = charter.objection(&plan) {
-            return Err(Error::Plan(why));
-        }
-        let now = self.now();
-        let draft = self.0.disk.offload(move || Draft::new(plan, now)).await;
-        match self.propose(Change::Reload(Box::new(draft))).await? {
-            Outcome::Reloaded(reloaded) => Ok(reloaded),
-            Outcome::ShardsMustStay(shards) => Err(Error::Plan(format!(
-                "the cluster has {shards} shards, and none can be removed, since each holds saved minutes"
-            ))),
-            _ => Err(Unavailable::Rejoining.into()),
-        }
-    }
-
     pub(crate) async fn propose(&self, change: Change) -> Result<Outcome, Unavailable> {
         self.0.consensus.propose(|| Proposal { at: self.now(), change }).await
     }
@@ -163,7 +153,7 @@ impl Handle {
         let state = self.0.state.borrow();
         let context = Context {
             ledger: &state.ledger,
-            plan: state.plans.as_ref()?.newest(),
+            plan: state.plans()?.newest(),
             now: self.0.clock.now(),
             instant: self.0.clock.instant(),
         };

@@ -4,11 +4,15 @@
 //! the replicated state that joins rules to plans, the loop that drives it, and the [`Handle`] through
 //! which the HTTP API reads and commands.
 
+mod access;
 mod driver;
 mod files;
 mod handle;
 mod metrics;
+mod operating;
 mod pace;
+mod plans;
+mod released;
 mod state;
 mod tap;
 
@@ -18,9 +22,10 @@ use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
-pub use files::Files;
+pub use access::{Access, Actor, Deed, Denial, Entry, Token};
+pub use files::{Base, Files, PackedTexts};
 pub use handle::{Error, Handle};
-pub use state::Reloaded;
+pub use plans::{Registry, Rejection, Reloaded, Revision, Route};
 pub use tap::Tap;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.
@@ -31,5 +36,5 @@ pub async fn start(
     let (consensus, member) = Consensus::open(&mut env, Charter::of(&files.plan)).await?;
     let mut downlink = Downlink::new(env);
     let handle = Handle::new(&mut downlink, consensus, Arc::new(files.plan));
-    Ok((handle.clone(), driver::run(handle, downlink, member, files.written_at)))
+    Ok((handle.clone(), driver::run(handle, downlink, member, files.base, files.texts)))
 }

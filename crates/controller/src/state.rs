@@ -1,46 +1,16 @@
-//! What the controllers replicate: the plans and the ledger of rules.
+//! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{Epoch, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{NodeName, Plans, Time};
 use floodwall_rules::{Command, Ledger, Refusal, Rule};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-/// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
-/// the next leader that commits it.
-const RELOAD_LEAD_SECONDS: Epoch = 6;
-/// The same for the files that the controllers start with. They do not serve meanwhile.
-const SHORT_LEAD_SECONDS: Epoch = 3;
-/// And a second later for each this many customer rows.
-const ROWS_A_SECOND: usize = 20_000;
-/// A plan is kept while a window this recent was counted under it.
-const KEEP_SECONDS: Epoch = 300;
-
-/// A plan that has no version yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Draft {
-    plan: Plan,
-    pub(crate) source: Source,
-}
-
-/// What a plan says, and when an operator last said it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Source {
-    digest: u64,
-    pub(crate) written_at: Time,
-}
-
-impl Draft {
-    /// Encodes the plan, which takes a while for a large one.
-    pub(crate) fn new(plan: Plan, written_at: Time) -> Self {
-        let plan = Plan { version: 0, from: 0, ..plan };
-        let digest = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
-        Self { plan, source: Source { digest, written_at } }
-    }
-}
+use crate::access::{Access, Actor, Deed, Denial, Token};
+use crate::files::Draft;
+use crate::plans::{Found, Registry, Rejection, Reloaded};
+use crate::released;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,47 +20,72 @@ pub(crate) struct Proposal {
     pub(crate) change: Change,
 }
 
+/// The log holds each variant by its position, so new ones go last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rules(Vec<Command>),
-    /// A reload in the log of version 0.2.0 or before, which must keep the first window that it had.
-    ShortReload(Box<Draft>),
-    /// A controller has started with these files, or with none that are news.
-    Files(NodeName, Option<Box<Draft>>),
+    Unused,
+    ReleasedStart(NodeName, Option<Box<released::Draft>>),
     /// A node holds this version of the plan, from controllers that have since lost every disk.
     OutrankPlan(u64),
+    ReleasedReload(Box<released::Draft>),
+    /// A controller has started.
+    Started(NodeName, Found),
+    /// An operator's request. If it succeeds, it enters the audit log in the same step.
+    Asked(Deed, Request),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Rules(Command),
     Reload(Box<Draft>),
+    AddToken(Token),
+    RevokeToken(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     /// That of the last command.
     Rules(Result<Option<Arc<Rule>>, Refusal>),
-    Reloaded(Reloaded),
+    Reloaded(Result<Reloaded, Rejection>),
+    Denied(Denial),
     Nothing,
-    /// A reload was refused, because it has fewer shards than this.
-    ShardsMustStay(ShardId),
-}
-
-/// The newest plan after a reload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reloaded {
-    pub version: u64,
-    /// The first window counted under it.
-    pub from: Epoch,
-    /// False if the cluster already had these customers, members and policy.
-    pub changed: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Snapshot", into = "Snapshot")]
 pub(crate) struct State {
-    /// `None` until the first controller has reported its files.
-    pub(crate) plans: Option<Plans>,
+    pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
-    /// Where the newest plan came from.
-    source: Source,
-    /// The digests of the edited files that controllers have started with since the newest plan.
-    edits: BTreeMap<NodeName, u64>,
+    pub(crate) access: Access,
+    released: released::Source,
+}
+
+/// The state as it is stored. Version 0.3.0 began with `Option<Plans>`, whose two tags are the first two here.
+#[derive(Serialize, Deserialize)]
+enum Snapshot {
+    ReleasedEmpty(Ledger, released::Tail),
+    Released(Plans, Ledger, released::Tail),
+    Current(Registry, Ledger, Access, released::Source),
+}
+
+impl From<Snapshot> for State {
+    fn from(snapshot: Snapshot) -> Self {
+        let (plans, ledger, tail) = match snapshot {
+            Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
+            Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
+            Snapshot::Current(registry, ledger, access, released) => {
+                return Self { registry, ledger, access, released };
+            }
+        };
+        Self { released: tail.source, registry: tail.into_registry(plans), ledger, access: Access::default() }
+    }
+}
+
+impl From<State> for Snapshot {
+    fn from(State { registry, ledger, access, released }: State) -> Self {
+        Self::Current(registry, ledger, access, released)
+    }
 }
 
 impl Machine for State {
@@ -98,86 +93,74 @@ impl Machine for State {
     type Outcome = Outcome;
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
+        let before = self.registry.digest();
+        let mut outcome = Outcome::Nothing;
         match change {
-            Change::Rules(commands) => {
-                let Some(plans) = &self.plans else { return Outcome::Nothing };
-                let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
-                return outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome));
+            Change::Rules(commands) => outcome = self.command(&commands, at),
+            Change::Asked(deed, request) => {
+                outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
             }
-            Change::Reload(draft) => return self.adopt(*draft, at, RELOAD_LEAD_SECONDS),
-            Change::ShortReload(draft) => return self.adopt(*draft, at, SHORT_LEAD_SECONDS),
-            Change::Files(controller, draft) => self.handle_files(controller, draft, at),
-            Change::OutrankPlan(held) => {
-                if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
-                    *plans = Plans::new(Arc::new(Plan { version: held + 1, ..Plan::clone(plans.newest()) }));
-                }
+            Change::Started(controller, found) => self.handle_start(controller, found, at),
+            Change::OutrankPlan(held) => self.registry.outrank(held),
+            Change::ReleasedStart(controller, draft) => {
+                self.released.start(&mut self.registry, controller, draft.map(|draft| *draft), at);
             }
+            Change::ReleasedReload(draft) => self.released.reload(&mut self.registry, *draft, false, at),
+            Change::Unused => {}
         }
-        Outcome::Nothing
+        if let Some(plan) = self.registry.newest().filter(|_| self.registry.digest() != before) {
+            self.ledger.apply_plan(plan, at);
+        }
+        outcome
     }
 }
 
 impl State {
-    /// Whether files say something other than the newest plan, and were written after it was.
-    pub(crate) fn is_news(&self, files: Source) -> bool {
-        self.plans.is_none() || self.differs_from(files) && files.written_at > self.source.written_at
+    /// `None` until the first controller has reported its files.
+    pub(crate) fn plans(&self) -> Option<&Plans> {
+        self.registry.plans.as_ref()
     }
 
-    pub(crate) fn differs_from(&self, files: Source) -> bool {
-        files.digest != self.source.digest
+    fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
+        let Some(plans) = &self.registry.plans else { return Outcome::Nothing };
+        let outcomes = commands.iter().map(|command| self.ledger.apply(command, at, plans.newest()));
+        outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome))
     }
 
-    pub(crate) fn has_edit_from(&self, controller: &str) -> bool {
-        self.edits.contains_key(controller)
-    }
-
-    /// Files count once every controller has started with them, as after a stop of the whole cluster. One
-    /// machine that comes back with a fresh copy of old files therefore reverts nothing.
-    fn handle_files(&mut self, controller: NodeName, draft: Option<Box<Draft>>, at: Time) {
-        self.edits.remove(&controller);
-        let Some(draft) = draft.filter(|draft| self.is_news(draft.source)) else { return };
-        self.edits.insert(controller, draft.source.digest);
-        let controllers = self.plans.iter().flat_map(|plans| plans.newest().with_role(Role::Controller));
-        if controllers
-            .map(|member| self.edits.get(&member.name))
-            .all(|edit| edit == Some(&draft.source.digest))
-        {
-            self.adopt(*draft, at, SHORT_LEAD_SECONDS);
+    fn handle_start(&mut self, controller: NodeName, found: Found, at: Time) {
+        let before = self.registry.digest();
+        self.registry.handle_start(controller.clone(), found, at);
+        if let Some(plan) = self.registry.newest().filter(|_| self.registry.digest() != before) {
+            let by = Actor { name: format!("{controller} (files)"), digest: None };
+            self.access.record(Deed::new(&by, "start", format!("plan {}", plan.version)), at);
         }
     }
 
-    fn adopt(&mut self, Draft { mut plan, source }: Draft, at: Time, lead: Epoch) -> Outcome {
-        // Checked as the log is applied, since a reload that a paused controller held can follow a newer one.
-        if let Some(plans) = self.plans.as_ref().filter(|plans| plan.shards < plans.newest().shards) {
-            return Outcome::ShardsMustStay(plans.newest().shards);
-        }
-        // Old files do not bring a revoked key back.
-        let members = self.plans.iter().flat_map(|plans| &plans.newest().members);
-        let generations: BTreeMap<_, _> =
-            members.map(|member| (&member.name, member.key_generation)).collect();
-        for member in &mut plan.members {
-            member.key_generation =
-                member.key_generation.max(generations.get(&member.name).copied().unwrap_or(0));
-        }
-        let changed = self.differs_from(source);
-        self.source = source;
-        self.edits.clear();
-        let plans = match self.plans.take() {
-            None => Plans::new(Arc::new(Plan { version: 1, from: at.epoch(), ..plan })),
-            Some(mut plans) if changed => {
-                let lead = lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
-                let (version, from) =
-                    (plans.newest().version + 1, plans.newest().from.max(at.epoch() + lead));
-                plans.push(Arc::new(Plan { version, from, ..plan }));
-                plans.forget_before(at.epoch() - KEEP_SECONDS);
-                plans
-            }
-            Some(plans) => plans,
+    fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
+        self.access.admit(&deed.by)?;
+        let (outcome, result) = match request {
+            Request::Rules(command) => match self.command(&[command], at) {
+                Outcome::Rules(Ok(rule)) => {
+                    let result = rule.as_ref().map(|rule| format!("{} {}", rule.target(), rule.id()));
+                    (Outcome::Rules(Ok(rule)), result)
+                }
+                refused => return Ok(refused),
+            },
+            Request::Reload(draft) => match self.registry.reload(*draft, &deed.by.name, at) {
+                Ok(done) if done.changed => {
+                    (Outcome::Reloaded(Ok(done)), Some(format!("plan {}", done.version)))
+                }
+                other => return Ok(Outcome::Reloaded(other)),
+            },
+            Request::AddToken(token) => self.access.add(token).map(|()| (Outcome::Nothing, None))?,
+            Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,
         };
-        let newest = self.plans.insert(plans).newest();
-        if changed {
-            self.ledger.apply_plan(newest, at);
-        }
-        Outcome::Reloaded(Reloaded { version: newest.version, from: newest.from, changed })
+        deed.subject = match result {
+            Some(result) if deed.subject.is_empty() => result,
+            Some(result) => format!("{result}: {}", deed.subject),
+            None => deed.subject,
+        };
+        self.access.record(deed, at);
+        Ok(outcome)
     }
 }

@@ -1,12 +1,11 @@
 //! `floodwall run`: one node, in the foreground.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
-use floodwall_controller::Files;
-use floodwall_model::{Role, Time};
+use floodwall_controller::{Base, Files, Handle, PackedTexts};
+use floodwall_model::Role;
 use floodwall_node::{http, process};
 use nix::sys::signal::Signal;
 
@@ -62,7 +61,10 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         }
 
         Role::Controller => {
-            let (controller, run) = floodwall_controller::start(env, files(config)?).await?;
+            let files = files(config)?;
+            let texts = files.texts.clone();
+            let (controller, run) = floodwall_controller::start(env, files).await?;
+            tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             floodwall_hooks::start(controller.clone(), config, &monitor)?;
             let api = floodwall_api::Api::new(controller, config.clone());
             let routes =
@@ -83,13 +85,25 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
 fn files(config: &Config) -> Result<Files> {
     let customers = config.customers_source()?;
-    let mut written_at = Time::default();
-    for path in [&config.source().path, &customers.path] {
-        // Unlike the time of modification, this also moves when an older file is renamed into place.
-        let file = std::fs::metadata(path)?;
-        written_at = written_at.max(Time(file.ctime() * 1000 + file.ctime_nsec() / 1_000_000));
-    }
-    Ok(Files { plan: config.plan_with(&customers)?, written_at })
+    let texts = Some(PackedTexts::new(&config.source().text, &customers.text));
+    let base = config.base()?.map_or(Base::Version(1), Base::Digest);
+    Ok(Files { plan: config.plan_with(&customers)?, base, texts })
+}
+
+/// Once the files that this controller started with are the plan in force, later edits of them are based on it.
+async fn note_base(config: Config, controller: Handle, texts: Option<PackedTexts>) -> Option<()> {
+    let digest = controller.files_in_force().await?;
+    let note = move || {
+        let now =
+            [Config::load(config.dir()).ok()?.source().text.clone(), config.customers_source().ok()?.text];
+        if texts?.unpack() == now
+            && let Err(error) = config.set_base(digest)
+        {
+            tracing::info!("later edits of this folder will need `floodwall reload`: {error}");
+        }
+        Some(())
+    };
+    tokio::task::spawn_blocking(note).await.ok()?
 }
 
 pub(crate) fn die_with_parent() -> Result<()> {

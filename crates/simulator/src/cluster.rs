@@ -59,7 +59,7 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// No node runs yet.
     pub(crate) fn new(world: World, script: &Script) -> Self {
-        let files = Files { plan: script.plan.clone(), written_at: script.boot.plus_ms(-86_400_000) };
+        let files = Files::from(script.plan.clone());
         let (log, members, running) = Default::default();
         let mut cluster = Self { world, log, members, files, running };
         script.plan.members.iter().for_each(|member| cluster.add(member.clone()));

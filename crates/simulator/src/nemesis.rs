@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use floodwall_controller::{Actor, Base, Deed, Files, Route};
 use floodwall_model::{Member, NodeName, Plan, Role, Row, Time};
 use floodwall_node::memory::{Conditions, DiskImage};
 use rand::Rng;
@@ -139,7 +140,11 @@ impl Nemesis {
         if self.next_reload.take_if(|at| *at <= now).is_some() {
             self.next_reload = Some(now.plus_ms(RELOAD_RETRY_MS));
             let (controller, plan) = (self.any(cluster, Role::Controller), self.plan.clone());
-            cluster.request(&controller, |api| async move { drop(api.controller.reload(plan).await) });
+            let deed = Deed::new(&Actor { name: "nemesis".into(), digest: None }, "reload", "");
+            let files = Files { base: Base::Any, ..plan.into() };
+            cluster.request(&controller, |api| async move {
+                drop(api.controller.reload(deed, files, Route::Forced).await);
+            });
         }
     }
 

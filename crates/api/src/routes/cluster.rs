@@ -162,7 +162,12 @@ pub struct Reloaded {
 pub(super) async fn reload(State(api): State<Api>, body: Bytes) -> Result<Json<Reloaded>, Error> {
     let config = api.config.clone();
     let plan = offload(move || read_plan(&config, &body)).await?;
-    let floodwall_controller::Reloaded { changed, version, from } = api.controller.reload(plan).await?;
+    use floodwall_controller as controller;
+    let deed =
+        controller::Deed::new(&controller::Actor { name: "operator".into(), digest: None }, "reload", "");
+    let files = controller::Files { base: controller::Base::Any, ..plan.into() };
+    let controller::Reloaded { changed, version, from, .. } =
+        api.controller.reload(deed, files, controller::Route::Unchecked).await?;
     Ok(Json(Reloaded { changed, version, from }))
 }
 

@@ -58,7 +58,7 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub(crate) async fn running(seed: u64) -> Self {
         let world = World::new(seed, members());
-        let files = Files { plan: plan("acme"), written_at: world.now().plus_ms(-60_000) };
+        let files = Files::from(plan("acme"));
         let files = CONTROLLERS.map(|name| (name, files.clone())).into();
         let (controllers, monitors, edge, replicas, tasks) = Default::default();
         let mut cluster = Self { world, controllers, files, monitors, edge, replicas, tasks };

@@ -1,15 +1,27 @@
 use std::time::Duration;
 
-use floodwall_controller::{Error, Files};
-use floodwall_model::Plan;
+use floodwall_controller::{
+    Actor, Base, Deed, Denial, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route, Token,
+};
+use floodwall_model::{Plan, Privilege};
 use floodwall_node::memory::{Conditions, DiskImage};
+use floodwall_rules::Command;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{CONTROLLERS, Cluster, EDGE, plan};
 
-/// Writes files on a controller's machine.
+fn deed(action: &str) -> Deed {
+    Deed::new(&Actor { name: "operator".into(), digest: None }, action, "")
+}
+
+async fn force(controller: &Handle, plan: Plan) -> Result<Reloaded, Error> {
+    controller.reload(deed("reload"), Files { base: Base::Any, ..plan.into() }, Route::Forced).await
+}
+
+/// Writes files on a controller's machine, edited from those of the plan in force.
 fn write(cluster: &mut Cluster, controller: &'static str, plan: Plan) {
-    cluster.files.insert(controller, Files { plan, written_at: cluster.world.now() });
+    let base = Base::Digest(cluster.controllers["c0"].registry(|registry| registry.digest()));
+    cluster.files.insert(controller, Files { base, ..plan.into() });
 }
 
 /// Checks the newest plan on every controller, and at the edge.
@@ -27,7 +39,7 @@ fn assert_plan(cluster: &Cluster, version: u64, customer: &str) {
 
 async fn reloaded_to_bolt() -> Cluster {
     let cluster = Cluster::running(1).await;
-    cluster.controllers[cluster.roles()[1]].reload(plan("bolt")).await.unwrap();
+    force(&cluster.controllers[cluster.roles()[1]], plan("bolt")).await.unwrap();
     sleep(Duration::from_secs(5)).await;
     cluster
 }
@@ -36,11 +48,11 @@ async fn reloaded_to_bolt() -> Cluster {
 async fn reload_reaches_every_node_before_it_takes_effect_and_a_repeat_changes_nothing() {
     let cluster = Cluster::running(1).await;
     let follower = &cluster.controllers[cluster.roles()[1]];
-    let reloaded = follower.reload(plan("bolt")).await.unwrap();
+    let reloaded = force(follower, plan("bolt")).await.unwrap();
     sleep(Duration::from_millis(1500)).await;
     assert!(reloaded.changed && reloaded.from > cluster.world.now().epoch());
     assert_plan(&cluster, 2, "bolt");
-    let again = follower.reload(plan("bolt")).await.unwrap();
+    let again = force(follower, plan("bolt")).await.unwrap();
     assert_eq!((again.version, again.changed), (2, false));
 }
 
@@ -50,7 +62,7 @@ async fn reload_that_drops_a_controller_or_a_witness_is_refused() {
     for dropped in ["c2", "a1"] {
         let mut plan = plan("bolt");
         plan.members.retain(|member| &*member.name != dropped);
-        let refusal = cluster.controllers["c0"].reload(plan).await;
+        let refusal = force(&cluster.controllers["c0"], plan).await;
         assert!(matches!(refusal, Err(Error::Plan(why)) if why.contains(dropped)));
     }
     assert_plan(&cluster, 1, "acme");
@@ -60,9 +72,9 @@ async fn reload_that_drops_a_controller_or_a_witness_is_refused() {
 async fn reload_from_before_a_shard_was_added_does_not_take_the_shard_away() {
     let cluster = Cluster::running(1).await;
     let controller = &cluster.controllers["c0"];
-    controller.reload(Plan { shards: 2, ..plan("bolt") }).await.unwrap();
-    let refusal = controller.reload(plan("acme")).await;
-    assert!(matches!(refusal, Err(Error::Plan(why)) if why.contains("2 shards")));
+    force(controller, Plan { shards: 2, ..plan("bolt") }).await.unwrap();
+    let refusal = force(controller, plan("acme")).await;
+    assert!(matches!(refusal, Err(Error::Rejected(Rejection::ShardsMustStay(2)))));
     sleep(Duration::from_millis(1500)).await;
     assert_plan(&cluster, 2, "bolt");
 }
@@ -88,7 +100,7 @@ async fn restart_of_every_controller_with_its_old_files_keeps_the_reload() {
 async fn new_machine_with_a_fresh_copy_of_old_files_keeps_the_reload() {
     let mut cluster = reloaded_to_bolt().await;
     cluster.world.restore_disk("c1", DiskImage::default());
-    write(&mut cluster, "c1", plan("acme"));
+    cluster.files.insert("c1", plan("acme").into());
     cluster.start("c1").await;
     sleep(Duration::from_secs(8)).await;
     assert_plan(&cluster, 2, "bolt");
@@ -111,7 +123,7 @@ async fn large_reloads_do_not_pile_up_in_the_log() {
     cluster.kill(absent);
     let name = |letter: char| letter.to_string().repeat(1 << 20);
     for letter in 'a'..='t' {
-        cluster.controllers[leader].reload(plan(&name(letter))).await.unwrap();
+        force(&cluster.controllers[leader], plan(&name(letter))).await.unwrap();
         sleep(Duration::from_secs(100)).await;
     }
     let metrics = cluster.monitors[leader].metrics();
@@ -127,8 +139,8 @@ async fn reloading_older_files_does_not_bring_a_revoked_key_back() {
     let (cluster, mut replaced) = (Cluster::running(1).await, plan("acme"));
     let controller = &cluster.controllers["c0"];
     replaced.members[4].key_generation = 2;
-    controller.reload(replaced.clone()).await.unwrap();
-    controller.reload(plan("acme")).await.unwrap();
+    force(controller, replaced.clone()).await.unwrap();
+    force(controller, plan("acme")).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     assert_eq!(controller.plans().unwrap().newest().members, replaced.members);
 }
@@ -145,7 +157,7 @@ async fn reload_reaches_every_node_in_time_whenever_the_leader_loses_power_durin
         let [leader, follower, _] = cluster.roles();
         let follower = cluster.controllers[follower].clone();
         let asked = follower.clone();
-        let reload = tokio::spawn(async move { asked.reload(plan("bolt")).await });
+        let reload = tokio::spawn(async move { force(&asked, plan("bolt")).await });
         sleep(Duration::from_millis(after_ms)).await;
         cluster.world.isolate(leader);
         cluster.kill(leader);
@@ -168,7 +180,7 @@ async fn reload_reaches_every_node_in_time_whenever_the_leader_loses_power_durin
 async fn controller_that_restarts_during_a_reload_does_not_wait_for_it_to_serve() {
     let mut cluster = Cluster::running(1).await;
     let [leader, _, restarted] = cluster.roles();
-    cluster.controllers[leader].reload(plan("bolt")).await.unwrap();
+    force(&cluster.controllers[leader], plan("bolt")).await.unwrap();
     cluster.start(restarted).await;
     sleep(Duration::from_millis(1500)).await;
     assert!(cluster.monitors[restarted].is_ready());
@@ -189,4 +201,72 @@ async fn controllers_that_start_with_edited_files_serve_once_those_are_in_effect
     };
     timeout(Duration::from_secs(8), first_ready).await.unwrap();
     assert_eq!(cluster.controllers["c0"].plans().unwrap().at(cluster.world.now().epoch()).version, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_files_that_were_edited_do_not_replace_a_reload_when_every_controller_restarts() {
+    let mut cluster = reloaded_to_bolt().await;
+    cluster.files.values_mut().for_each(|files| *files = plan("cirrus").into());
+    cluster.restart_controllers().await;
+    assert_plan(&cluster, 2, "bolt");
+    assert_eq!(cluster.controllers["c0"].registry(|registry| registry.ignored().count()), 3);
+
+    CONTROLLERS.into_iter().for_each(|name| write(&mut cluster, name, plan("bolt")));
+    cluster.restart_controllers().await;
+    assert_eq!(cluster.controllers["c0"].registry(|registry| registry.ignored().count()), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_reloads_from_one_plan_only_one_is_adopted_and_its_files_can_be_read_back() {
+    let cluster = Cluster::running(1).await;
+    let reload = |controller: &str, customer: &str| {
+        let files = Files { texts: Some(PackedTexts::new("", customer)), ..plan(customer).into() };
+        cluster.controllers[controller].reload(deed("reload"), files, Route::Checked)
+    };
+    let (bolt, cirrus) = tokio::join!(reload("c0", "bolt"), reload("c1", "cirrus"));
+    let (winner, refusal) = if bolt.is_ok() { ("bolt", cirrus) } else { ("cirrus", bolt) };
+    assert_eq!(refusal, Err(Rejection::Stale(2).into()));
+    assert!(!reload("c2", winner).await.unwrap().changed, "a retry succeeds");
+    sleep(Duration::from_secs(2)).await;
+    assert_plan(&cluster, 2, winner);
+    let texts = cluster.controllers["c2"].registry(|registry| registry.revision().unwrap().texts.clone());
+    assert_eq!(texts.unwrap().unpack()[1], winner);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reloads_in_a_loop_are_refused_before_the_kept_plans_fill_the_memory() {
+    let cluster = Cluster::running(1).await;
+    let controller = &cluster.controllers["c0"];
+    for number in 0..299 {
+        force(controller, plan(&number.to_string())).await.unwrap();
+    }
+    assert_eq!(force(controller, plan("bolt")).await, Err(Rejection::TooFrequent.into()));
+    sleep(Duration::from_secs(400)).await;
+    force(controller, plan("bolt")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_token_changes_nothing_and_the_audit_log_outlives_every_controller() {
+    let mut cluster = Cluster::running(1).await;
+    let controller = cluster.controllers["c0"].clone();
+    let token = Token {
+        name: "ana".into(),
+        privilege: Privilege::Responder,
+        digest: "1".into(),
+        created_at: controller.now(),
+        created_by: "operator".into(),
+    };
+    let pause = Deed::new(&Actor { name: "ana".into(), digest: Some("1".into()) }, "pause", "");
+    controller.add_token(deed("add-token"), token).await.unwrap();
+    controller.command_as(pause.clone(), Command::Pause(true)).await.unwrap();
+    controller.revoke_token(deed("revoke-token"), "ana".into()).await.unwrap();
+    assert_eq!(controller.command_as(pause, Command::Pause(false)).await, Err(Denial::Revoked.into()));
+
+    drop(controller);
+    cluster.restart_controllers().await;
+    let controller = &cluster.controllers["c1"];
+    let log: Vec<_> = controller
+        .access(|access| access.log().map(|entry| format!("{} {}", entry.by, entry.action)).collect());
+    assert_eq!(log[..3], ["operator revoke-token", "ana pause", "operator add-token"]);
+    assert!(controller.peek(|ledger| ledger.is_paused()));
 }

@@ -1,0 +1,122 @@
+//! Who may do what, and who did: the named tokens and the audit log.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use floodwall_model::{Privilege, Time};
+use serde::{Deserialize, Serialize};
+
+const MOST_TOKENS: usize = 1000;
+/// Beyond this many entries, the audit log drops its oldest.
+const MOST_ENTRIES: usize = 50_000;
+
+/// The holder of the token that came with a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    pub name: String,
+    /// A named token's digest. `None` for the tokens in the cluster's folder.
+    pub digest: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub name: String,
+    pub privilege: Privilege,
+    /// The token itself is never stored.
+    pub digest: String,
+    pub created_at: Time,
+    pub created_by: String,
+}
+
+/// What an operator asked for, as the audit log words it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed {
+    pub by: Actor,
+    /// One word, such as `block` or `reload`.
+    pub action: String,
+    /// What it was done to. The rule or the plan that came of it is added.
+    pub subject: String,
+    pub comment: String,
+}
+
+impl Deed {
+    pub fn new(by: &Actor, action: &str, subject: impl ToString) -> Self {
+        Self { by: by.clone(), action: action.into(), subject: subject.to_string(), comment: String::new() }
+    }
+}
+
+/// A line of the audit log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Rises by one with each entry.
+    pub number: u64,
+    pub at: Time,
+    pub by: String,
+    pub action: String,
+    pub subject: String,
+    pub comment: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error("this token has been revoked")]
+    Revoked,
+    #[error("a token named {0} exists; revoke it first")]
+    NameTaken(String),
+    #[error("no token is named {0}")]
+    NoSuchToken(String),
+    #[error("there are {MOST_TOKENS} tokens; revoke one first")]
+    TooManyTokens,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    /// By digest.
+    tokens: BTreeMap<String, Token>,
+    log: VecDeque<Arc<Entry>>,
+}
+
+impl Access {
+    pub fn token(&self, digest: &str) -> Option<&Token> {
+        self.tokens.get(digest)
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = &Token> {
+        self.tokens.values()
+    }
+
+    /// The audit log, the latest entry first.
+    pub fn log(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.log.iter().rev()
+    }
+
+    /// Checked as the log is applied, so that no change follows its token's revocation.
+    pub(crate) fn admit(&self, actor: &Actor) -> Result<(), Denial> {
+        let is_valid = actor.digest.as_ref().is_none_or(|digest| self.tokens.contains_key(digest));
+        is_valid.then_some(()).ok_or(Denial::Revoked)
+    }
+
+    pub(crate) fn add(&mut self, token: Token) -> Result<(), Denial> {
+        if self.tokens().any(|other| other.name == token.name) {
+            return Err(Denial::NameTaken(token.name));
+        }
+        if self.tokens.len() == MOST_TOKENS {
+            return Err(Denial::TooManyTokens);
+        }
+        self.tokens.insert(token.digest.clone(), token);
+        Ok(())
+    }
+
+    pub(crate) fn revoke(&mut self, name: String) -> Result<(), Denial> {
+        let revoked = self.tokens.extract_if(.., |_, token| token.name == name).count();
+        if revoked == 0 { Err(Denial::NoSuchToken(name)) } else { Ok(()) }
+    }
+
+    pub(crate) fn record(&mut self, Deed { by, action, subject, comment }: Deed, at: Time) {
+        let number = self.log.back().map_or(1, |last| last.number + 1);
+        if self.log.len() == MOST_ENTRIES {
+            self.log.pop_front();
+        }
+        self.log.push_back(Arc::new(Entry { number, at, by: by.name, action, subject, comment }));
+    }
+}

@@ -1,0 +1,73 @@
+//! What operators ask of the controllers. Each request is committed together with its line in the audit log.
+
+use std::sync::Arc;
+
+use floodwall_consensus::Unavailable;
+use floodwall_rules::{Command, Rule};
+
+use crate::files::Draft;
+use crate::state::{Change, Outcome, Request};
+use crate::{Access, Deed, Error, Files, Handle, Registry, Reloaded, Route, Token};
+
+impl Handle {
+    /// Commits an operator's command. For a block or a withdrawal, returns the rule.
+    pub async fn command_as(&self, deed: Deed, command: Command) -> Result<Option<Arc<Rule>>, Error> {
+        match self.request(deed, Request::Rules(command)).await? {
+            Outcome::Rules(outcome) => Ok(outcome?),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    /// Commits a plan, which takes effect a few seconds later.
+    pub async fn reload(&self, deed: Deed, files: Files, route: Route) -> Result<Reloaded, Error> {
+        self.check_plan(&files.plan)?;
+        let draft = self.0.disk.offload(move || Draft::new(files, route)).await;
+        match self.request(deed, Request::Reload(Box::new(draft))).await? {
+            Outcome::Reloaded(outcome) => Ok(outcome?),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    /// Fails for a plan that changes the controllers or their witnesses.
+    pub fn check_plan(&self, plan: &floodwall_model::Plan) -> Result<(), Error> {
+        let charter = self.0.consensus.charter().ok_or(Unavailable::Rejoining)?;
+        charter.objection(plan).map_or(Ok(()), |why| Err(Error::Plan(why)))
+    }
+
+    pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {
+        self.request(deed, Request::AddToken(token)).await.map(drop)
+    }
+
+    pub async fn revoke_token(&self, deed: Deed, name: String) -> Result<(), Error> {
+        self.request(deed, Request::RevokeToken(name)).await.map(drop)
+    }
+
+    /// Returns once this controller holds every change that was acknowledged before the call.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        Ok(self.0.consensus.barrier().await.map(drop)?)
+    }
+
+    /// Looks at the plans as far as this controller has them. Commits wait meanwhile, so `look` should only copy.
+    pub fn registry<T>(&self, look: impl FnOnce(&Registry) -> T) -> T {
+        look(&self.0.state.borrow().registry)
+    }
+
+    /// The same for the tokens and the audit log.
+    pub fn access<T>(&self, look: impl FnOnce(&Access) -> T) -> T {
+        look(&self.0.state.borrow().access)
+    }
+
+    /// Returns the digest of the files that this controller started with, once they are the plan in force.
+    pub async fn files_in_force(&self) -> Option<u64> {
+        let digest = (*self.0.configured_digest.subscribe().wait_for(Option::is_some).await.ok()?)?;
+        self.0.consensus.state().wait_for(|state| state.registry.holds(digest)).await.ok()?;
+        Some(digest)
+    }
+
+    async fn request(&self, deed: Deed, request: Request) -> Result<Outcome, Error> {
+        match self.propose(Change::Asked(deed, request)).await? {
+            Outcome::Denied(denial) => Err(denial.into()),
+            outcome => Ok(outcome),
+        }
+    }
+}

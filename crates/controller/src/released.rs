@@ -1,0 +1,57 @@
+//! What version 0.3.0 left in the log and in snapshots.
+//!
+//! Its entries are applied exactly as it applied them. One controller may replay an entry that another has only
+//! in a snapshot, and both must come to the same state.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{NodeName, Plan, Plans, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::plans::Registry;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    plan: Plan,
+    source: Source,
+}
+
+/// A plan's digest, and when its files were written. Files that were written later replaced it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Source {
+    digest: u64,
+    written_at: Time,
+}
+
+/// The end of a snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tail {
+    pub(crate) source: Source,
+    edits: BTreeMap<NodeName, u64>,
+}
+
+impl Tail {
+    pub(crate) fn into_registry(self, plans: Option<Plans>) -> Registry {
+        Registry { plans, digest: self.source.digest, edits: self.edits, ..Registry::default() }
+    }
+}
+
+impl Source {
+    pub(crate) fn reload(&mut self, registry: &mut Registry, draft: Draft, at_start: bool, at: Time) {
+        if registry.adopt(draft.plan, draft.source.digest, at_start, at).is_ok() {
+            *self = draft.source;
+        }
+    }
+
+    pub(crate) fn start(&mut self, registry: &mut Registry, by: NodeName, draft: Option<Draft>, at: Time) {
+        registry.edits.remove(&by);
+        let is_news = |Draft { source, .. }: &Draft| {
+            registry.plans.is_none() || source.digest != self.digest && source.written_at > self.written_at
+        };
+        if let Some(draft) = draft.filter(is_news)
+            && registry.is_unanimous(by, draft.source.digest)
+        {
+            self.reload(registry, draft, true, at);
+        }
+    }
+}
