@@ -31,7 +31,7 @@ pub(crate) struct Item {
     pub(crate) end: i64,
     pub(crate) input: u16,
     pub(crate) egress: bool,
-    /// sFlow: added to the destination.
+    /// Added to the destination.
     pub(crate) host: u64,
 }
 
@@ -74,7 +74,7 @@ fn v5(head: &Head, items: &[Item]) -> Bytes {
         .each(4, &[head.uptime_ms.into(), seconds, nanos, head.sequence.into()]);
     out.each(2, &[head.domain.into(), head.rate.into()]);
     for item in items {
-        out.each(4, &[item.number.into(), VICTIM, 0]).each(2, &[item.input.into(), 2]);
+        out.each(4, &[item.number.into(), VICTIM + item.host, 0]).each(2, &[item.input.into(), 2]);
         out.each(4, &[1, 100, item.start as u64, item.end as u64]).each(2, &[4000, 80]);
         out.put(&[(0, 2), (17, 1), (0, 1), (0, 8)]);
     }
@@ -100,7 +100,13 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
     let mut data = Bytes::default();
     for item in items {
         let packets = head.packets.unwrap_or(1);
-        data.put(&[(item.number.into(), 4), (VICTIM, 4), (17, 1), (packets, 4), (100 * packets, 4)]);
+        data.put(&[
+            (item.number.into(), 4),
+            (VICTIM + item.host, 4),
+            (17, 1),
+            (packets, 4),
+            (100 * packets, 4),
+        ]);
         data.each(time as usize, &[item.start as u64, item.end as u64]);
         data.put(&[(item.input.into(), 2), (item.egress.into(), 1), (head.rate.into(), 4)]);
     }
