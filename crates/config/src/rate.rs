@@ -16,6 +16,24 @@ fn is_spelled(unit: Unit, word: &str) -> bool {
 /// The rate that stands for no limit.
 pub const UNLIMITED: u64 = u64::MAX;
 
+/// Three significant digits and a power of ten: `2.50 Gbps`.
+pub fn scaled(amount: f64, unit: &str) -> String {
+    let (mut amount, mut prefix) = (amount, "");
+    for larger in ["k", "M", "G", "T", "P"] {
+        if amount >= 999.5 {
+            (amount, prefix) = (amount / 1000.0, larger);
+        }
+    }
+    let decimals =
+        if prefix.is_empty() { 0 } else { usize::from(amount < 99.95) + usize::from(amount < 9.995) };
+    format!("{amount:.decimals$} {prefix}{unit}")
+}
+
+/// One second's traffic: `1.00 Mpps, 2.50 Gbps`.
+pub fn traffic(second: floodwall_model::Volume) -> String {
+    format!("{}, {}", scaled(second.packets as f64, "pps"), scaled(second.bytes as f64 * 8.0, "bps"))
+}
+
 /// Reads a rate. `decimal` is the decimal mark that the file's other conventions suggest.
 pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
     if ["unlimited", "none", "off"].iter().any(|word| text.eq_ignore_ascii_case(word)) {

@@ -131,6 +131,11 @@ impl Handle {
         Ok(self.decide(|decider, context| read(decider, context)).ok_or(Unavailable::Rejoining)?)
     }
 
+    /// The same as far as this controller knows, with no need of a leader. `None` until it has a plan.
+    pub fn glance<T>(&self, read: impl FnOnce(&Decider, Context<'_>) -> T) -> Option<T> {
+        self.decide(|decider, context| read(decider, context))
+    }
+
     /// Looks at the ledger as far as this controller has it: all committed, but perhaps not the latest.
     pub fn peek<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
         look(&self.0.state.borrow().ledger)

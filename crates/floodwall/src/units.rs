@@ -1,29 +1,12 @@
 //! Rates, times and names as the command line reads and shows them.
 
 use floodwall_api::routes::rule::Rate;
-use floodwall_model::{Epoch, Time, Volume};
+pub(crate) use floodwall_config::rate::{scaled, traffic};
+use floodwall_model::{Epoch, Time};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-/// Three significant digits and a power of ten: `2.50 Gbps`.
-pub(crate) fn scaled(amount: f64, unit: &str) -> String {
-    let (mut amount, mut prefix) = (amount, "");
-    for larger in ["k", "M", "G", "T", "P"] {
-        if amount >= 999.5 {
-            (amount, prefix) = (amount / 1000.0, larger);
-        }
-    }
-    let decimals =
-        if prefix.is_empty() { 0 } else { usize::from(amount < 99.95) + usize::from(amount < 9.995) };
-    format!("{amount:.decimals$} {prefix}{unit}")
-}
-
-/// One second's traffic.
-pub(crate) fn traffic(second: Volume) -> String {
-    format!("{}, {}", scaled(second.packets as f64, "pps"), scaled(second.bytes as f64 * 8.0, "bps"))
-}
 
 pub(crate) fn limit(limit: Rate) -> String {
     let units = [(limit.pps, "pps"), (limit.bps, "bps")];

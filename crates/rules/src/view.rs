@@ -92,21 +92,24 @@ impl Decider {
         ledger.rules().chain(withdrawing).map(|rule| self.view(rule, &versions, context)).collect()
     }
 
-    /// The floods that are going on and not blocked.
-    pub fn alerts(&self, context: Context<'_>) -> Vec<RuleView> {
-        let view = |alert: &Arc<Rule>| RuleView {
+    /// One of the ledger's alerts: a flood that is going on and not blocked.
+    pub fn alert(&self, alert: &Arc<Rule>, context: Context<'_>) -> RuleView {
+        RuleView {
             rule: alert.clone(),
             state: State::Alert,
             installed_at: None,
-            limit: alert.crossed.first().map(|crossed| crossed.limit),
+            limit: quiet::limits(alert, context.plan).first().map(|overall| overall.limit),
             seen: self.alerts.get(&alert.target()).map_or(alert.measured(), |watch| watch.rate),
             dropping: Volume::ZERO,
             dropped: Volume::ZERO,
             quiet_seconds: self.quiet_seconds(alert, context.instant),
             held: None,
             edges: (0, self.edges.by_name.len()),
-        };
-        context.ledger.alerts().map(view).collect()
+        }
+    }
+
+    pub fn alerts(&self, context: Context<'_>) -> Vec<RuleView> {
+        context.ledger.alerts().map(|alert| self.alert(alert, context)).collect()
     }
 
     /// What all edges dropped for a rule in each recent second that had drops and that all have had time to report.
