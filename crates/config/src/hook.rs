@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, de};
 
 const MOST_HOOKS: usize = 32;
-const DEFAULT_TIMEOUT_SECONDS: u64 = 10;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const PAGERDUTY_URL: &str = "https://events.pagerduty.com/v2/enqueue";
 const LONGEST_TIMEOUT_SECONDS: u64 = 600;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -14,8 +15,6 @@ const LONGEST_TIMEOUT_SECONDS: u64 = 600;
 pub struct Hook {
     /// The controllers remember under this name how far the hook has got.
     pub name: String,
-    /// For one attempt.
-    pub timeout: Duration,
     pub kind: HookKind,
 }
 
@@ -28,8 +27,13 @@ pub enum HookKind {
 #[derive(Clone, Debug)]
 pub struct Webhook {
     pub url: HookUrl,
-    /// A file in `secrets` with a bearer token.
+    /// A file in `secrets` with a bearer token, or with PagerDuty's integration key.
     pub token_file: Option<String>,
+    pub format: HookFormat,
+    /// Where people open the dashboard, if not at the controllers' own addresses.
+    pub dashboard_url: Option<String>,
+    /// For one attempt.
+    pub timeout: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -44,23 +48,35 @@ pub struct Script {
     /// Absolute, or relative to the cluster's folder.
     pub program: String,
     pub arguments: Vec<String>,
-    pub format: ScriptFormat,
+    pub format: HookFormat,
+    /// For one attempt. FastNetMon gives its scripts no limit, so they have none unless one is set.
+    pub timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum ScriptFormat {
+pub enum HookFormat {
     #[default]
     Json,
     /// FastNetMon's arguments, for rules on one address.
     Fastnetmon,
     /// The same for wider rules too, with CIDR in place of the address.
     FastnetmonCidr,
+    /// A message for an incoming webhook of Slack.
+    Slack,
+    /// An event for PagerDuty's Events API v2.
+    Pagerduty,
+}
+
+impl HookFormat {
+    pub fn is_fastnetmon(self) -> bool {
+        matches!(self, Self::Fastnetmon | Self::FastnetmonCidr)
+    }
 }
 
 impl Hook {
     pub(crate) fn secret_files(&self) -> Vec<&str> {
-        let HookKind::Webhook(Webhook { url, token_file }) = &self.kind else { return Vec::new() };
+        let HookKind::Webhook(Webhook { url, token_file, .. }) = &self.kind else { return Vec::new() };
         let url_file = if let HookUrl::InFile(file) = url { Some(file) } else { None };
         url_file.into_iter().chain(token_file).map(String::as_str).collect()
     }
@@ -74,7 +90,9 @@ struct Table {
     url_file: Option<String>,
     token_file: Option<String>,
     command: Option<Vec<String>>,
-    format: Option<ScriptFormat>,
+    #[serde(default)]
+    format: HookFormat,
+    dashboard_url: Option<String>,
     timeout_s: Option<u64>,
 }
 
@@ -82,7 +100,7 @@ impl TryFrom<Table> for Hook {
     type Error = String;
 
     fn try_from(table: Table) -> Result<Self, String> {
-        let Table { name, url, url_file, token_file, command, format, timeout_s } = table;
+        let Table { name, url, url_file, token_file, command, format, dashboard_url, timeout_s } = table;
         let refuse = |cause: &str| Err(format!("hook {name:?}: {cause}"));
         if !is_plain(&name) {
             return refuse("a name is up to 64 letters, digits, dots, dashes and underscores");
@@ -90,24 +108,54 @@ impl TryFrom<Table> for Hook {
         if !url_file.iter().chain(&token_file).all(|file| is_plain(file)) {
             return refuse("url_file and token_file each name a file in the secrets folder, with no path");
         }
-        let timeout_s = timeout_s.unwrap_or(DEFAULT_TIMEOUT_SECONDS);
-        if !(1..=LONGEST_TIMEOUT_SECONDS).contains(&timeout_s) {
+        if timeout_s.is_some_and(|seconds| !(1..=LONGEST_TIMEOUT_SECONDS).contains(&seconds)) {
             return refuse(&format!("timeout_s is from 1 to {LONGEST_TIMEOUT_SECONDS}"));
         }
+        let is_for_people = matches!(format, HookFormat::Slack | HookFormat::Pagerduty);
+        if dashboard_url.is_some() && !is_for_people {
+            return refuse("dashboard_url is for the formats slack and pagerduty");
+        }
+        if !dashboard_url.as_deref().is_none_or(is_base_url) {
+            return refuse(
+                "dashboard_url is an http or https address, such as https://floodwall.example.net",
+            );
+        }
+        let timeout = timeout_s.map(Duration::from_secs);
+        let (has_token, is_pagerduty) = (token_file.is_some(), format == HookFormat::Pagerduty);
+        let webhook = |url| {
+            let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
+            HookKind::Webhook(Webhook { url, token_file, format, dashboard_url, timeout })
+        };
         let kind = match (url, url_file, command.as_deref()) {
-            (_, _, None) if format.is_some() => return refuse("format is for a command"),
-            (_, _, Some(_)) if token_file.is_some() => return refuse("token_file is for a URL"),
-            (Some(url), None, None) => HookKind::Webhook(Webhook { url: HookUrl::Given(url), token_file }),
-            (None, Some(file), None) => HookKind::Webhook(Webhook { url: HookUrl::InFile(file), token_file }),
+            (_, _, None) if format.is_fastnetmon() => {
+                return refuse("the fastnetmon formats are for a command");
+            }
+            (_, _, Some(_)) if is_for_people => {
+                return refuse("the formats slack and pagerduty are for a URL");
+            }
+            (_, _, Some(_)) if has_token => return refuse("token_file is for a URL"),
+            _ if is_pagerduty && !has_token => {
+                return refuse("the format pagerduty needs token_file, which holds the integration key");
+            }
+            (Some(url), None, None) => webhook(HookUrl::Given(url)),
+            (None, Some(file), None) => webhook(HookUrl::InFile(file)),
+            (None, None, None) if is_pagerduty => webhook(HookUrl::Given(PAGERDUTY_URL.into())),
             (None, None, Some([program, arguments @ ..])) => HookKind::Script(Script {
                 program: program.clone(),
                 arguments: arguments.to_vec(),
-                format: format.unwrap_or_default(),
+                format,
+                timeout: timeout.or((!format.is_fastnetmon()).then_some(DEFAULT_TIMEOUT)),
             }),
             _ => return refuse("give exactly one of url, url_file and command"),
         };
-        Ok(Self { name, timeout: Duration::from_secs(timeout_s), kind })
+        Ok(Self { name, kind })
     }
+}
+
+/// Whether a page's path can be added to it, and the whole put in a chat message's markup.
+fn is_base_url(url: &str) -> bool {
+    let rest = url.strip_prefix("https://").or(url.strip_prefix("http://")).unwrap_or_default();
+    !rest.is_empty() && rest.chars().all(|c| c.is_ascii_graphic() && !"<>|#?&".contains(c))
 }
 
 fn is_plain(name: &str) -> bool {
@@ -135,7 +183,11 @@ mod tests {
             ("", "exactly one of"),
             ("command = []", "exactly one of"),
             ("url = 'http://a'\ncommand = ['b']", "exactly one of"),
-            ("url = 'http://a'\nformat = 'fastnetmon'", "format is for a command"),
+            ("url = 'http://a'\nformat = 'fastnetmon'", "are for a command"),
+            ("command = ['b']\nformat = 'slack'", "are for a URL"),
+            ("format = 'pagerduty'", "needs token_file"),
+            ("url = 'http://a'\ndashboard_url = 'https://b'", "dashboard_url is for"),
+            ("url = 'http://a'\nformat = 'slack'\ndashboard_url = 'b.example'", "dashboard_url is an http"),
             ("command = ['b']\ntoken_file = 'c'", "token_file is for a URL"),
             ("url_file = '../a'", "with no path"),
             ("url = 'http://a'\ntimeout_s = 0", "timeout_s is from 1"),

@@ -34,7 +34,7 @@ use floodwall_model::{Member, Plan, Role};
 pub use customers::{as_text_cell, ignored_columns, parse_customers, write_customers};
 pub use error::Error;
 pub use file::File;
-pub use hook::{Hook, HookKind, HookUrl, Script, ScriptFormat, Webhook};
+pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};
 pub use inventory::{Layout, Machine, Placement, Sizes, place};
 pub use limits::{LimitTable, named_limits};
 pub use network::parse_network;

@@ -65,7 +65,9 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let texts = files.texts.clone();
             let (controller, run) = floodwall_controller::start(env, files).await?;
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
-            floodwall_hooks::start(controller.clone(), config, &monitor)?;
+            floodwall_hooks::start(controller.clone(), config, &monitor, |rule| {
+                serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
+            })?;
             let api = floodwall_api::Api::new(controller, config.clone());
             let routes =
                 api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router());

@@ -248,6 +248,101 @@ fn a_flood_that_is_only_reported_reaches_webhooks_as_an_alert_and_bans_nothing()
     let customers = "customer,prefix,alert_only\nacme,198.18.0.0/16,yes\n".into();
     let mut cluster = init(Spec { customers, ..Spec::default() }, &hooks);
     cluster.start_all();
+    flood_until_heard(&cluster, &listener);
+    let alert = &listener.events(204, 1)[0];
+    assert_eq!((&alert["event"], &alert["rule"]["target"]), (&json!("alert.start"), &json!("198.18.0.7/32")));
+
+    block(&cluster, "controller-0", json!({"target": "198.18.0.9"}));
+    assert_eq!(lines_through(&cluster, "bans.txt", "198.18.0.9")[0], "198.18.0.9 ban");
+}
+
+#[test]
+fn a_slow_fastnetmon_script_is_called_once_holds_up_no_other_ban_and_is_not_overtaken_by_its_unban() {
+    // A ban of 198.18.0.1 lasts until the test ends it. A script with a time limit is killed, and not called again.
+    let mut cluster = init(
+        Spec::default(),
+        r#"
+        [[hook]]
+        name = "slow"
+        format = "fastnetmon"
+        command = ["/bin/sh", "-c", """echo $1 $4 >> calls.txt
+            while [ $1$4 = 198.18.0.1ban -a -e hold ]; do sleep 0.1; done; echo $1 $4 done >> calls.txt""", "notify"]
+        [[hook]]
+        name = "limited"
+        format = "fastnetmon"
+        timeout_s = 1
+        command = ["/bin/sh", "-c", "echo $1 $4 >> limited.txt; sleep 600", "notify"]
+        "#,
+    );
+    fs::write(cluster.dir().join("hold"), "").unwrap();
+    cluster.start_all();
+    let id = block(&cluster, "controller-0", json!({"target": "198.18.0.1"}));
+    lines_through(&cluster, "calls.txt", "198.18.0.1 ban");
+    let began = std::time::Instant::now();
+    withdraw(&cluster, "controller-0", &id);
+    block(&cluster, "controller-0", json!({"target": "198.18.0.2"}));
+    let mut calls = vec!["198.18.0.1 ban", "198.18.0.2 ban", "198.18.0.2 ban done"];
+    assert_eq!(lines_through(&cluster, "calls.txt", calls[2]), calls);
+
+    // Longer than any other script may take by default.
+    std::thread::sleep(std::time::Duration::from_secs(11).saturating_sub(began.elapsed()));
+    fs::remove_file(cluster.dir().join("hold")).unwrap();
+    calls.extend(["198.18.0.1 ban done", "198.18.0.1 unban", "198.18.0.1 unban done"]);
+    assert_eq!(lines_through(&cluster, "calls.txt", calls[5]), calls);
+    lines_through(&cluster, "limited.txt", "unban");
+    for (file, lines) in [("calls.txt", calls.len()), ("limited.txt", 3)] {
+        let with_repeats = fs::read_to_string(cluster.dir().join(file)).unwrap();
+        assert!(with_repeats.lines().count() <= lines * leaders(&cluster), "{with_repeats}");
+    }
+}
+
+#[test]
+fn slack_and_pagerduty_hear_the_customer_the_rate_the_blackhole_and_a_link() {
+    const KEY: &str = "0123456789abcdef0123456789abcdef";
+    let [slack, pagerduty, plain] = [200, 202, 200].map(Listener::answering);
+    let hooks = format!(
+        "[[hook]]\nname = 'chat'\nformat = 'slack'\nurl = '{}'\n[[hook]]\nname = 'plain'\nurl = '{}'\n\
+         [[hook]]\nname = 'pager'\nformat = 'pagerduty'\nurl = '{}'\ntoken_file = 'pager.key'\n\
+         dashboard_url = 'https://floodwall.example.net/'",
+        slack.url, plain.url, pagerduty.url
+    );
+    let customers = "customer,prefix,host_pps,blackhole\n<!channel> & Co,198.18.0.0/16,200k,yes\n".into();
+    let mut cluster = init(Spec { customers, ..Spec::default() }, &hooks);
+    fs::write(cluster.dir().join("secrets/pager.key"), "short\n").unwrap();
+    assert!(cluster.succeed(&["check"]).contains("32 characters"));
+    fs::write(cluster.dir().join("secrets/pager.key"), format!("{KEY}\n")).unwrap();
+    cluster.start_all();
+    flood_until_heard(&cluster, &plain);
+    let start = &plain.events(200, 1)[0];
+    let (id, rule) = (start["rule"]["id"].as_str().unwrap(), &start["rule"]);
+    assert_eq!((&rule["mitigation"], rule["protocols"].as_array().unwrap().len()), (&json!("blackhole"), 6));
+    assert!(start["text"].as_str().unwrap().contains("(blackhole)"), "{start}");
+    withdraw(&cluster, "controller-0", id);
+
+    let rate = serde_json::from_value::<floodwall_model::Volume>(rule["measured"].clone()).unwrap().as_rate();
+    let headline = format!("Blackholed: 198.18.0.7/32 (<!channel> & Co), peak {rate}");
+    let bodies = |listener: &Listener| -> Vec<_> {
+        listener.heard.requests.lock().unwrap().iter().map(|(.., body)| body.clone()).collect()
+    };
+    let message = eventually("Slack's message", || bodies(&slack).first().cloned());
+    assert_eq!(message["text"], headline.replace("<!channel> &", "&lt;!channel&gt; &amp;"));
+    assert_eq!(message["blocks"][0]["text"], json!({"type": "plain_text", "text": headline, "emoji": false}));
+    let links =
+        CONTROLLERS.map(|name| format!("<{}/#/attack?id={id}|Open in floodwall>", cluster.node(name).http));
+    assert!(links.iter().any(|link| message["blocks"][1]["text"]["text"] == *link), "{message}");
+
+    let is_resolve = |event: &Value| event["event_action"] == "resolve";
+    let resolve = eventually("the incident's end", || bodies(&pagerduty).into_iter().find(is_resolve));
+    let trigger = &bodies(&pagerduty)[0];
+    assert_eq!((&trigger["event_action"], &trigger["routing_key"]), (&json!("trigger"), &json!(KEY)));
+    assert_eq!(trigger["dedup_key"], resolve["dedup_key"]);
+    let payload = ["summary", "severity", "source"].map(|field| trigger["payload"][field].as_str().unwrap());
+    assert_eq!(payload, [&headline, "critical", "198.18.0.7/32"]);
+    assert_eq!(trigger["links"][0]["href"], format!("https://floodwall.example.net/#/attack?id={id}"));
+    assert!(!pagerduty.heard.requests.lock().unwrap()[0].1.contains_key("authorization"));
+}
+
+fn flood_until_heard(cluster: &Cluster, listener: &Listener) {
     let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut sequence = 0;
     eventually("the flood to be reported", || {
@@ -255,11 +350,6 @@ fn a_flood_that_is_only_reported_reaches_webhooks_as_an_alert_and_bans_nothing()
         sequence += 1;
         (!listener.heard.requests.lock().unwrap().is_empty()).then_some(())
     });
-    let alert = &listener.events(204, 1)[0];
-    assert_eq!((&alert["event"], &alert["rule"]["target"]), (&json!("alert.start"), &json!("198.18.0.7/32")));
-
-    block(&cluster, "controller-0", json!({"target": "198.18.0.9"}));
-    assert_eq!(lines_through(&cluster, "bans.txt", "198.18.0.9")[0], "198.18.0.9 ban");
 }
 
 /// A NetFlow v5 datagram with one record: 100 UDP packets to 198.18.0.7 just now, sampled one in 1,000.

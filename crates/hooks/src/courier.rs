@@ -1,8 +1,7 @@
 //! Takes each hook through the ledger's events in order, and commits how far they have got.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_controller::Handle;
@@ -10,7 +9,7 @@ use floodwall_rules::{Command, Event, Ledger, Progress};
 use tokio::time::sleep;
 
 use crate::metrics::Metrics;
-use crate::{Failure, Receiver};
+use crate::{Failure, Receiver, Sender};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// What was delivered in this long before a failover may be delivered again.
@@ -22,8 +21,17 @@ pub(crate) struct Courier {
     name: String,
     receiver: Receiver,
     metrics: Metrics,
-    /// The last event that this process has dealt with, committed or not.
-    reached: AtomicU64,
+    sender: Arc<Sender>,
+    place: Mutex<Place>,
+}
+
+/// How far this process has got, committed or not.
+#[derive(Default)]
+struct Place {
+    /// The last event that it has taken from the ledger.
+    read: u64,
+    /// Those that it has taken and not delivered, by sequence.
+    waiting: BTreeMap<u64, Event>,
 }
 
 pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
@@ -61,12 +69,26 @@ fn leads(controller: &Handle) -> bool {
 }
 
 impl Courier {
-    pub(crate) fn new(name: &str, receiver: Receiver, metrics: Metrics) -> Arc<Self> {
-        Arc::new(Self { name: name.into(), receiver, metrics, reached: AtomicU64::new(0) })
+    pub(crate) fn new(name: &str, receiver: Receiver, sender: Arc<Sender>, metrics: Metrics) -> Arc<Self> {
+        Arc::new(Self { name: name.into(), receiver, metrics, sender, place: Mutex::default() })
     }
 
+    /// Its place, less what another leader has delivered.
+    fn place(&self, ledger: &Ledger) -> MutexGuard<'_, Place> {
+        let (mut place, committed) = (self.lock(), ledger.progress().of(&self.name));
+        place.read = place.read.max(committed);
+        place.waiting = place.waiting.split_off(&(committed + 1));
+        place
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Place> {
+        self.place.lock().expect("a panic ends the process")
+    }
+
+    /// The last event up to which all have been dealt with.
     fn position(&self, ledger: &Ledger) -> u64 {
-        ledger.progress().of(&self.name).max(self.reached.load(Ordering::Relaxed))
+        let place = self.place(ledger);
+        place.waiting.first_key_value().map_or(place.read, |(sequence, _)| sequence - 1)
     }
 
     async fn run(self: Arc<Self>, controller: Handle) {
@@ -78,7 +100,7 @@ impl Courier {
                 continue;
             };
             let (hook, sequence) = (&self.name, event.sequence);
-            match self.receiver.deliver(&event).await {
+            match self.receiver.deliver(&event, &self.sender).await {
                 Ok(()) => drop(self.metrics.delivered.inc()),
                 Err(Failure::Rejected(cause)) => {
                     self.metrics.rejected.inc();
@@ -92,7 +114,7 @@ impl Courier {
                     continue;
                 }
             }
-            self.reached.store(sequence, Ordering::Relaxed);
+            self.lock().waiting.remove(&sequence);
             wait = FIRST_RETRY;
         }
     }
@@ -108,11 +130,13 @@ impl Courier {
         next.await.ok()??
     }
 
-    /// Moves past the events that are lost or not wanted, and returns the one after them.
+    /// The first event that can be delivered now. Moves past those that are lost or not wanted.
     fn advance(&self, ledger: &Ledger) -> Option<Event> {
-        let position = self.position(ledger);
-        let mut events = ledger.events_after(position);
-        let lost = ledger.last_event().saturating_sub(position + events.len() as u64);
+        let mut place = self.place(ledger);
+        let kept = ledger.events_after(0).next().map_or(ledger.last_event() + 1, |event| event.sequence);
+        let waiting = place.waiting.split_off(&kept);
+        let lost = std::mem::replace(&mut place.waiting, waiting).len() as u64
+            + (kept - 1).saturating_sub(place.read);
         if lost > 0 {
             self.metrics.lost.inc_by(lost);
             tracing::error!(
@@ -121,8 +145,9 @@ impl Courier {
                 "a hook is so far behind that its oldest events are gone"
             );
         }
-        let next = events.find(|event| self.receiver.wants(event));
-        self.reached.store(next.map_or(ledger.last_event(), |event| event.sequence - 1), Ordering::Relaxed);
-        next.cloned()
+        let wanted = ledger.events_after(place.read).filter(|event| self.receiver.wants(event));
+        place.waiting.extend(wanted.map(|event| (event.sequence, event.clone())));
+        place.read = place.read.max(ledger.last_event());
+        self.receiver.first_ready(place.waiting.values()).cloned()
     }
 }

@@ -10,28 +10,39 @@
 //! controller run a program.
 
 mod courier;
+mod message;
 mod metrics;
 mod notice;
 mod script;
 mod webhook;
 
 use std::io;
+use std::sync::Arc;
 
 use floodwall_config::{Config, Hook, HookKind};
 use floodwall_controller::Handle;
 use floodwall_node::Monitor;
 use floodwall_rules::Event;
 
+pub use crate::notice::Describe;
 use crate::script::Script;
 use crate::webhook::Webhook;
 
 /// Starts delivering whenever this controller leads. That has a thread and a runtime to itself, so a
 /// stuck hook holds nothing that a rule needs.
-pub fn start(controller: Handle, config: &Config, monitor: &Monitor) -> io::Result<()> {
+pub fn start(controller: Handle, config: &Config, monitor: &Monitor, describe: Describe) -> io::Result<()> {
     let families = metrics::Families::register(monitor);
-    let couriers = (config.file.hooks.iter())
-        .map(|hook| courier::Courier::new(&hook.name, Receiver::new(hook, config), families.of(&hook.name)))
-        .collect();
+    let dashboard = config.node(controller.name()).map_err(io::Error::other)?.member().http;
+    let sender = Arc::new(Sender { describe, dashboard });
+    let courier = |hook: &Hook| {
+        courier::Courier::new(
+            &hook.name,
+            Receiver::new(hook, config),
+            sender.clone(),
+            families.of(&hook.name),
+        )
+    };
+    let couriers = config.file.hooks.iter().map(courier).collect();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let deliver = move || runtime.block_on(courier::run(controller, couriers));
     std::thread::Builder::new().name("hooks".into()).spawn(deliver).map(drop)
@@ -49,6 +60,13 @@ pub fn problems(config: &Config) -> Vec<String> {
     config.file.hooks.iter().filter_map(problem).collect()
 }
 
+/// What messages need from the controller that sends them.
+struct Sender {
+    describe: Describe,
+    /// The base URL at which it serves the dashboard.
+    dashboard: String,
+}
+
 enum Receiver {
     Webhook(Webhook),
     Script(Script),
@@ -57,12 +75,8 @@ enum Receiver {
 impl Receiver {
     fn new(hook: &Hook, config: &Config) -> Self {
         match &hook.kind {
-            HookKind::Webhook(settings) => {
-                Self::Webhook(Webhook::new(settings.clone(), config.secrets(), hook.timeout))
-            }
-            HookKind::Script(settings) => {
-                Self::Script(Script::new(settings.clone(), config.dir(), hook.timeout))
-            }
+            HookKind::Webhook(settings) => Self::Webhook(Webhook::new(settings.clone(), config.secrets())),
+            HookKind::Script(settings) => Self::Script(Script::new(settings.clone(), config.dir())),
         }
     }
 
@@ -73,10 +87,18 @@ impl Receiver {
         }
     }
 
-    async fn deliver(&self, event: &Event) -> Result<(), Failure> {
+    /// The first of these events that need not wait for a call that is still running.
+    fn first_ready<'a>(&self, mut events: impl Iterator<Item = &'a Event>) -> Option<&'a Event> {
         match self {
-            Self::Webhook(webhook) => webhook.deliver(event).await,
-            Self::Script(script) => script.deliver(event).await,
+            Self::Webhook(_) => events.next(),
+            Self::Script(script) => script.first_ready(events),
+        }
+    }
+
+    async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
+        match self {
+            Self::Webhook(webhook) => webhook.deliver(event, sender).await,
+            Self::Script(script) => script.deliver(event, sender).await,
         }
     }
 }

@@ -1,12 +1,14 @@
 //! An event as hooks get it.
 
-use floodwall_api::routes::rule::Rule;
-use floodwall_model::Time;
-use floodwall_rules::{Event, EventKind};
+use floodwall_model::{Mitigation, Time};
+use floodwall_rules::{Event, EventKind, Rule};
 use serde::Serialize;
 
 /// The version of this format.
 const VERSION: u32 = 1;
+
+/// Gives a rule the form that it has in the API.
+pub type Describe = fn(&Rule) -> serde_json::Value;
 
 /// A function of the event alone, so every controller sends the same bytes.
 #[derive(Serialize)]
@@ -20,19 +22,23 @@ pub(crate) struct Notice {
     /// One line for people. Chat services show a field of this name, and read markup in it, so it holds
     /// nothing that a user wrote.
     text: String,
-    pub(crate) rule: Rule,
+    rule: serde_json::Value,
 }
 
 impl Notice {
-    pub(crate) fn of(event: &Event) -> Self {
-        let rule = Rule::recorded(&event.rule);
-        let subject = if event.rule.is_alert() { "alert" } else { "rule" };
+    pub(crate) fn of(event: &Event, describe: Describe) -> Self {
+        let rule = &event.rule;
+        let subject = if rule.is_alert() { "alert" } else { "rule" };
         let (kind, verb) = match event.kind {
             EventKind::Start => ("start", "started"),
             EventKind::Change => ("change", "changed"),
             EventKind::End => ("end", "ended"),
         };
-        let protocols: Vec<_> = rule.protocols.iter().map(ToString::to_string).collect();
+        let matched = match rule.filter.step() {
+            Mitigation::Filter => protocols(rule).join(", "),
+            Mitigation::Divert => "diverted".into(),
+            Mitigation::Blackhole => "blackhole".into(),
+        };
         Self {
             version: VERSION,
             // The sequence alone would start again if every controller lost its disk.
@@ -40,17 +46,17 @@ impl Notice {
             sequence: event.sequence,
             event: format!("{subject}.{kind}"),
             at: event.at,
-            text: format!(
-                "floodwall {subject} {} on {} ({}) {verb}",
-                rule.id,
-                rule.target,
-                protocols.join(", ")
-            ),
-            rule,
+            text: format!("floodwall {subject} {} on {} ({matched}) {verb}", rule.id(), rule.target()),
+            rule: describe(rule),
         }
     }
 
     pub(crate) fn json(&self) -> String {
         serde_json::to_string(self).expect("a notice has a JSON form")
     }
+}
+
+/// The protocols that a rule's filter matches, in whole or in part.
+pub(crate) fn protocols(rule: &Rule) -> Vec<&'static str> {
+    rule.filter.classes.protocols().map(floodwall_model::Protocol::name).collect()
 }

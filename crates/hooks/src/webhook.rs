@@ -1,15 +1,13 @@
 //! Posts an event to a URL.
 
-use std::time::Duration;
-
-use floodwall_config::{HookUrl, Secrets};
+use floodwall_config::{HookFormat, HookUrl, Secrets};
 use floodwall_rules::Event;
 use ureq::Agent;
 use ureq::http::{HeaderValue, Request, StatusCode, Uri, header, request};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-use crate::Failure;
 use crate::notice::Notice;
+use crate::{Failure, Sender, message};
 
 /// The answers that object to this very event. Any other failure may be mended at either end.
 const REJECTIONS: [StatusCode; 4] = [
@@ -28,7 +26,7 @@ pub(crate) struct Webhook {
 }
 
 impl Webhook {
-    pub(crate) fn new(settings: floodwall_config::Webhook, secrets: Secrets, timeout: Duration) -> Self {
+    pub(crate) fn new(settings: floodwall_config::Webhook, secrets: Secrets) -> Self {
         let roots = rustls_native_certs::load_native_certs().certs;
         let roots: Vec<_> = roots.iter().map(|root| Certificate::from_der(root).to_owned()).collect();
         let tls = TlsConfig::builder()
@@ -38,12 +36,12 @@ impl Webhook {
         let config = (Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0))
             .user_agent(concat!("floodwall/", env!("CARGO_PKG_VERSION")))
             .http_status_as_error(false)
-            .timeout_global(Some(timeout));
+            .timeout_global(Some(settings.timeout));
         Self { settings, secrets, agent: config.build().into() }
     }
 
-    /// Reads the secrets each time, so that they can be replaced without a restart.
-    pub(crate) fn request(&self) -> Result<request::Builder, Failure> {
+    /// Reads the secrets each time, so that they can be replaced without a restart. Returns the token too.
+    pub(crate) fn request(&self) -> Result<(request::Builder, String), Failure> {
         let secret = |file| self.secrets.token(file).map_err(|error| Failure::Undelivered(error.to_string()));
         let url = match &self.settings.url {
             HookUrl::Given(url) => url.clone(),
@@ -53,15 +51,27 @@ impl Webhook {
             .filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
             .ok_or_else(|| Failure::Undelivered("its URL is not a valid http or https one".into()))?;
         let request = Request::post(url).header(header::CONTENT_TYPE, "application/json");
-        let Some(file) = &self.settings.token_file else { return Ok(request) };
-        let token = HeaderValue::try_from(format!("Bearer {}", secret(file)?))
+        let Some(file) = &self.settings.token_file else { return Ok((request, String::new())) };
+        let token = secret(file)?;
+        if self.settings.format == HookFormat::Pagerduty {
+            // PagerDuty answers a key of another length with 400, which would lose the event.
+            let wrong = || Failure::Undelivered(format!("{file} is not an integration key of 32 characters"));
+            return if token.len() == 32 { Ok((request, token)) } else { Err(wrong()) };
+        }
+        let bearer = HeaderValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Failure::Undelivered(format!("{file} is not one line of text")))?;
-        Ok(request.header(header::AUTHORIZATION, token))
+        Ok((request.header(header::AUTHORIZATION, bearer), token))
     }
 
-    pub(crate) async fn deliver(&self, event: &Event) -> Result<(), Failure> {
-        let notice = Notice::of(event);
-        let request = self.request()?.header("Idempotency-Key", &notice.id).body(notice.json());
+    pub(crate) async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
+        let (notice, (request, token)) = (Notice::of(event, sender.describe), self.request()?);
+        let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
+        let body = match self.settings.format {
+            HookFormat::Slack => message::slack(event, dashboard).to_string(),
+            HookFormat::Pagerduty => message::pagerduty(event, dashboard, &token).to_string(),
+            _ => notice.json(),
+        };
+        let request = request.header("Idempotency-Key", &notice.id).body(body);
         let agent = self.agent.clone();
         let post = tokio::task::spawn_blocking(move || {
             let mut answer = agent.run(request?)?;

@@ -1,0 +1,102 @@
+//! An event in words, as Slack and PagerDuty take it.
+
+use floodwall_model::{Action, ClassSet, Mitigation, Volume};
+use floodwall_rules::{Event, EventKind, Origin, Rule};
+use serde_json::{Value, json};
+
+const LINK_TEXT: &str = "Open in floodwall";
+
+/// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
+pub(crate) fn slack(event: &Event, dashboard: &str) -> Value {
+    let plain = |text: String| json!({ "type": "plain_text", "text": text, "emoji": false });
+    let headline = headline(event);
+    let fields: Vec<_> = facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
+    let link = format!("<{}|{LINK_TEXT}>", link(&event.rule, dashboard));
+    json!({
+        "text": headline.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
+        "mrkdwn": false,
+        "blocks": [
+            { "type": "section", "text": plain(headline), "fields": fields },
+            { "type": "section", "text": { "type": "mrkdwn", "text": link } },
+        ],
+    })
+}
+
+/// An event for the Events API v2. A rule is one incident, which its end resolves.
+pub(crate) fn pagerduty(event: &Event, dashboard: &str, routing_key: &str) -> Value {
+    let rule = &event.rule;
+    let severity = match (&rule.origin, rule.filter.step()) {
+        (Origin::Alert(_), _) | (_, Mitigation::Blackhole) => "critical",
+        (_, Mitigation::Divert) => "error",
+        (Origin::Operator { .. }, Mitigation::Filter) => "info",
+        (_, Mitigation::Filter) => "warning",
+    };
+    json!({
+        "routing_key": routing_key,
+        "event_action": if event.kind == EventKind::End { "resolve" } else { "trigger" },
+        // An alert's ID alone would come again if every controller lost its disk.
+        "dedup_key": format!("floodwall-{}-{}", rule.id(), rule.detected_at.0),
+        "client": "floodwall",
+        "client_url": link(rule, dashboard),
+        "links": [{ "href": link(rule, dashboard), "text": LINK_TEXT }],
+        "payload": {
+            "summary": headline(event),
+            "severity": severity,
+            "source": rule.target(),
+            "group": rule.customer,
+            "class": "ddos",
+            "custom_details": facts(rule).collect::<std::collections::BTreeMap<_, _>>(),
+        },
+    })
+}
+
+fn link(rule: &Rule, dashboard: &str) -> String {
+    format!("{}/#/attack?id={}", dashboard.trim_end_matches('/'), rule.id())
+}
+
+/// For example `Blocked: 198.18.0.7/32 (acme), peak 412 kpps, 3.30 Gbps`.
+fn headline(event: &Event) -> String {
+    let rule = &event.rule;
+    let state = match (rule.filter.step(), rule.filter.action) {
+        _ if event.kind == EventKind::End => "Ended",
+        _ if rule.is_alert() => "Flood not blocked",
+        _ if rule.is_lifted() => "Block lifted, to see whether the flood goes on",
+        (Mitigation::Blackhole, _) => "Blackholed",
+        (Mitigation::Divert, _) => "Diverted",
+        (Mitigation::Filter, Action::RateLimit { .. }) => "Rate-limited",
+        (Mitigation::Filter, Action::Drop) => "Blocked",
+    };
+    let customer = if rule.customer.is_empty() { "no customer" } else { &rule.customer };
+    let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
+    format!("{state}: {} ({customer}){rate}", rule.target())
+}
+
+fn peak(rule: &Rule) -> Option<String> {
+    (rule.measured() != Volume::ZERO).then(|| rule.measured().as_rate())
+}
+
+fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
+    let effect = match (&rule.origin, rule.filter.step()) {
+        (Origin::Alert(why), _) => format!("none, because {why}"),
+        (_, Mitigation::Blackhole) => "blackhole: all traffic to the target is dropped".into(),
+        (_, Mitigation::Divert) => "diverted to the scrubbing centre".into(),
+        (_, Mitigation::Filter) => format!("filter on {}", names(rule.filter.classes)),
+    };
+    let operator = if let Origin::Operator { by, .. } = &rule.origin { Some(by.clone()) } else { None };
+    let facts = [
+        ("Customer", Some(rule.customer.clone()).filter(|name| !name.is_empty())),
+        ("Peak so far", peak(rule)),
+        ("Flood", rule.evidence.as_ref().map(|_| names(rule.filter.classes))),
+        ("Mitigation", Some(effect)),
+        ("Operator", operator),
+        ("Latest step", rule.timeline.last().map(|step| step.change.to_string())),
+    ];
+    // Slack refuses a whole message for one field of over 2,000 characters.
+    facts.into_iter().filter_map(|(name, value)| Some((name, value?.chars().take(500).collect())))
+}
+
+fn names(classes: ClassSet) -> String {
+    let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
+    let signatures = classes.signatures().map(|class| format!("{class:?}").to_lowercase());
+    whole.chain(signatures).collect::<Vec<_>>().join(", ")
+}
