@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             Ok(Message::Replica(exchange)) => replica.handle_sibling(&"b".into(), exchange, now),
             Ok(Message::Query(query)) => match query.request {
-                Request::Window(epoch) => ask_for_window(&mut replica, epoch, now),
+                Request::Window(epoch, _) => ask_for_window(&mut replica, epoch, now),
                 _ => drop(replica.latest(now)),
             },
             Ok(other) => drop(postcard::to_stdvec(&other).expect("what was decoded can be encoded")),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_model::{Action, Limit, Limits, Member, Plan, Plans, Policy, Protocol, Role, Row, Time};
-use floodwall_sketch::{By, Scope, Summary};
+use floodwall_sketch::{Breakdown, By, Question, Scope, Summary};
 use ipnet::IpNet;
 
 /// When every run starts. It is near zero, so that short inputs can name the windows around it.
@@ -64,12 +64,12 @@ pub fn question(summary: &Summary) {
     assert_eq!(Summary::decode(&summary.encode()).as_ref(), Ok(summary));
     let [wide, narrow, ..] = prefixes();
     for by in [By::Customer, By::Prefix, By::Subnet, By::Host, By::Protocol] {
-        summary.breakdown(by, None, &Scope::All, usize::MAX);
-        summary.breakdown(by, Some(Protocol::Udp), &Scope::Network(narrow), 10);
+        for (protocol, scope) in [(None, Scope::All), (Some(Protocol::Udp), Scope::Network(narrow))] {
+            summary.answer(&Question::rows(Breakdown { by, protocol, scope, limit: 10 }));
+        }
     }
-    for target in [wide, narrow, narrow.network().into()] {
-        summary.count(target, None);
-    }
+    let targets = vec![wide, narrow, narrow.network().into()];
+    summary.answer(&Question { classes: targets.clone(), ..Question::counts(targets, None) });
     summary.rows().count();
     summary.peaks().count();
     let minute = Summary::sum([summary.clone(), summary.clone()]).for_archive();

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use floodwall_archive::{Archive, Respond};
+use floodwall_archive::{Archive, Inquiry};
 use floodwall_model::Epoch;
 use floodwall_wire::query::Reply;
 
@@ -17,15 +17,15 @@ const MAX_WAITING: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Drafts {
-    waiting: VecDeque<(Epoch, Respond)>,
+    waiting: VecDeque<(Epoch, Inquiry)>,
 }
 
 impl Drafts {
-    pub(crate) fn handle_request(&mut self, start: Epoch, respond: Respond) {
+    pub(crate) fn handle_request(&mut self, start: Epoch, inquiry: Inquiry) {
         if self.waiting.len() < MAX_WAITING {
-            self.waiting.push_back((start, respond));
+            self.waiting.push_back((start, inquiry));
         } else {
-            respond(Reply::Unavailable("the replica is busy with other minutes".to_owned()));
+            (inquiry.respond)(Reply::Unavailable("the replica is busy with other minutes".to_owned()));
         }
     }
 
@@ -33,19 +33,21 @@ impl Drafts {
         // The archive may have come to hold a minute while its request waited.
         self.waiting = std::mem::take(&mut self.waiting)
             .into_iter()
-            .filter_map(|(start, respond)| {
+            .filter_map(|(start, inquiry)| {
                 let has_copied = replica.has_copied(start);
-                let respond =
-                    archive.minute(start, !has_copied || replica.holds_minute(start, now), respond)?;
+                let inquiry =
+                    archive.minute(start, !has_copied || replica.holds_minute(start, now), inquiry)?;
                 if !has_copied {
-                    respond(Reply::Unavailable("the replica has yet to copy that minute".to_owned()));
+                    (inquiry.respond)(Reply::Unavailable(
+                        "the replica has yet to copy that minute".to_owned(),
+                    ));
                     return None;
                 }
                 if replica.defers_unsettled(now) {
-                    respond(Reply::Unavailable(DEFERRED.to_owned()));
+                    (inquiry.respond)(Reply::Unavailable(DEFERRED.to_owned()));
                     return None;
                 }
-                Some((start, respond))
+                Some((start, inquiry))
             })
             .collect();
         if !archive.is_rendering()
@@ -54,7 +56,7 @@ impl Drafts {
             let (askers, others): (VecDeque<_>, _) =
                 self.waiting.drain(..).partition(|(minute, _)| *minute == start);
             self.waiting = others;
-            let askers = askers.into_iter().map(|(_, respond)| respond).collect();
+            let askers = askers.into_iter().map(|(_, inquiry)| inquiry).collect();
             archive.render(replica.draft(start, now), askers);
         }
     }

@@ -1,9 +1,10 @@
 //! Runs a [`Replica`] on a node, with the archive beside it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_archive::{Archive, Surroundings};
+use floodwall_archive::{Archive, Inquiry, Surroundings};
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
 use floodwall_sketch::Snapshot;
@@ -26,6 +27,8 @@ const DRAIN: Duration = Duration::from_millis(5);
 /// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
 /// is quick, ready then means that it has everything.
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
+/// The most questions about windows at work at once: as many as three controllers put.
+const MOST_ANSWERS: usize = 48;
 
 /// The aggregator's part of its health report.
 #[derive(Serialize)]
@@ -44,6 +47,8 @@ struct Driver {
     archive: Archive,
     drafts: Drafts,
     unpacker: Unpacker,
+    /// Each question about a window holds a clone while it is being answered.
+    answering: Arc<()>,
     started: Instant,
     metrics: Metrics,
 }
@@ -74,7 +79,8 @@ pub async fn run(env: Env) {
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
         let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
-        let mut driver = Driver { uplink, replica, archive, drafts, unpacker, started, metrics };
+        let answering = Arc::default();
+        let mut driver = Driver { uplink, replica, archive, drafts, unpacker, answering, started, metrics };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -98,7 +104,11 @@ async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &Archive) {
             Input::Message(peer, Message::Query(Query { id, request })) => {
                 let respond = responder(&uplink.env.net, peer.name, id);
                 match request {
-                    Request::Minute(start) => drop(archive.minute(start, false, Box::new(respond))),
+                    Request::Saving(start) => respond(archive.saving(start)),
+                    Request::Minute(start, question) => {
+                        let plan = uplink.plans().at(start).clone();
+                        archive.minute(start, false, Inquiry { question, plan, respond: Box::new(respond) });
+                    }
                     _ => respond(Reply::Unavailable("the replica does not have true time yet".into())),
                 }
             }
@@ -215,15 +225,25 @@ impl Driver {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::Second(epoch) => respond(self.replica.second(epoch, now)),
-            Request::Window(epoch) => match self.replica.window(epoch, now) {
+            Request::Window(epoch, question) => match self.replica.window(epoch, now) {
+                Ok(_) if Arc::strong_count(&self.answering) > MOST_ANSWERS => {
+                    respond(Reply::Unavailable("the replica is busy with other queries".into()));
+                }
                 Ok((standing, counts)) => {
-                    self.with_summary(counts, move |summary| {
-                        respond(Reply::Part(standing.into_part(summary)))
-                    });
+                    let (plan, turn) = (self.uplink.plans().at(epoch).clone(), self.answering.clone());
+                    drop(self.uplink.env.disk.offload(move || {
+                        let findings = counts.frozen().thaw_for(&question).find(&question, Some(&plan));
+                        respond(Reply::Part(standing.into_part(findings)));
+                        drop(turn);
+                    }));
                 }
                 Err(excuse) => respond(excuse),
             },
-            Request::Minute(start) => self.drafts.handle_request(start, Box::new(respond)),
+            Request::Saving(start) => respond(self.archive.saving(start)),
+            Request::Minute(start, question) => {
+                let plan = self.uplink.plans().at(start).clone();
+                self.drafts.handle_request(start, Inquiry { question, plan, respond: Box::new(respond) });
+            }
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
             Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
         }

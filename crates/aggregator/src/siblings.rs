@@ -32,6 +32,7 @@ const MAX_FETCHES: usize = 8;
 struct Sibling {
     heard_at: Instant,
     caught_up: bool,
+    remembers_from: Epoch,
     silent: Vec<NodeName>,
     windows: BTreeMap<Epoch, Option<Standing>>,
     seconded: RangeSet<Epoch>,
@@ -44,6 +45,8 @@ pub(crate) struct Siblings {
     caught_up: bool,
     /// The windows of the siblings' first lists that are still to be copied.
     uncopied: BTreeSet<Epoch>,
+    /// The oldest window that both siblings have remembered, while this replica heard them.
+    remember_from: Epoch,
     /// Whom each copy is awaited from, and since when.
     fetching: BTreeMap<Epoch, (NodeName, Instant)>,
     /// The standings that have been copied, so that a copy which did not help is not fetched for ever.
@@ -57,6 +60,7 @@ impl Siblings {
             started: now,
             caught_up: false,
             uncopied: BTreeSet::new(),
+            remember_from: Epoch::MAX,
             fetching: BTreeMap::new(),
             tried: BTreeMap::new(),
         }
@@ -138,9 +142,19 @@ impl Siblings {
                 window.back(Backing::Seconded);
             }
         }
-        let Beat { caught_up, silent, seconded, .. } = beat;
-        let sibling = Sibling { heard_at: now.instant, caught_up, silent, windows: held, seconded };
+        let Beat { caught_up, remembers_from, silent, seconded, .. } = beat;
+        let sibling =
+            Sibling { heard_at: now.instant, caught_up, remembers_from, silent, windows: held, seconded };
         self.members.insert(from.clone(), Some(sibling));
+        let each =
+            self.members.values().map(|sibling| sibling.as_ref().map_or(Epoch::MAX, |it| it.remembers_from));
+        self.remember_from = self.remember_from.min(each.max().unwrap_or(Epoch::MAX));
+    }
+
+    /// A window that has been called complete is known to two replicas as seconded. So whoever has heard both
+    /// others, and they remember it, knows that too.
+    pub(crate) fn remember_from(&self) -> Epoch {
+        self.remember_from
     }
 
     pub(crate) fn handle_down(&mut self, name: &NodeName) {

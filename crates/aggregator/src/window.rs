@@ -76,11 +76,7 @@ impl Lack {
             Self::Unclosed(id, Unclosed::Silent) => collector(id, "is not heard from"),
             Self::Unclosed(id, Unclosed::Lost) | Self::Short(id) => collector(id, "deltas are missing"),
             Self::OtherPlan(id) => collector(id, "counted under another configuration"),
-            Self::Alone => Missing {
-                kind: MissingKind::Shard,
-                name: shard.to_string(),
-                reason: "only one replica is reachable".to_owned(),
-            },
+            Self::Alone => Missing::majority_of(shard),
         }
     }
 }
@@ -247,6 +243,13 @@ impl Window {
         self.lacks
             .iter()
             .any(|lack| matches!(lack, Lack::Short(_) | Lack::Unclosed(_, Unclosed::Lost | Unclosed::Behind)))
+    }
+
+    /// Whether a collector's own word shows that no replica can have had all of it.
+    pub(crate) fn was_never_complete(&self) -> bool {
+        self.lacks
+            .iter()
+            .any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)) || lack.is_certain())
     }
 
     /// The lacks that are worth telling: an open window is expected to lack the closes of running collectors.

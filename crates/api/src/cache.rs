@@ -25,8 +25,6 @@ pub(crate) struct Life {
 }
 
 impl Life {
-    pub(crate) const FOREVER: Self = Self { fresh: Duration::MAX, usable: Duration::MAX };
-
     pub(crate) const fn millis(fresh: u64, usable: u64) -> Self {
         Self { fresh: Duration::from_millis(fresh), usable: Duration::from_millis(usable) }
     }
@@ -108,15 +106,6 @@ impl<K: Ord + Clone, V: Clone + Send + Sync + 'static> Cache<K, V> {
                 return value;
             }
         }
-    }
-
-    pub(crate) fn clear(&self) {
-        self.slots.lock().unwrap().clear();
-    }
-
-    /// Makes the next reader of `key` wait for a new load.
-    pub(crate) fn forget(&self, key: &K) {
-        self.slots.lock().unwrap().remove(key);
     }
 
     /// When the cache is full, the quarter that was read longest ago goes, so eviction is cheap on average.

@@ -43,6 +43,15 @@ impl From<floodwall_controller::Error> for Error {
     }
 }
 
+impl From<floodwall_query::Error> for Error {
+    fn from(error: floodwall_query::Error) -> Self {
+        match error {
+            floodwall_query::Error::NotFound(why) => Self::NotFound(why),
+            floodwall_query::Error::Unavailable(why) => Self::Unavailable(why),
+        }
+    }
+}
+
 /// The body of every answer whose status is 400 or above.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failure {

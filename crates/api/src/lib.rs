@@ -6,28 +6,27 @@
 mod cache;
 mod error;
 mod metrics;
+mod offload;
 pub mod routes;
 mod schema;
 pub mod traffic;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::routing::{any, get};
 use axum::{Json, Router, middleware};
 use floodwall_config::Config;
 use floodwall_controller::Handle;
-use floodwall_model::{Plan, Plans, Time};
+use floodwall_model::Plan;
 use floodwall_node::Monitor;
 use floodwall_node::http::Tokens;
-use floodwall_wire::query::{Reply, Request};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::error::{Error, Failure};
-use self::traffic::{Aggregators, Traffic};
+use self::traffic::Traffic;
 
 /// The largest request body, except for a reload: ten thousand IPv6 targets with room to spare.
 const BODY_LIMIT: usize = 1 << 20;
@@ -36,7 +35,7 @@ const BODY_LIMIT: usize = 1 << 20;
 #[derive(Clone)]
 pub struct Api {
     controller: Handle,
-    traffic: Arc<Traffic<Handle>>,
+    traffic: Arc<Traffic>,
     /// The files that this controller started from.
     config: Arc<Config>,
     live: Arc<routes::live::Live>,
@@ -98,23 +97,5 @@ fn describe_failures(document: &mut utoipa::openapi::OpenApi) {
         {
             operation.responses.responses.insert("default".into(), failure.clone().into());
         }
-    }
-}
-
-impl Aggregators for Handle {
-    fn now(&self) -> Time {
-        Handle::now(self)
-    }
-
-    fn has_true_time(&self) -> bool {
-        Handle::has_true_time(self)
-    }
-
-    fn plans(&self) -> Option<Plans> {
-        Some(self.plans_or_files())
-    }
-
-    fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {
-        Handle::ask(self, replica, request, timeout)
     }
 }

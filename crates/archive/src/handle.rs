@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Member, NodeName, Plan};
 use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
+use floodwall_sketch::Question;
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
-use floodwall_wire::query::{MAX_MINUTES, Reply, Subject};
+use floodwall_wire::query::{MAX_MINUTES, Part, Reply, Saving, Subject};
 use prometheus_client::metrics::gauge::Gauge;
 use rangemap::RangeSet;
 use serde::Serialize;
@@ -45,6 +46,18 @@ pub struct Health {
 
 /// Where the answer to a query goes.
 pub type Respond = Box<dyn FnOnce(Reply) + Send>;
+
+/// A question about a minute.
+pub struct Inquiry {
+    pub question: Question,
+    /// The plan under which the minute was most likely counted.
+    pub plan: Arc<Plan>,
+    pub respond: Respond,
+}
+
+fn part_of(minute: &Minute, question: &Question, plan: &Plan) -> Result<Part, Error> {
+    Ok(minute.part(minute.summary()?.find(question, Some(plan))))
+}
 
 /// A handle on a replica's archive. No method blocks.
 pub struct Archive {
@@ -148,9 +161,26 @@ impl Archive {
         health(&self.view.borrow())
     }
 
+    /// How far a minute is on its way to being saved.
+    pub fn saving(&self, start: Epoch) -> Reply {
+        let view = self.view.borrow();
+        if view.inventory.saved.contains(&start) {
+            Reply::Saving(Saving::Saved)
+        } else if view.saved_elsewhere.contains(&start) {
+            unavailable("the replica has yet to fetch that minute")
+        } else if view.voted.contains(&start) {
+            Reply::Saving(Saving::Voted)
+        } else if view.caught_up {
+            Reply::Saving(Saving::NotBegun)
+        } else {
+            unavailable("the replica is catching up")
+        }
+    }
+
     /// Answers for a minute, unless that must be done from its windows and the caller has it `in_windows`.
-    /// Then `respond` comes back.
-    pub fn minute(&self, start: Epoch, in_windows: bool, respond: Respond) -> Option<Respond> {
+    /// Then the inquiry comes back.
+    pub fn minute(&self, start: Epoch, in_windows: bool, inquiry: Inquiry) -> Option<Inquiry> {
+        let Inquiry { question, plan, respond } = inquiry;
         let view = self.view.borrow().clone();
         if start.rem_euclid(60) != 0 {
             respond(Reply::NotFound);
@@ -162,16 +192,16 @@ impl Archive {
             let (superseded, inputs) = (view.inventory.superseded.contains(&start), self.inputs.clone());
             self.query(respond, move || {
                 let read = store.read(start).inspect_err(|_| drop(inputs.try_send(Input::Suspect(start))));
-                read?.1.into_part(true, superseded).map(Reply::Part)
+                Ok(Reply::Part(Part { saved: true, superseded, ..part_of(&read?.1, &question, &plan)? }))
             });
         } else if view.saved_elsewhere.contains(&start) {
             respond(unavailable("the replica has yet to fetch that minute"));
         } else if let Some(value) = view.unsaved.get(&start).cloned() {
             self.query(respond, move || {
-                Minute::decode(start, &value)?.into_part(false, false).map(Reply::Part)
+                part_of(&Minute::decode(start, &value)?, &question, &plan).map(Reply::Part)
             });
         } else if in_windows {
-            return Some(respond);
+            return Some(Inquiry { question, plan, respond });
         } else if view.unsaved_elsewhere.contains(&start) || view.may_lack(start) {
             respond(unavailable("only another replica can have that minute"));
         } else {
@@ -180,13 +210,15 @@ impl Archive {
         None
     }
 
-    /// Adds up a draft once, and gives all the `askers` that answer. It takes no other query's place.
-    pub fn render(&self, draft: Draft, askers: Vec<Respond>) {
+    /// Adds up a draft once, and answers all the `inquiries` from it. It takes no other query's place.
+    pub fn render(&self, draft: Draft, inquiries: Vec<Inquiry>) {
         let (rendering, sums) = (self.rendering.clone(), self.sums.clone());
         drop(self.disk.offload(move || {
-            let part = Minute::render(&draft, &sums).into_part(false, false);
-            let reply = part.map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Part);
-            askers.into_iter().for_each(|respond| respond(reply.clone()));
+            let minute = Minute::render(&draft, &sums);
+            let summary = minute.summary().expect("it was encoded just now");
+            for Inquiry { question, plan, respond } in inquiries {
+                respond(Reply::Part(minute.part(summary.find(&question, Some(&plan)))));
+            }
             drop(rendering);
         }));
     }
@@ -201,10 +233,6 @@ impl Archive {
         starts: Range<Epoch>,
         respond: impl FnOnce(Reply) + Send + 'static,
     ) {
-        // A controller asks so whether a minute is saved, and must not hear "no" after another has heard "yes".
-        if starts.end.saturating_sub(starts.start) == 60 && self.view.borrow().voted.contains(&starts.start) {
-            return respond(unavailable("that minute is being saved"));
-        }
         self.scan(starts, respond, move |store, starts| store.series(&subject, starts).map(Reply::Series));
     }
 

@@ -14,7 +14,7 @@ mod sums;
 #[cfg(test)]
 mod tests;
 
-pub use handle::{Archive, Health, Respond, Surroundings};
+pub use handle::{Archive, Health, Inquiry, Respond, Surroundings};
 pub use minute::Draft;
 pub use sums::Second;
 

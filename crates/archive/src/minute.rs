@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, ShardId};
-use floodwall_sketch::Summary;
+use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
@@ -118,17 +118,24 @@ impl Minute {
         if minute.start == start { Ok(Self { routing, ..minute }) } else { Err(Error::Damaged) }
     }
 
-    fn encoded_summary(&self) -> Result<Bytes, Error> {
-        zstd::decode_all(&*self.summary).map(Bytes::from).map_err(|_| Error::Damaged)
-    }
-
     pub(crate) fn summary(&self) -> Result<Summary, Error> {
-        Summary::decode(&self.encoded_summary()?).map_err(|_| Error::Damaged)
+        let encoded = zstd::decode_all(&*self.summary).map_err(|_| Error::Damaged)?;
+        Summary::decode(&encoded).map_err(|_| Error::Damaged)
     }
 
-    pub(crate) fn into_part(self, saved: bool, superseded: bool) -> Result<Part, Error> {
-        let summary = self.encoded_summary()?;
-        let Self { status, missing, revised, shards, routing, .. } = self;
-        Ok(Part { status, missing, revised, saved, superseded, shards, routing, summary })
+    /// Its part in an answer, as an unsaved minute.
+    pub(crate) fn part(&self, findings: Findings) -> Part {
+        let (missing, routing) = (self.missing.clone(), self.routing.clone());
+        let Self { status, revised, shards, .. } = *self;
+        Part {
+            status,
+            missing,
+            revised,
+            saved: false,
+            superseded: false,
+            shards,
+            routing,
+            findings: findings.into(),
+        }
     }
 }

@@ -76,8 +76,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 fn lines(report: &Report, json: bool, header_due: &mut bool) -> Result<Vec<u8>> {
     let (time, status) = (&moment(Time::start_of(report.epoch)), &units::name(report.status));
-    let rows: Vec<Row> = serde_json::from_str(report.rows.get())?;
-    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes }| Line {
+    let lines = report.rows.iter().map(|&Row { ref key, records, packets, bytes, .. }| Line {
         epoch: report.epoch,
         time,
         status,

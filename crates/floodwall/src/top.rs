@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stdout};
 use std::time::Duration;
 
 use anyhow::Result;
-use floodwall_api::traffic::{Report, Row};
+use floodwall_api::traffic::Report;
 use floodwall_config::parse_network;
 use floodwall_model::{Epoch, Protocol, Time};
 use ipnet::IpNet;
@@ -98,7 +98,7 @@ fn show(report: &Report, by: &str) -> Result<()> {
         output::line(format!("missing {} {}: {}", units::name(missing.kind), missing.name, missing.reason))?;
     }
     let mut table = Table::new(&[&by.to_uppercase(), "PACKETS", "BITS", "SHARE", "RECORDS"]);
-    for row in serde_json::from_str::<Vec<Row>>(report.rows.get())? {
+    for row in report.rows.iter().cloned() {
         table.row([
             row.key,
             scaled(row.packets as f64, "pps"),

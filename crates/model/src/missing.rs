@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ShardId;
+
 /// What `Missing::name` names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -20,4 +22,15 @@ pub struct Missing {
     pub kind: MissingKind,
     pub name: String,
     pub reason: String,
+}
+
+impl Missing {
+    /// A shard has lost its majority.
+    pub fn majority_of(shard: ShardId) -> Self {
+        Self {
+            kind: MissingKind::Shard,
+            name: shard.to_string(),
+            reason: "only one replica is reachable".into(),
+        }
+    }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use floodwall_api::Error;
-use floodwall_api::traffic::{Breakdown, Period, View};
+use floodwall_api::traffic::{Breakdown, Period, Report, Row};
 use floodwall_model::{ClassSet, Epoch, NodeName, Protocol, Role, Time};
 use floodwall_rules::{Block, Command, Withdrawal};
-use floodwall_sketch::{By, Scope};
+use floodwall_sketch::{By, Question, Scope};
 use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -82,10 +82,7 @@ impl Clients {
             self.ask(
                 cluster,
                 |record| &mut record.latest,
-                |api| async move {
-                    let view = async { caught_up(&api).and(api.traffic.latest().await) }.await;
-                    Some(show(&api, view, By::Protocol, None, &[]).await)
-                },
+                |api| async move { Some(show(&api, None, By::Protocol, None, &[]).await) },
             );
         }
         if now < self.calm && self.rng.random_bool(0.05) {
@@ -101,11 +98,7 @@ impl Clients {
         let list: fn(&mut Record) -> &mut Vec<_> =
             if is_minute { |record| &mut record.minutes } else { |record| &mut record.windows };
         self.ask(cluster, list, move |api| async move {
-            let view = match caught_up(&api) {
-                Err(error) if !is_minute => Err(error),
-                _ => api.traffic.view(period).await,
-            };
-            Some((period.epoch(), show(&api, view, by, protocol, &targets).await))
+            Some((period.epoch(), show(&api, Some(period), by, protocol, &targets).await))
         });
     }
 
@@ -164,18 +157,26 @@ fn caught_up(api: &Api) -> Result<(), Error> {
     api.controller.plans().map(drop).ok_or_else(|| Error::Unavailable("catching up".into()))
 }
 
+/// Asks about a period, or else about the latest second.
 async fn show(
     api: &Api,
-    view: Result<Arc<View>, Error>,
+    period: Option<Period>,
     by: By,
     protocol: Option<Protocol>,
     targets: &[IpNet],
 ) -> Result<Shown, Error> {
-    let view = view?;
-    let rows = view.rows(&Breakdown { by, protocol, scope: Scope::All, limit: usize::MAX }).await;
-    let report = view.report(rows.json.clone(), api.traffic.now());
+    if !matches!(period, Some(Period::Minute(_))) {
+        caught_up(api)?;
+    }
+    let breakdown = Some(Breakdown { by, protocol, scope: Scope::All, limit: usize::MAX });
+    let question = Question { breakdown, ..Question::counts(targets.iter().copied(), protocol) };
+    let view = match period {
+        Some(period) => api.traffic.ask(period, &question).await?,
+        None => api.traffic.latest(&question).await?,
+    };
+    let counts = Report::of_counts(view.clone(), targets, api.traffic.now())?.rows;
+    let report = Report::of_rows(view, api.traffic.now());
     tracing::debug!(report.epoch, ?report.status, ?report.total, ?report.missing, "answer");
-    let counts = targets.iter().map(|target| Ok((*target, view.count(*target, protocol)?)));
     Ok(Shown {
         epoch: report.epoch,
         status: report.status,
@@ -185,7 +186,7 @@ async fn show(
         total: report.total,
         by,
         protocol,
-        rows: serde_json::from_str(report.rows.get()).expect("the API's rows are JSON"),
-        counts: counts.collect::<Result<_, Error>>()?,
+        rows: report.rows,
+        counts: targets.iter().copied().zip(counts.iter().map(Row::count)).collect(),
     })
 }

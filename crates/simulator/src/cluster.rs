@@ -25,7 +25,7 @@ const RESTART_MS: i64 = 1000;
 #[derive(Clone)]
 pub(crate) struct Api {
     pub(crate) controller: Handle,
-    pub(crate) traffic: Arc<Traffic<Handle>>,
+    pub(crate) traffic: Arc<Traffic>,
 }
 
 /// What a running node offers to the outside.

@@ -165,15 +165,14 @@ async fn assert_opens_whole(folders: Folders) {
 
     let minute: Count = [SECOND; 60].into_iter().sum();
     for (period, status, saved, count) in [
-        (Period::Minute(START + 60), Status::Complete, Some(true), minute),
-        (Period::Window(START + SPOOLED), Status::Complete, None, SECOND),
-        (Period::Window(START + 160), Status::Complete, None, SECOND),
+        (Period::Minute(START + 60), Status::Complete, true, minute),
+        (Period::Window(START + SPOOLED), Status::Complete, false, SECOND),
+        (Period::Window(START + 160), Status::Complete, false, SECOND),
     ] {
-        let view = traffic.view(period).await.unwrap_or_else(|error| panic!("{period:?}: {error}"));
-        let report = view.report(serde_json::value::to_raw_value(&()).unwrap().into(), traffic.now());
-        let host = view.count(std::net::IpAddr::from(QUIET_HOST).into(), None).unwrap();
-        let found = (report.status, report.saved, report.total, host);
-        assert_eq!(found, (status, saved, count, count), "{period:?} lacks {:?}", report.missing);
+        let question = floodwall_sketch::Question::counts([std::net::IpAddr::from(QUIET_HOST).into()], None);
+        let view = traffic.ask(period, &question).await.unwrap_or_else(|error| panic!("{period:?}: {error}"));
+        let found = (view.status, view.saved, view.answer.total, view.answer.counts[0].unwrap().upper);
+        assert_eq!(found, (status, saved, count, count), "{period:?} lacks {:?}", view.missing);
     }
 }
 

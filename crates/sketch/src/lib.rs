@@ -22,7 +22,10 @@ pub use block::{Block, MalformedBlock, RATE_SLOTS, Unscaled};
 pub use entry::{ByKind, Entry, Kind, Slices, Tally};
 pub use sample::{Sample, Treatment};
 pub use sketcher::Sketcher;
-pub use summary::{By, Cell, Frozen, Line, MalformedSummary, Peak, Scope, Snapshot, Summary};
+pub use summary::{
+    Answer, Bounds, Breakdown, By, Cell, Findings, Frozen, Key, Line, MalformedSummary, Peak, Question,
+    Scope, Snapshot, Summary,
+};
 
 /// The promised error is one part in this many of a window's total. Three stages share it.
 const BOUND: u64 = 1000;

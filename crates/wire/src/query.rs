@@ -1,7 +1,7 @@
 //! From a controller to a replica, and back. The controller adds the shards' answers up.
 
-use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, ShardId, Volume};
+use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +20,14 @@ pub struct Query {
 pub enum Request {
     /// The newest ended second for which the replica has heard from a collector.
     Latest,
-    /// A window's status and total. It costs a replica nothing, where its summary can cost tens of milliseconds.
+    /// A window's status and total. It costs a replica nothing.
     Standing(Epoch),
     /// The same, after telling the replica that the window is [`Backing::Seconded`].
     Second(Epoch),
-    Window(Epoch),
-    Minute(Epoch),
+    Window(Epoch, Question),
+    /// How far a minute is on its way to being saved.
+    Saving(Epoch),
+    Minute(Epoch, Question),
     /// A subject's traffic in each saved minute that starts in `from..to`.
     Series {
         subject: Subject,
@@ -61,6 +63,7 @@ pub struct Answer {
 pub enum Reply {
     Latest(Epoch),
     Standing(Standing),
+    Saving(Saving),
     Part(Part),
     /// Oldest first. A minute that is not saved has no point.
     Series(Vec<Point>),
@@ -83,6 +86,28 @@ pub enum Status {
     /// The bound holds.
     Complete,
     Partial,
+}
+
+impl Status {
+    /// The status of a whole whose parts have these.
+    pub fn of_whole(parts: impl IntoIterator<Item = Self>) -> Self {
+        let worst = parts.into_iter().max_by_key(|status| match status {
+            Self::Complete => 0,
+            Self::Open => 1,
+            Self::Partial => 2,
+        });
+        worst.unwrap_or(Self::Partial)
+    }
+}
+
+/// What a replica knows of the saving of a minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saving {
+    /// It has had no part in saving it.
+    NotBegun,
+    /// It has synced a vote, so a sibling may know that the minute is saved.
+    Voted,
+    Saved,
 }
 
 /// What a replica knows of the others' copies of a window. It can know this without having all of the window itself.
@@ -109,9 +134,18 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn into_part(self, summary: Bytes) -> Part {
+    pub fn into_part(self, findings: Findings) -> Part {
         let Self { status, missing, revised, shards, routing, .. } = self;
-        Part { status, missing, revised, saved: false, superseded: false, shards, routing, summary }
+        Part {
+            status,
+            missing,
+            revised,
+            saved: false,
+            superseded: false,
+            shards,
+            routing,
+            findings: findings.into(),
+        }
     }
 }
 
@@ -129,8 +163,7 @@ pub struct Part {
     /// How many shards the cluster had then. Those added since have no part in it.
     pub shards: ShardId,
     pub routing: Routing,
-    /// An encoded `floodwall_sketch::Summary`.
-    pub summary: Bytes,
+    pub findings: Box<Findings>,
 }
 
 /// One shard's part of one minute of a series.

@@ -28,6 +28,8 @@ pub enum Exchange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub caught_up: bool,
+    /// Of windows from this one on, it has not forgotten that they were seconded.
+    pub remembers_from: Epoch,
     /// The collectors that the sender does not hear.
     pub silent: Vec<NodeName>,
     /// Every window that it holds, with a standing for those that have stopped changing.

@@ -133,6 +133,7 @@ impl Replica {
         };
         let beat = Beat {
             caught_up: self.is_caught_up(),
+            remembers_from: self.remembers_from(),
             silent,
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),

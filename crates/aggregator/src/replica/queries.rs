@@ -62,8 +62,20 @@ impl Replica {
         }
         self.open_windows(now);
         self.judge(epoch..=epoch, now);
-        if let Some(window) = self.windows.ledgers.get(&epoch) {
-            return Reply::Standing(self.describe(epoch, window, window.shown_status(now.instant)));
+        if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
+            window.back(self.siblings.backing(epoch));
+            let window = &self.windows.ledgers[&epoch];
+            let status = window.shown_status(now.instant);
+            // Resends can bring back a part of a window that the replicas' earlier lives had whole.
+            let is_known = epoch >= self.remembers_from() || window.backing >= Backing::Seconded;
+            if !is_known && !window.was_never_complete() {
+                return unavailable("it has restarted since, and the window may have been complete");
+            }
+            let mut standing = self.describe(epoch, window, status);
+            if status == Status::Open && self.siblings.count_live(now.instant) == 0 {
+                standing.missing.push(Missing::majority_of(self.shard));
+            }
+            return Reply::Standing(standing);
         }
         let unheard_may_hold = epoch < self.started.time.epoch() && !self.siblings.all_have_been_heard();
         if epoch < self.windows.horizon() {
@@ -77,6 +89,11 @@ impl Replica {
         } else {
             Reply::NotFound
         }
+    }
+
+    /// The first window of which this replica knows all that its earlier lives did, as to its being seconded.
+    pub(super) fn remembers_from(&self) -> Epoch {
+        self.started.time.epoch().min(self.siblings.remember_from())
     }
 
     /// Takes a controller's word that two replicas have had all of a window.

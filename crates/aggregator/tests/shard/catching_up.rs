@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use floodwall_model::Epoch;
 use floodwall_node::memory::{Conditions, DiskImage};
-use floodwall_wire::query::Request::{Minute, Window};
 use floodwall_wire::query::{Backing, Reply};
 
-use crate::harness::{BACKGROUND, REPLICAS, Shard, packets};
+use crate::harness::{BACKGROUND, REPLICAS, Shard, minute_of, packets, window_of};
 use crate::windows::assert_complete;
 
 /// Runs for some minutes, and then makes each batch of copies take most of a second.
@@ -36,7 +35,7 @@ async fn a_replica_is_ready_before_it_has_the_old_windows_and_never_answers_from
     assert!(restart_until_ready(&mut shard, "a").await < 6.0);
     // These open old windows on the replica, with one collector's records only.
     shard.collectors[0].resend_all();
-    assert_eq!(shard.ask("a", Window(old + 55)).await, Reply::Elsewhere(Backing::Confirmed));
+    assert_eq!(shard.ask("a", window_of(old + 55)).await, Reply::Elsewhere(Backing::Confirmed));
     shard.run(20.0).await;
     let now = shard.epoch();
     assert_complete(&mut shard, "a", now - 60..now - 5).await;
@@ -74,11 +73,11 @@ async fn a_wiped_replica_is_ready_before_it_has_every_minute_and_wiping_each_in_
         let took = restart_until_ready(&mut shard, replica).await;
         if replica == "a" {
             assert!(took < 6.0, "{took}");
-            assert!(matches!(shard.ask("a", Minute(start)).await, Reply::Unavailable(_)));
+            assert!(matches!(shard.ask("a", minute_of(start)).await, Reply::Unavailable(_)));
         }
     }
     shard.run(30.0).await;
-    let part = shard.part("c", Minute(start)).await;
+    let part = shard.part("c", minute_of(start)).await;
     assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
 }
 

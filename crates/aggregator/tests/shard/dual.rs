@@ -1,10 +1,9 @@
 //! One router exports to both collectors. `x` is counted, and `y` has the spare copy.
 
 use floodwall_wire::delta::Gap;
-use floodwall_wire::query::Request::Window;
 use floodwall_wire::query::{Part, Status};
 
-use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets};
+use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets, window_of};
 
 /// A window for which one collector reports a gap, while `y` receives these sources of the router.
 async fn window_with_gap(at: usize, reason: &str, sources_at_y: &[u32]) -> Part {
@@ -15,7 +14,7 @@ async fn window_with_gap(at: usize, reason: &str, sources_at_y: &[u32]) -> Part 
     let epoch = shard.epoch();
     shard.collectors[at].gaps = vec![Gap { exporter: Some(ROUTER), reason: reason.into(), part: 0.1 }];
     shard.run(5.0).await;
-    shard.part("a", Window(epoch)).await
+    shard.part("a", window_of(epoch)).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -45,7 +44,7 @@ async fn a_sequence_gap_in_a_copy_that_has_taken_over_makes_it_partial() {
     let epoch = shard.epoch();
     shard.collectors[1].gaps = vec![Gap { exporter: Some(ROUTER), reason: Gap::SEQUENCE.into(), part: 0.1 }];
     shard.run(5.0).await;
-    assert_eq!(shard.part("a", Window(epoch)).await.missing[0].reason, Gap::SEQUENCE);
+    assert_eq!(shard.part("a", window_of(epoch)).await.missing[0].reason, Gap::SEQUENCE);
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,7 +58,7 @@ async fn a_replica_does_not_add_one_collectors_copy_to_a_siblings_window_that_ha
     shard.run(1.0).await;
     shard.collectors[0].resend_all();
     shard.run(3.0).await;
-    assert_eq!(packets(&shard.part("a", Window(epoch)).await), BACKGROUND / 2);
+    assert_eq!(packets(&shard.part("a", window_of(epoch)).await), BACKGROUND / 2);
 }
 
 async fn with_two_copies() -> Shard {
@@ -91,7 +90,7 @@ async fn a_long_record_that_comes_just_after_the_counted_collector_dies_is_detec
         shard.run(1.2).await;
         assert!(!shard.crossings.is_empty(), "{after} s after");
         shard.run(10.0).await;
-        let part = shard.part("a", Window(epoch)).await;
+        let part = shard.part("a", window_of(epoch)).await;
         assert_eq!((part.status, packets(&part)), (Status::Partial, BACKGROUND / 2 + 7 * HOST_PPS / 10));
     }
 }

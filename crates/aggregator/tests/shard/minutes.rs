@@ -2,10 +2,10 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Protocol, Time};
 use floodwall_node::memory::{Conditions, DiskImage};
-use floodwall_wire::query::Request::{Minute, Peaks, Series};
-use floodwall_wire::query::{Part, Reply, Status, Subject};
+use floodwall_wire::query::Request::{Peaks, Series};
+use floodwall_wire::query::{Part, Reply, Request, Saving, Status, Subject};
 
-use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, packets, victim};
+use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, minute_of, packets, victim};
 
 /// Runs through one whole minute and so many seconds more.
 async fn through_a_minute(shard: &mut Shard, seconds: Epoch) -> Epoch {
@@ -13,7 +13,7 @@ async fn through_a_minute(shard: &mut Shard, seconds: Epoch) -> Epoch {
 }
 
 async fn saved(shard: &mut Shard, replica: &str, start: Epoch) -> Part {
-    let part = shard.part(replica, Minute(start)).await;
+    let part = shard.part(replica, minute_of(start)).await;
     assert!(part.saved, "{replica} has not saved it");
     part
 }
@@ -22,10 +22,10 @@ async fn saved(shard: &mut Shard, replica: &str, start: Epoch) -> Part {
 async fn a_minute_is_open_then_saved_alike_on_every_replica() {
     let mut shard = Shard::start().await;
     let start = shard.run_into_next_minute(30).await;
-    let open = shard.part("a", Minute(start)).await;
+    let open = shard.part("a", minute_of(start)).await;
     assert_eq!((open.status, open.saved), (Status::Open, false));
     for never in [start + 1, start + 60, start - 600, Epoch::MIN + 8, Epoch::MAX - 7] {
-        assert_eq!(shard.ask("a", Minute(never)).await, Reply::NotFound);
+        assert_eq!(shard.ask("a", minute_of(never)).await, Reply::NotFound);
     }
     shard.run(33.0).await;
     let part = saved(&mut shard, "a", start).await;
@@ -41,19 +41,16 @@ async fn once_one_replica_calls_a_minute_saved_the_other_two_do_not_both_deny_it
     let from = shard.run_into_next_minute(59).await;
     shard.world.set_conditions(Conditions { delay: Duration::from_millis(100), ..Conditions::default() });
     for _ in 0..250 {
-        REPLICAS.iter().for_each(|replica| {
-            shard.post(replica, Series { subject: Subject::Carrier, from, to: from + 60 })
-        });
+        REPLICAS.iter().for_each(|replica| shard.post(replica, Request::Saving(from)));
         shard.run(0.04).await;
     }
-    let say = |answers: &[Reply], saved| {
-        answers
-            .iter()
-            .filter(|answer| matches!(answer, Reply::Series(points) if points.is_empty() != saved))
-            .count()
-    };
-    let rounds: Vec<_> =
-        shard.posted_answers.chunks(3).map(|round| (say(round, true), say(round, false))).collect();
+    let say =
+        |answers: &[Reply], saving| answers.iter().filter(|answer| **answer == Reply::Saving(saving)).count();
+    let rounds: Vec<_> = shard
+        .posted_answers
+        .chunks(3)
+        .map(|round| (say(round, Saving::Saved), say(round, Saving::NotBegun)))
+        .collect();
     assert!(rounds.contains(&(0, 3)) && rounds.contains(&(3, 0)) && !rounds.contains(&(1, 2)), "{rounds:?}");
 }
 
@@ -139,7 +136,7 @@ async fn a_lone_replica_saves_nothing_until_a_sibling_is_back() {
     shard.world.isolate("b");
     shard.world.isolate("c");
     let start = through_a_minute(&mut shard, 300).await;
-    assert!(!shard.part("a", Minute(start)).await.saved);
+    assert!(!shard.part("a", minute_of(start)).await.saved);
     shard.world.heal();
     shard.run(15.0).await;
     assert_eq!(packets(&saved(&mut shard, "c", start).await), 60 * BACKGROUND);
@@ -154,7 +151,7 @@ async fn full_disks_stop_saves_and_alert_but_do_not_stop_detection() {
     saved(&mut shard, "b", earlier + 60).await;
     shard.world.set_disk_full("b", true);
     shard.run(70.0).await;
-    assert!(!shard.part("c", Minute(earlier + 120)).await.saved);
+    assert!(!shard.part("c", minute_of(earlier + 120)).await.saved);
     assert!(shard.monitor("a").metrics().contains("archive_failing 1\n"));
     shard.collectors[0].flood = 2 * HOST_PPS / 20;
     shard.run(0.6).await;
@@ -184,7 +181,7 @@ async fn many_requests_for_an_unsaved_minute_are_all_answered_and_crowd_out_no_o
     let mut shard = Shard::start().await;
     let start = through_a_minute(&mut shard, 0).await;
     shard.world.set_disk_latency("a", Duration::from_millis(200));
-    (0..40).for_each(|_| shard.post("a", Minute(start)));
+    (0..40).for_each(|_| shard.post("a", minute_of(start)));
     let series = shard.ask("a", Series { subject: Subject::Carrier, from: start, to: start + 60 }).await;
     assert!(matches!(series, Reply::Series(_)), "{series:?}");
     shard.run(0.6).await;
@@ -205,7 +202,7 @@ async fn a_replica_without_true_time_serves_its_saved_minutes_and_denies_none() 
     shard.restart("a");
     shard.run(4.0).await;
     assert_eq!(saved(&mut shard, "a", start).await, before);
-    assert!(matches!(shard.ask("a", Minute(start + 60)).await, Reply::Unavailable(_)));
+    assert!(matches!(shard.ask("a", minute_of(start + 60)).await, Reply::Unavailable(_)));
     assert!(!shard.monitor("a").is_ready());
 }
 

@@ -125,6 +125,7 @@ impl Rig {
         let standing = replica::Standing { complete, accounted: 1, packets: 1000, records: 1000 };
         let windows = self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect();
         Beat {
+            remembers_from: 0,
             caught_up: self.ms > 0,
             silent: Vec::new(),
             windows,
@@ -338,6 +339,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
         let standing = |packets| replica::Standing { complete: false, accounted: 1, packets, records: 1 };
         let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
         Exchange::Beat(Beat {
+            remembers_from: 0,
             caught_up,
             silent: Vec::new(),
             windows,

@@ -1,10 +1,9 @@
 //! Rows move between shards while a collector, or the replicas, still have the old plan.
 
 use floodwall_model::{Plan, Row, Time};
-use floodwall_wire::query::Request::Window;
 use floodwall_wire::query::Status;
 
-use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, plan, victim};
+use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, plan, victim, window_of};
 
 fn add_shard(plan: &mut Plan) {
     plan.shards += 1;
@@ -43,8 +42,8 @@ async fn what_a_collector_counts_under_an_old_plan_is_left_out_only_if_rows_have
             let from = shard.change_plan(change);
             shard.tell_plans(0);
             shard.run(9.0).await;
-            assert_eq!(shard.part("a", Window(from - 1)).await.status, Status::Complete);
-            let part = shard.part("a", Window(from)).await;
+            assert_eq!(shard.part("a", window_of(from - 1)).await.status, Status::Complete);
+            let part = shard.part("a", window_of(from)).await;
             assert_eq!((part.status, packets(&part)), (Status::Partial, counted));
             assert!(part.missing.iter().all(|missing| missing.name == "y"));
         }
@@ -61,8 +60,8 @@ async fn an_edit_of_prefixes_that_moves_an_address_leaves_out_what_was_counted_u
     shard.collectors[0].running = false;
     let from = shard.change_plan(move_bystander);
     shard.run(9.0).await;
-    assert_eq!(packets(&shard.part("a", Window(from - 1)).await), BACKGROUND / 2);
-    assert_eq!(packets(&shard.part("a", Window(from)).await), 0);
+    assert_eq!(packets(&shard.part("a", window_of(from - 1)).await), BACKGROUND / 2);
+    assert_eq!(packets(&shard.part("a", window_of(from)).await), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -71,10 +70,10 @@ async fn counts_made_before_the_replica_heard_of_a_new_shard_are_taken_back_thou
     shard.collectors[1].running = false;
     shard.run(5.0).await;
     let from = shard.epoch() - 2;
-    assert_ne!(packets(&shard.part("a", Window(from)).await), 0);
+    assert_ne!(packets(&shard.part("a", window_of(from)).await), 0);
     shard.change_plan(|plan| (plan.shards, plan.from) = (2, from));
     shard.run(6.0).await;
-    let part = shard.part("a", Window(from)).await;
+    let part = shard.part("a", window_of(from)).await;
     assert_eq!((part.status, packets(&part)), (Status::Partial, 0));
 }
 
@@ -98,7 +97,7 @@ async fn of_two_copies_the_one_under_the_new_plan_counts() {
     let from = shard.change_plan(add_shard);
     shard.tell_plans(1);
     shard.run(12.0).await;
-    assert_eq!(packets(&shard.part("a", Window(from + 2)).await), BACKGROUND / 2);
+    assert_eq!(packets(&shard.part("a", window_of(from + 2)).await), BACKGROUND / 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -108,10 +107,10 @@ async fn a_replica_that_has_not_heard_of_a_new_shard_takes_no_complete_window_fr
     let from = shard.change_plan(add_shard);
     (0..2).for_each(|collector| shard.tell_plans(collector));
     shard.run(12.0).await;
-    assert_eq!(shard.part("b", Window(from + 1)).await.status, Status::Complete);
+    assert_eq!(shard.part("b", window_of(from + 1)).await.status, Status::Complete);
     shard.restart_controller_with(plan());
     shard.run(3.0).await;
-    let part = shard.part("a", Window(from + 1)).await;
+    let part = shard.part("a", window_of(from + 1)).await;
     assert_eq!((part.status, part.shards), (Status::Partial, 1));
 }
 
@@ -141,7 +140,7 @@ async fn a_burst_that_straddles_its_move_to_a_new_shard_is_judged_whole_and_coun
             flood(&mut shard, 0);
             shard.run(5.0).await;
             assert_eq!(!shard.crossings.is_empty(), is_flood, "{percent}% from {sources:?}");
-            let part = shard.part("a", Window(from)).await;
+            let part = shard.part("a", window_of(from)).await;
             assert_eq!((part.status, packets(&part)), (Status::Complete, 0));
         }
     }

@@ -1,13 +1,13 @@
 use floodwall_model::{Epoch, MissingKind, Time};
 use floodwall_wire::delta::Gap;
-use floodwall_wire::query::Request::{Latest, Second, Standing, Window};
+use floodwall_wire::query::Request::{Latest, Second, Standing};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
-use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim};
+use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim, window_of};
 
 pub(crate) async fn assert_complete(shard: &mut Shard, replica: &str, epochs: std::ops::Range<Epoch>) {
     for epoch in epochs {
-        let part = shard.part(replica, Window(epoch)).await;
+        let part = shard.part(replica, window_of(epoch)).await;
         let found = (part.status, packets(&part), part.revised);
         assert_eq!(found, (Status::Complete, BACKGROUND, false), "{replica} at {epoch}: {:?}", part.missing);
     }
@@ -23,9 +23,9 @@ async fn a_window_is_open_then_complete_then_gone() {
     let mut shard = Shard::start().await;
     let epoch = shard.epoch();
     assert_eq!(shard.ask("a", Latest).await, Reply::Latest(epoch - 1));
-    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Open);
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Open);
     for never in [epoch + 2, epoch - 30, Epoch::MAX] {
-        assert_eq!(shard.ask("a", Window(never)).await, Reply::NotFound);
+        assert_eq!(shard.ask("a", window_of(never)).await, Reply::NotFound);
     }
     shard.run(3.0).await;
     assert_complete(&mut shard, "a", epoch..epoch + 1).await;
@@ -35,7 +35,7 @@ async fn a_window_is_open_then_complete_then_gone() {
     shard.collectors[0].resend_all();
     shard.run(1.0).await;
     for gone in [epoch, 0, Epoch::MIN] {
-        assert_eq!(shard.ask("a", Window(gone)).await, Reply::Expired);
+        assert_eq!(shard.ask("a", window_of(gone)).await, Reply::Expired);
     }
 }
 
@@ -55,7 +55,7 @@ async fn a_replica_that_lacks_deltas_learns_that_a_window_is_seconded_from_a_sib
     while backing(&mut shard, "c", Standing(epoch)).await != Backing::Confirmed {
         shard.run(0.05).await;
     }
-    assert_ne!(shard.part("c", Window(epoch)).await.status, Status::Complete);
+    assert_ne!(shard.part("c", window_of(epoch)).await.status, Status::Complete);
     assert_eq!(backing(&mut shard, "c", Standing(epoch + 1)).await, Backing::Unknown);
     assert_eq!(backing(&mut shard, "c", Second(epoch + 1)).await, Backing::Seconded);
 }
@@ -68,7 +68,7 @@ async fn lost_deltas_make_a_window_partial_until_they_are_resent_and_then_count_
     shard.run(0.3).await;
     shard.collectors[0].reaches = REPLICAS.to_vec();
     shard.run(4.6).await;
-    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
+    assert_eq!(missing(&shard.part("a", window_of(epoch)).await), [(MissingKind::Collector, "x")]);
     shard.collectors[0].resend_all();
     shard.collectors[0].resend_all();
     shard.run(0.5).await;
@@ -85,7 +85,7 @@ async fn a_window_that_only_one_replica_has_whole_is_not_called_complete() {
         shard.world.cut("a", other);
     }
     shard.run(3.5).await;
-    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Shard, "0")]);
+    assert_eq!(missing(&shard.part("a", window_of(epoch)).await), [(MissingKind::Shard, "0")]);
     assert!(
         matches!(shard.ask("a", Standing(epoch)).await, Reply::Standing(standing) if standing.backing == Backing::Unknown)
     );
@@ -100,13 +100,13 @@ async fn a_dead_collector_is_named_in_exactly_the_windows_that_it_did_not_close(
     let died = shard.epoch();
     shard.collectors[1].running = false;
     shard.run(4.9).await;
-    assert_eq!(missing(&shard.part("a", Window(died)).await), [(MissingKind::Collector, "y")]);
+    assert_eq!(missing(&shard.part("a", window_of(died)).await), [(MissingKind::Collector, "y")]);
     let returned = shard.epoch();
     shard.restart_collector(1);
     shard.run(1.0).await;
     shard.run(6.0).await;
     assert_complete(&mut shard, "a", died - 3..died - 1).await;
-    assert_eq!(missing(&shard.part("a", Window(returned)).await), [(MissingKind::Collector, "y")]);
+    assert_eq!(missing(&shard.part("a", window_of(returned)).await), [(MissingKind::Collector, "y")]);
     assert_complete(&mut shard, "a", returned + 2..returned + 4).await;
 }
 
@@ -118,7 +118,7 @@ async fn with_every_collector_dead_latest_stops_and_windows_are_partial() {
     shard.collectors.iter_mut().for_each(|collector| collector.running = false);
     shard.run(8.0).await;
     assert_eq!(shard.ask("a", Latest).await, Reply::Latest(died));
-    assert_eq!(missing(&shard.part("a", Window(died + 2)).await).len(), 2);
+    assert_eq!(missing(&shard.part("a", window_of(died + 2)).await).len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +127,7 @@ async fn a_gap_names_its_exporter() {
     let epoch = shard.epoch();
     shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: "sequence gap".into(), part: 0.1 }];
     shard.run(3.0).await;
-    assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Exporter, "192.0.2.1")]);
+    assert_eq!(missing(&shard.part("a", window_of(epoch)).await), [(MissingKind::Exporter, "192.0.2.1")]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -137,7 +137,7 @@ async fn a_record_after_completion_is_counted_and_marks_the_window_revised() {
     shard.run(20.0).await;
     shard.collectors[0].add(victim().addr(), Time::start_of(epoch), 1);
     shard.run(0.2).await;
-    let part = shard.part("a", Window(epoch)).await;
+    let part = shard.part("a", window_of(epoch)).await;
     assert_eq!((part.status, part.revised, packets(&part)), (Status::Complete, true, BACKGROUND + 1));
     assert!(shard.monitor("a").metrics().contains("aggregator_windows_revised_total 1\n"));
 }
@@ -150,7 +150,7 @@ async fn a_slow_exporter_keeps_windows_open_past_two_minutes() {
     shard.run(250.0).await;
     shard.restart("a");
     shard.run(40.0).await;
-    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Open);
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Open);
     shard.run(60.0).await;
     assert_complete(&mut shard, "a", epoch..epoch + 40).await;
 }
@@ -198,7 +198,7 @@ async fn a_lone_replica_keeps_old_windows_complete_and_names_the_shard_in_new_on
     let epoch = shard.epoch();
     shard.run(6.0).await;
     assert_complete(&mut shard, "a", epoch - 3..epoch - 2).await;
-    assert_eq!(missing(&shard.part("a", Window(epoch + 1)).await), [(MissingKind::Shard, "0")]);
+    assert_eq!(missing(&shard.part("a", window_of(epoch + 1)).await), [(MissingKind::Shard, "0")]);
     shard.restart("b");
     shard.run(4.0).await;
     assert_complete(&mut shard, "b", epoch - 3..epoch + 5).await;
@@ -212,7 +212,7 @@ async fn a_replica_that_restarts_alone_answers_nothing() {
     shard.restart("a");
     shard.run(10.0).await;
     assert!(!shard.monitor("a").is_ready());
-    assert!(matches!(shard.ask("a", Window(epoch - 2)).await, Reply::Unavailable(_)));
+    assert!(matches!(shard.ask("a", window_of(epoch - 2)).await, Reply::Unavailable(_)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -224,8 +224,8 @@ async fn all_three_restart_at_once_and_show_no_window_silently_low() {
     shard.run(2.0).await;
     assert!(REPLICAS.iter().all(|replica| shard.monitor(replica).is_ready()));
     shard.run(5.0).await;
-    assert_eq!(shard.ask("a", Window(epoch - 4)).await, Reply::NotFound);
-    assert_eq!(shard.part("a", Window(epoch)).await.status, Status::Partial);
+    assert_eq!(shard.ask("a", window_of(epoch - 4)).await, Reply::NotFound);
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
     assert_complete(&mut shard, "a", epoch + 2..epoch + 5).await;
 }
 
@@ -235,7 +235,7 @@ async fn a_collector_on_an_old_plan_makes_windows_partial_from_the_new_plans_fir
     let from = shard.change_plan(|_| {});
     shard.run(9.0).await;
     assert_complete(&mut shard, "a", from - 2..from).await;
-    assert_eq!(missing(&shard.part("a", Window(from)).await).len(), 2);
+    assert_eq!(missing(&shard.part("a", window_of(from)).await).len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -246,8 +246,8 @@ async fn a_retired_collector_is_missed_only_in_the_windows_before_its_retirement
     shard.run(4.0).await;
     shard.restart_collector(0);
     shard.run(7.0).await;
-    assert!(missing(&shard.part("a", Window(from - 1)).await).contains(&(MissingKind::Collector, "y")));
-    let after = shard.part("a", Window(from + 3)).await;
+    assert!(missing(&shard.part("a", window_of(from - 1)).await).contains(&(MissingKind::Collector, "y")));
+    let after = shard.part("a", window_of(from + 3)).await;
     assert_eq!((after.status, packets(&after)), (Status::Complete, BACKGROUND / 2));
 }
 
@@ -262,7 +262,7 @@ async fn the_seconds_that_a_step_ahead_skips_never_existed_and_earlier_ones_stay
     let after = shard.epoch() + 2;
     shard.run(60.0).await;
     assert_complete(&mut shard, "a", before..before + 1).await;
-    assert_eq!(shard.ask("a", Window(after - 20)).await, Reply::NotFound);
+    assert_eq!(shard.ask("a", window_of(after - 20)).await, Reply::NotFound);
     assert_complete(&mut shard, "a", after..after + 5).await;
 }
 
@@ -284,7 +284,7 @@ async fn the_spool_of_a_restarted_collector_does_not_hold_a_window_open_past_fou
         shard.collectors[0].send_spool(&spool);
         shard.run(1.2).await;
         assert!(shard.clock.now() <= Time::start_of(epoch + 5));
-        assert_eq!(missing(&shard.part("a", Window(epoch)).await), [(MissingKind::Collector, "x")]);
+        assert_eq!(missing(&shard.part("a", window_of(epoch)).await), [(MissingKind::Collector, "x")]);
     }
 }
 
@@ -296,7 +296,7 @@ async fn asked_on_resuming(shard: &mut Shard) -> Part {
     shard.run(7.0).await;
     REPLICAS.into_iter().for_each(|replica| shard.world.processor(replica).set_paused(false));
     shard.run(0.5).await;
-    shard.part("a", Window(epoch)).await
+    shard.part("a", window_of(epoch)).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -321,7 +321,7 @@ async fn windows_that_wait_a_minute_for_an_exporter_go_from_open_straight_to_com
     shard.run(60.0).await;
     for epoch in first..first + 5 {
         loop {
-            let part = shard.part("a", Window(epoch)).await;
+            let part = shard.part("a", window_of(epoch)).await;
             if part.status == Status::Complete {
                 break;
             }
@@ -342,10 +342,54 @@ async fn a_window_whose_last_close_comes_just_within_its_grace_is_never_partial(
         }
         shard.collectors[0].resend_all();
         for _ in 0..20 {
-            let part = shard.part("a", Window(epoch)).await;
+            let part = shard.part("a", window_of(epoch)).await;
             assert_ne!(part.status, Status::Partial, "{close_ms}: {:?}", part.missing);
             shard.run(0.01).await;
         }
         assert_complete(&mut shard, "a", epoch..epoch + 1).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_complete_window_is_never_shown_as_less_after_every_replica_has_restarted() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.run(5.0).await;
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Complete);
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(1.0).await;
+    // One collector still holds its deltas, because a replica never acknowledged them.
+    shard.collectors[0].resend_all();
+    shard.run(6.0).await;
+    for replica in REPLICAS {
+        assert!(matches!(shard.ask(replica, window_of(epoch)).await, Reply::Unavailable(_)));
+    }
+    shard.collectors[1].resend_all();
+    shard.run(2.0).await;
+    let part = shard.part("a", window_of(epoch)).await;
+    assert_eq!((part.status, packets(&part)), (Status::Complete, BACKGROUND));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_window_is_still_shown_after_the_replicas_have_restarted_in_turn() {
+    let mut shard = Shard::start().await;
+    shard.collectors[1].running = false;
+    let epoch = shard.epoch();
+    for replica in REPLICAS {
+        shard.run(5.0).await;
+        shard.restart(replica);
+    }
+    shard.run(5.0).await;
+    for replica in REPLICAS {
+        assert_eq!(missing(&shard.part(replica, window_of(epoch)).await), [(MissingKind::Collector, "y")]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_window_names_a_shard_that_has_lost_its_majority() {
+    let mut shard = Shard::start().await;
+    ["b", "c"].into_iter().for_each(|replica| shard.kill(replica));
+    shard.run(3.0).await;
+    let part = shard.part("a", window_of(shard.epoch() - 1)).await;
+    assert_eq!((part.status, part.missing), (Status::Open, vec![floodwall_model::Missing::majority_of(0)]));
 }

@@ -11,7 +11,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::json;
-use crate::traffic::offload;
+use crate::offload::offload;
 use crate::{Api, Error};
 
 /// The cluster as one controller sees it.

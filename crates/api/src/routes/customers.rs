@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::most;
 use super::rule::{Rate, rate_limit};
-use crate::traffic::offload;
+use crate::offload::offload;
 use crate::{Api, Error};
 
 /// A row of the customer file, with the defaults filled in.

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use floodwall_model::{Level, Plan, Time, Volume};
 use floodwall_rules::RuleView;
+use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -58,14 +59,18 @@ pub(super) async fn explain(
     let plan = api.plan()?;
     let row = owner(&plan, address)?;
     // The latest second is still filling, so the one before it is shown.
+    let levels = [Level::Host, Level::Subnet, Level::Prefix];
+    let question = Question::counts(levels.map(|level| row.target(level, address)), None);
     let view =
-        async { api.traffic.view(Period::Window(api.traffic.latest().await?.period.epoch() - 1)).await };
+        async { api.traffic.ask(Period::Window(api.traffic.latest_epoch().await? - 1), &question).await };
     let view = view.await.ok();
-    let mut targets: Vec<_> = [Level::Host, Level::Subnet, Level::Prefix]
+    let mut targets: Vec<_> = levels
         .map(|level| {
             let target = row.target(level, address);
-            let at_most =
-                view.as_ref().and_then(|view| view.count(target, None).ok()).map(|count| count.volume());
+            let at_most = view
+                .as_ref()
+                .and_then(|view| view.answer.counts[level as usize])
+                .map(|count| count.upper.volume());
             let limit = row.limit(target);
             Target {
                 level,
@@ -97,7 +102,7 @@ pub(super) async fn explain(
         verdict,
         owner: Prefix::new(row, &plan),
         epoch: view.as_ref().map(|view| view.period.epoch()),
-        status: view.as_ref().map(|view| view.status(facts.now)),
+        status: view.as_ref().map(|view| view.status),
         targets,
         rules: facts.views.into_iter().map(Rule::from).collect(),
     }))

@@ -1,20 +1,19 @@
 //! Windows, minutes and series.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use floodwall_model::{Epoch, Protocol, Volume};
-use floodwall_sketch::By;
+use floodwall_sketch::{By, Question};
 use floodwall_wire::query::{MAX_MINUTES, Subject};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{json, most, network, scope};
-use crate::traffic::{Breakdown, Period, Report, Series, View};
+use crate::traffic::{Breakdown, Period, Report, Series};
 use crate::{Api, Error, schema};
 
 const MOST_TARGETS: usize = 10_000;
@@ -60,7 +59,11 @@ pub(super) async fn window(
     Query(filters): Query<Filters>,
 ) -> Result<Json<Report>, Error> {
     let breakdown = filters.breakdown()?;
-    Ok(report(&api, &*named_window(&api, &epoch).await?, &breakdown).await)
+    let view = match named_window(&api, &epoch)? {
+        Some(epoch) => api.traffic.ask(Period::Window(epoch), &Question::rows(breakdown)).await?,
+        None => api.traffic.latest_rows(breakdown).await?,
+    };
+    Ok(Json(Report::of_rows(view, api.traffic.now())))
 }
 
 /// One minute's traffic, the most packets first.
@@ -74,21 +77,17 @@ pub(super) async fn minute(
     if epoch % 60 != 0 {
         return Err(Error::Invalid(format!("a minute starts at a multiple of 60, which {epoch} is not")));
     }
-    let breakdown = filters.breakdown()?;
-    Ok(report(&api, &*api.traffic.view(Period::Minute(epoch)).await?, &breakdown).await)
+    let view = api.traffic.ask(Period::Minute(epoch), &Question::rows(filters.breakdown()?)).await?;
+    Ok(Json(Report::of_rows(view, api.traffic.now())))
 }
 
-async fn report(api: &Api, view: &View, breakdown: &Breakdown) -> Json<Report> {
-    let rows = view.rows(breakdown).await.json.clone();
-    Json(view.report(rows, api.traffic.now()))
-}
-
-async fn named_window(api: &Api, epoch: &str) -> Result<Arc<View>, Error> {
+/// `None` for the latest.
+fn named_window(api: &Api, epoch: &str) -> Result<Option<Epoch>, Error> {
     // Which shards a window needs is known only from the committed plan.
     api.plan()?;
     match epoch.parse() {
-        Ok(epoch) => api.traffic.window(epoch).await,
-        Err(_) if epoch == "latest" => api.traffic.latest().await,
+        Ok(epoch) => Ok(Some(epoch)),
+        Err(_) if epoch == "latest" => Ok(None),
         Err(_) => Err(Error::Invalid(format!("{epoch:?} is neither a Unix second nor `latest`"))),
     }
 }
@@ -115,10 +114,13 @@ pub(super) async fn counts(
     if targets.len() > MOST_TARGETS {
         return Err(Error::Invalid(format!("{} targets are more than {MOST_TARGETS}", targets.len())));
     }
-    let targets = targets.iter().map(|target| network(target)).collect::<Result<_, _>>()?;
-    let view = named_window(&api, &epoch).await?;
-    let rows = view.clone().counts(targets, protocol).await?;
-    Ok(Json(view.report(rows, api.traffic.now())))
+    let targets = targets.iter().map(|target| network(target)).collect::<Result<Vec<_>, _>>()?;
+    let question = Question::counts(targets.iter().copied(), protocol);
+    let view = match named_window(&api, &epoch)? {
+        Some(epoch) => api.traffic.ask(Period::Window(epoch), &question).await?,
+        None => api.traffic.latest(&question).await?,
+    };
+    Ok(Json(Report::of_counts(view, &targets, api.traffic.now())?))
 }
 
 #[derive(Deserialize, IntoParams)]

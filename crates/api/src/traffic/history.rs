@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Protocol, ShardId};
+use floodwall_query::{Approach, Merit};
 pub use floodwall_wire::query::Peak;
 use floodwall_wire::query::{self, Reply, Request, Status, Subject};
 use futures_util::future::try_join_all;
 
-use super::view::{as_json, combined};
-use super::{Aggregators, Approach, Merit, Point, Series, Traffic};
+use super::{Point, Row, Series, Traffic};
 use crate::Error;
 
 const PATIENCE: Duration = Duration::from_millis(300);
 
-impl<A: Aggregators> Traffic<A> {
+impl Traffic {
     /// A point for each minute that starts in `epochs`, with a row for each protocol.
     pub async fn minutes(
         &self,
@@ -60,9 +60,9 @@ impl<A: Aggregators> Traffic<A> {
         request: &Request,
         judge: impl Fn(Reply) -> Option<(Merit, Vec<T>)> + Copy,
     ) -> Result<Vec<T>, Error> {
-        let shards: Range<ShardId> = 0..self.replicas.plans()?.newest().shards;
+        let shards: Range<ShardId> = 0..self.reader.replicas.plans()?.newest().shards;
         let approach = Approach::OneFirst { patience: PATIENCE, replica: None };
-        let ask = |shard| self.replicas.ask(shard, request, approach.clone(), judge);
+        let ask = |shard| self.reader.replicas.ask(shard, request, approach.clone(), judge);
         Ok(try_join_all(shards.map(ask)).await?.into_iter().flatten().flat_map(|(items, _)| items).collect())
     }
 }
@@ -78,9 +78,10 @@ fn sum(epoch: Epoch, parts: &[query::Point], only: Option<Protocol>) -> Point {
     let rows = wanted.clone().map(|protocol| (protocol.to_string(), count(protocol)));
     Point {
         epoch,
-        status: Some(combined(counted.iter().map(|part| part.status).chain(left_out))),
+        status: Some(Status::of_whole(counted.iter().map(|part| part.status).chain(left_out))),
         missing: Vec::new(),
         count: Some(wanted.map(count).sum()),
-        rows: Some(as_json(rows.filter(|(_, count)| *count != Count::ZERO))),
+        exact: true,
+        rows: Some(rows.filter(|(_, count)| *count != Count::ZERO).map(Row::from).collect()),
     }
 }

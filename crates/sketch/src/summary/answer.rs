@@ -1,34 +1,14 @@
-//! Questions put to a summary. Every answer is the upper end of its interval.
+//! What one summary can tell of a question.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use floodwall_model::{Count, Plan, Protocol, subnet_of};
+use floodwall_model::{Class, ClassSet, Count, Plan, Protocol, subnet_of};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::cell::count;
-use super::{Cell, Summary};
-use crate::BOUND;
-
-/// What a breakdown's rows are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum By {
-    Customer,
-    Prefix,
-    Subnet,
-    Host,
-    Protocol,
-}
-
-/// The traffic that a breakdown covers.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Scope {
-    All,
-    Customer(String),
-    Network(IpNet),
-}
+use super::question::{heaviest, sums};
+use super::{Answer, Bounds, Breakdown, By, Cell, Findings, Key, Question, Scope, Summary};
 
 /// The most that any one host, and any one subnet, of a row received, unit by unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,9 +18,42 @@ pub struct Peak {
     pub prefix: Count,
 }
 
+/// A cell, and the part of it that is asked about.
+type Part<'a> = (&'a Cell, IpNet);
+
 impl Summary {
-    /// The first `limit` rows that have traffic, the most packets first, and the sum of all of them. By host,
-    /// those are the listed hosts, which include every heavy hitter.
+    /// This shard's part of the answer. With the `plan` that it was counted under, it knows of the rows that have no
+    /// cell here, whose addresses are not those of the wider cell around them.
+    pub fn find(&self, question: &Question, plan: Option<&Plan>) -> Findings {
+        let search = Search { summary: self, plan: plan.filter(|plan| self.plan == Some(plan.version)) };
+        let (rows, covered) =
+            question.breakdown.as_ref().map(|rows| search.breakdown(rows)).unwrap_or_default();
+        let counts = question.targets.iter().map(|(target, only)| search.bounds(*target, classes_of(*only)));
+        let by_class = |target: &IpNet| {
+            let parts: Vec<_> = search.overlapping(target.trunc()).collect();
+            let of = |class| self.sum_of(parts.iter().copied(), ClassSet::from_iter([class])).upper;
+            Class::ALL
+                .into_iter()
+                .map(|class| (class, of(class)))
+                .filter(|(_, sum)| *sum != Count::ZERO)
+                .collect()
+        };
+        Findings {
+            total: self.total,
+            plain_under: self.plan.filter(|_| !self.has_spray()),
+            rows,
+            covered,
+            counts: counts.collect(),
+            classes: question.classes.iter().map(by_class).collect(),
+        }
+    }
+
+    /// The whole answer, if this is all of a window or a minute.
+    pub fn answer(&self, question: &Question) -> Answer {
+        Answer::add_up(question, &[], &[&self.find(question, None)])
+    }
+
+    /// A breakdown's rows with their upper ends, and that of all that it covers.
     pub fn breakdown(
         &self,
         by: By,
@@ -48,66 +61,16 @@ impl Summary {
         scope: &Scope,
         limit: usize,
     ) -> (Vec<(String, Count)>, Count) {
-        let parts = self.parts(scope);
-        let counts = |(cell, part)| self.part_count(cell, part, protocol).0;
-        match by {
-            By::Customer => heaviest(sums(parts.map(|part| (&*part.0.customer, counts(part)))), limit),
-            By::Prefix => heaviest(sums(parts.map(|part| (part.0.prefix(), counts(part)))), limit),
-            By::Subnet => heaviest(self.subnets(parts, protocol), limit),
-            // Under one plan and with no spray, the cell that lists a host has all of it, so no other is looked for.
-            By::Host if self.plan.is_some() && !self.cells.iter().any(Cell::is_spray) => {
-                let hosts = parts.flat_map(|(cell, part)| {
-                    let inside = cell.hosts().filter(move |(host, _)| part.contains(host));
-                    inside.map(move |(host, _)| {
-                        (host, self.capped(self.part_count(cell, host.into(), protocol)).0)
-                    })
-                });
-                heaviest(sums(hosts), limit)
-            }
-            By::Host => {
-                let listed = parts.flat_map(|(cell, part)| cell.listed_in(part)).filter_map(|line| line.host);
-                let mut hosts = sums(listed.map(|host| (host, Count::ZERO)));
-                hosts.iter_mut().for_each(|(host, count)| *count = self.bounds((*host).into(), protocol).0);
-                heaviest(hosts, limit)
-            }
-            By::Protocol => {
-                let mut totals = Protocol::ALL.map(|each| (each, Count::ZERO));
-                for (cell, part) in parts {
-                    if part == cell.subnet {
-                        cell.lines.iter().for_each(|line| {
-                            totals[line.kind.class().protocol() as usize].1 += line.tally.count
-                        });
-                    } else {
-                        totals
-                            .iter_mut()
-                            .for_each(|(each, total)| *total += self.part_count(cell, part, Some(*each)).0);
-                    }
-                }
-                let wanted = totals.into_iter().filter(|(each, _)| protocol.is_none_or(|only| only == *each));
-                heaviest(wanted.collect(), limit)
-            }
-        }
+        let answer = self.answer(&Question::rows(Breakdown { by, protocol, scope: scope.clone(), limit }));
+        (
+            answer.rows.iter().map(|(key, bounds)| (key.to_string(), bounds.upper)).collect(),
+            answer.covered.upper,
+        )
     }
 
-    /// The traffic to the customers' addresses in `target`.
-    ///
-    /// There is always an answer for a host, a subnet, a row with traffic and anything wider. For another part of
-    /// a subnet there is none if its unlisted hosts leave more doubt than the bound allows.
+    /// One target's upper end, if that is within the bound.
     pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
-        let (upper, doubt) = self.bounds(target.trunc(), protocol);
-        doubt.within(self.allowed()).then_some(upper)
-    }
-
-    /// The same, told of the rows that had no traffic and so have no cell. Their addresses are not those of the
-    /// wider cell around them.
-    pub fn count_under(&self, plan: &Plan, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
-        let target = target.trunc();
-        let owner = plan.customers.covering(target).map(|row| plan.customers.row(row).prefix);
-        if self.plan != Some(plan.version) || self.around(target).any(|cell| Some(cell.prefix()) == owner) {
-            return self.count(target, protocol);
-        }
-        let inside = self.cells_from(target).take_while(|cell| target.contains(&cell.subnet));
-        Some(inside.map(|cell| cell.count(protocol)).sum())
+        self.answer(&Question::counts([target], protocol)).counts[0].map(|bounds| bounds.upper)
     }
 
     /// Each row's customer, prefix and exact count for each of `Protocol::ALL`.
@@ -123,8 +86,9 @@ impl Summary {
     /// Each row's customer and prefix with its busiest host and subnet, in order of prefix.
     pub fn peaks(&self) -> impl Iterator<Item = (&str, IpNet, Peak)> {
         let peak = |cell: &Cell| {
-            let (whole, unlisted) = (cell.count(None), count(cell.unlisted(), None));
-            let listed = cell.hosts().map(|(host, _)| self.part_count(cell, host.into(), None).0);
+            let (whole, unlisted) = (cell.total(), count(cell.unlisted(), ClassSet::ALL));
+            let listed =
+                cell.hosts().map(|(host, _)| self.part_bounds((cell, host.into()), ClassSet::ALL).upper);
             let host =
                 listed.fold((self.floor + cell.floor).zip(unlisted, u64::min), |a, b| a.zip(b, u64::max));
             Peak { host, subnet: if cell.is_spray() { cell.floor } else { whole }, prefix: whole }
@@ -143,65 +107,8 @@ impl Summary {
         rows.into_iter()
     }
 
-    fn allowed(&self) -> Count {
-        self.total.map(|amount| amount / BOUND)
-    }
-
-    /// A spray's light subnets show as one row under their prefix, and add their floor to the others.
-    fn subnets<'a>(
-        &'a self,
-        parts: impl Iterator<Item = (&'a Cell, IpNet)>,
-        protocol: Option<Protocol>,
-    ) -> Vec<(IpNet, Count)> {
-        let key = |cell: &Cell| if cell.is_spray() { cell.subnet } else { subnet_of(cell.subnet.addr()) };
-        let mut rows = sums(parts.map(|(cell, part)| (key(cell), self.part_count(cell, part, protocol).0)));
-        if self.cells.iter().any(Cell::is_spray) {
-            for (subnet, count) in &mut rows {
-                *count += self.around(*subnet).map(|spray| self.part_count(spray, *subnet, protocol).0).sum();
-            }
-        }
-        rows
-    }
-
-    /// The upper end for `target`, and how far the truth may be below it.
-    fn bounds(&self, target: IpNet, protocol: Option<Protocol>) -> (Count, Count) {
-        let parts = self.overlapping(target).map(|(cell, part)| self.part_count(cell, part, protocol));
-        let (upper, doubt) =
-            parts.fold((Count::ZERO, Count::ZERO), |sum, part| (sum.0 + part.0, sum.1 + part.1));
-        if target.prefix_len() < target.max_prefix_len() {
-            (upper, doubt)
-        } else {
-            self.capped((upper, doubt))
-        }
-    }
-
-    /// Floors of cells that do not own a host may have been added, but no host hides more than the bound.
-    fn capped(&self, (upper, doubt): (Count, Count)) -> (Count, Count) {
-        let capped = doubt.zip(self.allowed(), u64::min);
-        (upper.zip(doubt, u64::saturating_sub) + capped, capped)
-    }
-
-    /// The cells in a scope, each with the part of it that is.
-    fn parts<'a>(&'a self, scope: &'a Scope) -> Box<dyn Iterator<Item = (&'a Cell, IpNet)> + 'a> {
-        let all = self.cells.iter().map(|cell| (cell, cell.subnet));
-        match scope {
-            Scope::All => Box::new(all),
-            Scope::Customer(name) => Box::new(all.filter(move |(cell, _)| *cell.customer == **name)),
-            Scope::Network(target) => Box::new(self.overlapping(target.trunc())),
-        }
-    }
-
-    fn overlapping(&self, target: IpNet) -> impl Iterator<Item = (&Cell, IpNet)> {
-        let mut inside =
-            self.cells_from(target).take_while(move |cell| target.contains(&cell.subnet)).peekable();
-        // Under one plan the narrowest cell that holds the target owns all of it that narrower ones do not.
-        let mut owned = self.plan.is_some() && inside.peek().is_some_and(|cell| cell.subnet == target);
-        let around = self.around(target).filter(move |cell| {
-            let counts = !owned || cell.is_spray();
-            owned = self.plan.is_some();
-            counts
-        });
-        inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))
+    fn has_spray(&self) -> bool {
+        self.cells.iter().any(Cell::is_spray)
     }
 
     /// The cells that are wider than `target` and hold it, the narrowest first.
@@ -227,14 +134,13 @@ impl Summary {
         })
     }
 
-    fn cells_from(&self, first: IpNet) -> impl Iterator<Item = &Cell> {
-        self.cells[self.cells.partition_point(|cell| cell.subnet < first)..].iter()
+    fn sum_of<'a>(&self, parts: impl Iterator<Item = Part<'a>>, classes: ClassSet) -> Bounds {
+        parts.map(|part| self.part_bounds(part, classes)).sum()
     }
 
-    /// The upper end for one part of a cell, and how far the truth may be below it.
-    fn part_count(&self, cell: &Cell, part: IpNet, protocol: Option<Protocol>) -> (Count, Count) {
+    fn part_bounds(&self, (cell, part): Part<'_>, classes: ClassSet) -> Bounds {
         if part == cell.subnet {
-            return (cell.count(protocol), Count::ZERO);
+            return Bounds::exactly(count(&cell.lines, classes));
         }
         let listed = cell.listed_in(part);
         let unit_len =
@@ -246,35 +152,161 @@ impl Summary {
             (false, false) => self.floor + cell.floor,
         };
         let doubt =
-            floor.map(|amount| amount.saturating_mul(units)).zip(count(cell.unlisted(), protocol), u64::min);
-        (count(listed, protocol) + doubt, doubt)
+            floor.map(|amount| amount.saturating_mul(units)).zip(count(cell.unlisted(), classes), u64::min);
+        Bounds { upper: count(listed, classes) + doubt, doubt }
     }
 }
 
-/// Each key's sum, in order of key.
-fn sums<K: Ord>(counts: impl Iterator<Item = (K, Count)>) -> Vec<(K, Count)> {
-    let add_neighbours = |rows: &mut Vec<(K, Count)>| {
-        rows.dedup_by(|later, earlier| {
-            let same = later.0 == earlier.0;
-            if same {
-                earlier.1 += later.1;
-            }
-            same
-        });
-    };
-    // Cells are in order of address, so most of a key's are neighbours before the sort.
-    let mut rows: Vec<_> = counts.collect();
-    add_neighbours(&mut rows);
-    rows.sort_by(|a, b| a.0.cmp(&b.0));
-    add_neighbours(&mut rows);
-    rows
+fn classes_of(protocol: Option<Protocol>) -> ClassSet {
+    protocol.map_or(ClassSet::ALL, Protocol::classes)
 }
 
-/// Rows with as many packets keep their order.
-fn heaviest<K: ToString>(rows: Vec<(K, Count)>, limit: usize) -> (Vec<(String, Count)>, Count) {
-    let with_traffic = rows.iter().enumerate().filter(|(_, (_, count))| *count != Count::ZERO);
-    let mut order: Vec<_> = with_traffic.map(|(at, (_, count))| (Reverse(count.packets), at)).collect();
-    order.sort_unstable();
-    let shown = order.into_iter().take(limit).map(|(_, at)| (rows[at].0.to_string(), rows[at].1));
-    (shown.collect(), rows.iter().map(|(_, count)| *count).sum())
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    summary: &'a Summary,
+    plan: Option<&'a Plan>,
+}
+
+impl<'a> Search<'a> {
+    /// The rows, and all the traffic in the scope.
+    fn breakdown(self, Breakdown { by, protocol, scope, limit }: &Breakdown) -> (Vec<(Key, Bounds)>, Bounds) {
+        let (summary, classes) = (self.summary, classes_of(*protocol));
+        let all = summary.cells.iter().map(|cell| (cell, cell.subnet));
+        let parts: Vec<_> = match scope {
+            Scope::All => all.collect(),
+            Scope::Customer(name) => all.filter(|(cell, _)| *cell.customer == **name).collect(),
+            Scope::Network(target) => self.overlapping(target.trunc()).collect(),
+        };
+        let parts = || parts.iter().copied();
+        let by_cell = |key: fn(&Cell) -> Key| {
+            sums(parts().map(|part| (key(part.0), summary.part_bounds(part, classes))))
+        };
+        let rows = match by {
+            By::Customer => by_cell(|cell| Key::Customer(cell.customer.clone())),
+            By::Prefix => by_cell(|cell| Key::Network(cell.prefix())),
+            By::Subnet => self.with_sprays(by_cell(subnet_key), classes),
+            By::Host => {
+                let listed =
+                    parts().flat_map(|(cell, part)| cell.listed_in(part)).filter_map(|line| line.host);
+                let hosts = sums(listed.map(|host| (host, 0))).into_iter();
+                hosts.map(|(host, _)| (Key::Host(host), self.bounds(host.into(), classes))).collect()
+            }
+            By::Protocol => {
+                let wanted =
+                    Protocol::ALL.into_iter().filter(|each| protocol.is_none_or(|only| only == *each));
+                wanted.map(|each| (Key::Protocol(each), summary.sum_of(parts(), each.classes()))).collect()
+            }
+        };
+        let rows = if rows.len() > *limit { heaviest(rows, *limit) } else { rows };
+        (rows, summary.sum_of(parts(), classes))
+    }
+
+    /// A spray's light subnets show as one row under their prefix, and add their floor to the others.
+    fn with_sprays(self, mut rows: Vec<(Key, Bounds)>, classes: ClassSet) -> Vec<(Key, Bounds)> {
+        if self.summary.has_spray() {
+            for (key, bounds) in &mut rows {
+                if let Key::Network(subnet) = *key {
+                    let sprays = self.summary.around(subnet).map(|spray| (spray, subnet));
+                    *bounds = *bounds + self.summary.sum_of(sprays, classes);
+                }
+            }
+        }
+        rows
+    }
+
+    fn bounds(self, target: IpNet, classes: ClassSet) -> Bounds {
+        self.summary.sum_of(self.overlapping(target.trunc()), classes)
+    }
+
+    fn overlapping(self, target: IpNet) -> impl Iterator<Item = Part<'a>> {
+        let Summary { cells, plan: version, .. } = self.summary;
+        let from = cells[cells.partition_point(|cell| cell.subnet < target)..].iter();
+        let mut inside = from.take_while(move |cell| target.contains(&cell.subnet)).peekable();
+        let customers = self.plan.map(|plan| &plan.customers);
+        let owner =
+            customers.map(|customers| customers.covering(target).map(|row| customers.row(row).prefix));
+        // Under one plan the narrowest cell that holds the target owns all of it that narrower ones do not.
+        let mut owned = version.is_some() && inside.peek().is_some_and(|cell| cell.subnet == target);
+        let around = self.summary.around(target).filter(move |cell| {
+            let counts = !owned || cell.is_spray();
+            owned = version.is_some();
+            counts && owner.is_none_or(|owner| owner == Some(cell.prefix()))
+        });
+        inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))
+    }
+}
+
+fn subnet_key(cell: &Cell) -> Key {
+    Key::Network(if cell.is_spray() { cell.subnet } else { subnet_of(cell.subnet.addr()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Action, Limit, Limits, Policy, Row};
+
+    use super::*;
+    use crate::{Kind, Line, Tally};
+
+    fn packets(packets: u64) -> Count {
+        Count { packets, ..Count::ZERO }
+    }
+
+    /// A subnet with so many unlisted packets, a tenth of which any host may have, and so many to its host `.7`.
+    fn summary(plan: u64, unlisted: u64, listed: u64) -> Summary {
+        let subnet = "10.0.0.0/24".parse().unwrap();
+        let line = |host, amount| Line {
+            host,
+            kind: Kind::new(Class::Udp, false),
+            tally: Tally { count: packets(amount), samples: 0 },
+        };
+        let mut cell = Cell::new("acme".into(), subnet, subnet);
+        cell.lines.extend(
+            [line(None, unlisted)]
+                .into_iter()
+                .chain((listed > 0).then(|| line(Some([10, 0, 0, 7].into()), listed))),
+        );
+        (cell.floor, cell.listed_whole) = (packets(unlisted / 10), false);
+        Summary::new(plan, Count::ZERO, vec![cell])
+    }
+
+    #[test]
+    fn a_row_with_no_traffic_counts_nothing_of_the_busy_subnet_around_it() {
+        let limit = Limit { pps: 1, bps: 1 };
+        let row = |prefix: &str| Row {
+            customer: prefix.into(),
+            prefix: prefix.parse().unwrap(),
+            limits: Limits {
+                host: limit,
+                subnet: limit,
+                prefix: limit,
+                by_class: vec![],
+                built_in: Default::default(),
+            },
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Default::default(),
+        };
+        let customers = vec![row("10.0.0.0/24"), row("10.0.0.128/28")].into();
+        let plan =
+            Plan { version: 1, from: 0, customers, shards: 1, members: vec![], policy: Policy::default() };
+        let targets = ["10.0.0.128/28", "10.0.0.136/29", "10.0.0.0/28", "10.0.0.0/24"];
+        let question = Question::counts(targets.map(|target| target.parse().unwrap()), None);
+        let answer = Answer::add_up(&question, &[], &[&summary(1, 10, 0).find(&question, Some(&plan))]);
+        let counts: Vec<_> =
+            answer.counts.iter().map(|count| count.map(|count| count.upper.packets)).collect();
+        assert_eq!(counts, [Some(0), Some(0), None, Some(10)]);
+    }
+
+    #[test]
+    fn a_host_whose_row_moved_gets_what_its_other_shard_may_hold_of_it() {
+        let shards = [summary(1, 0, 100_000), summary(2, 50, 0)];
+        let question =
+            Question::rows(Breakdown { by: By::Host, protocol: None, scope: Scope::All, limit: 1 });
+        let first = shards.each_ref().map(|shard| shard.find(&question, None));
+        let divided = Answer::divided(&question, &first.each_ref());
+        let again = Question { targets: divided.clone(), ..question.clone() };
+        let second = shards.each_ref().map(|shard| shard.find(&again, None));
+        let rows = Answer::add_up(&question, &divided, &second.each_ref()).rows;
+        assert_eq!(rows[0].1, Bounds { upper: packets(100_005), doubt: packets(5) });
+    }
 }

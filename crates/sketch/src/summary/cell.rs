@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Count, Protocol, subnet_of};
+use floodwall_model::{ClassSet, Count, subnet_of};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -59,8 +59,8 @@ impl Cell {
         self.subnet.prefix_len() < subnet_of(self.subnet.addr()).prefix_len()
     }
 
-    pub(super) fn count(&self, protocol: Option<Protocol>) -> Count {
-        count(&self.lines, protocol)
+    pub(super) fn total(&self) -> Count {
+        count(&self.lines, ClassSet::ALL)
     }
 
     pub(super) fn unlisted(&self) -> &[Line] {
@@ -80,7 +80,7 @@ impl Cell {
 
     /// What a floor that holds for a whole summary comes to in this cell.
     fn share_of(&self, floor: Count) -> Count {
-        floor.zip(count(self.unlisted(), None), u64::min)
+        floor.zip(count(self.unlisted(), ClassSet::ALL), u64::min)
     }
 
     /// Takes in its summary's floor.
@@ -114,7 +114,7 @@ impl Cell {
         let mut most = Count::ZERO;
         for lines in self.lines.chunk_by_mut(|a, b| a.host == b.host).filter(|lines| lines[0].host.is_some())
         {
-            let host = count(lines, None);
+            let host = count(lines, ClassSet::ALL);
             if host.within(allowed) && host != Count::ZERO {
                 most = most.zip(host, u64::max);
                 lines.iter_mut().for_each(|line| line.host = None);
@@ -128,7 +128,7 @@ impl Cell {
 
     /// Counts a light subnet in this spray's cell.
     pub(super) fn swallow(&mut self, subnet: Self) {
-        self.floor = self.floor.zip(subnet.count(None), u64::max);
+        self.floor = self.floor.zip(subnet.total(), u64::max);
         self.listed_whole = false;
         self.lines.extend(subnet.lines.into_iter().map(|line| Line { host: None, ..line }));
         self.sum_equal_lines();
@@ -146,7 +146,7 @@ impl Cell {
     }
 }
 
-pub(super) fn count(lines: &[Line], protocol: Option<Protocol>) -> Count {
-    let wanted = |line: &&Line| protocol.is_none_or(|protocol| line.kind.class().protocol() == protocol);
+pub(super) fn count(lines: &[Line], classes: ClassSet) -> Count {
+    let wanted = |line: &&Line| classes.contains(line.kind.class());
     lines.iter().filter(wanted).map(|line| line.tally.count).sum()
 }

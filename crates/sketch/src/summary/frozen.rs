@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, Summary, stored};
+use super::{Cell, Question, Summary, stored};
 
 const VERSION: u8 = 2;
 
@@ -86,6 +86,20 @@ impl Frozen {
         decode(&self.bytes).expect("a frozen summary was encoded here")
     }
 
+    /// Only the cells that a question needs, under the total of them all.
+    pub fn thaw_for(&self, question: &Question) -> Summary {
+        let Header { plan, total, floor, customers } = self.read(1);
+        let mut shared = vec![None::<Arc<str>>; customers.len()];
+        let cells = self.offsets.iter().filter_map(|offset| {
+            let mut bytes = &self.bytes[*offset as usize..];
+            let (subnet, number) = stored::peek(bytes)?;
+            question.concerns(subnet, customers[number]).then_some(())?;
+            let customer = shared[number].get_or_insert_with(|| customers[number].into());
+            stored::read(&mut bytes, |_| Some(customer.clone()))
+        });
+        Summary { plan, total, floor, cells: cells.collect() }
+    }
+
     /// The cells of the row with this prefix that lie inside `within`. Their customers are left blank.
     pub fn cells(&self, prefix: IpNet, within: IpNet) -> impl Iterator<Item = Cell> {
         let first = self.offsets.partition_point(|offset| self.read::<IpNet>(*offset) < within);
@@ -119,7 +133,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
             && cell.lines.is_sorted_by_key(|line| line.host)
             && cell.lines.iter().all(|line| line.host.is_none_or(|host| cell.subnet.contains(&host)))
     };
-    let total: Count = cells.iter().map(|cell| cell.count(None)).sum();
+    let total: Count = cells.iter().map(|cell| cell.total()).sum();
     if total != header.total || !cells.iter().all(sound) || !cells.is_sorted_by_key(|cell| cell.subnet) {
         return Err(MalformedSummary::Inconsistent);
     }

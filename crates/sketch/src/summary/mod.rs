@@ -1,8 +1,9 @@
-//! A window or a minute after merging: what is kept of it, sent to controllers, and saved.
+//! A window or a minute after merging: what is kept of it, questioned, and saved.
 
 mod answer;
 mod cell;
 mod frozen;
+mod question;
 mod snapshot;
 mod stored;
 
@@ -12,9 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use floodwall_model::Count;
 
-pub use answer::{By, Peak, Scope};
+pub use answer::Peak;
 pub use cell::{Cell, Line};
 pub use frozen::{Frozen, MalformedSummary};
+pub use question::{Answer, Bounds, Breakdown, By, Findings, Key, Question, Scope};
 pub use snapshot::Snapshot;
 
 use crate::MINUTE_BOUND;
@@ -39,7 +41,7 @@ impl Summary {
     /// One shard's window. `floor` is the sum of its blocks' floors.
     pub fn new(plan: u64, floor: Count, mut cells: Vec<Cell>) -> Self {
         merge_equals(&mut cells);
-        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.count(None)).sum(), floor, cells }
+        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.total()).sum(), floor, cells }
     }
 
     /// Adds up the summaries of different shards or seconds. Shards have hardly a cell in common, so the cells
@@ -96,7 +98,7 @@ impl Summary {
         self.cells.iter().for_each(|cell| *subnets.entry(cell.prefix()).or_default() += 1);
         let mut sprays = BTreeMap::<(_, Arc<str>), Cell>::new();
         let light = |cell: &mut Cell| {
-            subnets[&cell.prefix()] > ROW_SUBNETS && !cell.is_spray() && cell.count(None).within(allowed)
+            subnets[&cell.prefix()] > ROW_SUBNETS && !cell.is_spray() && cell.total().within(allowed)
         };
         for cell in self.cells.extract_if(.., light) {
             let spray = sprays.entry((cell.prefix(), cell.customer.clone()));

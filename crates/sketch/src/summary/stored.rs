@@ -54,6 +54,12 @@ pub(super) fn write(cell: &Cell, customer: u32, out: &mut Vec<u8>) {
     }
 }
 
+/// A cell's subnet, and the number of its customer.
+pub(super) fn peek(input: &[u8]) -> Option<(IpNet, usize)> {
+    let ((subnet, _), mut rest) = postcard::take_from_bytes::<(IpNet, u8)>(input).ok()?;
+    Some((subnet, usize::try_from(take(&mut rest)? >> 1).ok()?))
+}
+
 /// `customer` gives the name that a number stands for.
 pub(super) fn read(input: &mut &[u8], customer: impl Fn(usize) -> Option<Arc<str>>) -> Option<Cell> {
     let (subnet, prefix_len): (IpNet, u8);

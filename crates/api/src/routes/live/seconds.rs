@@ -1,20 +1,21 @@
 //! The feed of one breakdown: an event for each of the last two minutes' seconds.
 //!
-//! Loading a window is costly at a carrier's size, and a new chart wants 120 of them. So the newest few
-//! seconds are followed on every tick, while older ones are filled in one at a time across all feeds, with a
-//! rest after each. A second that is not complete is looked at again whenever its age has doubled.
+//! The newest few seconds are followed on every tick. A new chart wants 120 more, which are filled in one at a time
+//! across all feeds, with a rest after each. A second is looked at again whenever its age has doubled: even a
+//! complete one may be revised.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use floodwall_model::Epoch;
+use floodwall_model::{Count, Epoch};
+use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
 use tokio::time::{Instant, sleep};
 
 use super::feed::{Feed, event};
 use super::next_tick;
-use crate::traffic::Breakdown;
+use crate::traffic::{Breakdown, Period, Point};
 use crate::{Api, Error};
 
 /// Windows are kept for two minutes.
@@ -30,8 +31,8 @@ pub(super) struct Seconds {
     name: &'static str,
     breakdown: Breakdown,
     feed: Feed,
-    /// When each second that has been sent is next worth a look. A complete one never is.
-    due: Mutex<BTreeMap<Epoch, Epoch>>,
+    /// When each second that has been sent is next worth a look, and its total if it was complete.
+    due: Mutex<BTreeMap<Epoch, (Epoch, Option<Count>)>>,
 }
 
 impl Seconds {
@@ -52,7 +53,7 @@ impl Seconds {
                     for epoch in (newest - FOLLOWED + 1..=newest).rev() {
                         // The past must not make the next second late.
                         let has_time = epoch == newest || self.api.traffic.now().epoch() == now.epoch();
-                        if has_time && self.due.lock().unwrap().get(&epoch) != Some(&Epoch::MAX) {
+                        if has_time && self.complete_total(epoch).is_none() {
                             self.look_at(epoch).await;
                         }
                     }
@@ -67,13 +68,13 @@ impl Seconds {
         self.api.plan()?;
         let ended = self.api.traffic.now().epoch() - 1;
         for _ in 0..RETRIES {
-            let epoch = self.api.traffic.latest().await?.period.epoch();
+            let epoch = self.api.traffic.latest_epoch().await?;
             if epoch >= ended {
                 return Ok(epoch);
             }
             sleep(RETRY_AFTER).await;
         }
-        Ok(self.api.traffic.latest().await?.period.epoch())
+        self.api.traffic.latest_epoch().await
     }
 
     async fn fill_in(&self) {
@@ -92,18 +93,34 @@ impl Seconds {
 
     fn next_due(&self, now: Epoch) -> Option<Epoch> {
         let due = self.due.lock().unwrap();
-        (now - KEPT_SECONDS..now - FOLLOWED).rev().find(|epoch| due.get(epoch).is_none_or(|due| *due <= now))
+        (now - KEPT_SECONDS..now - FOLLOWED)
+            .rev()
+            .find(|epoch| due.get(epoch).is_none_or(|(due, _)| *due <= now))
+    }
+
+    fn complete_total(&self, epoch: Epoch) -> Option<Count> {
+        self.due.lock().unwrap().get(&epoch).and_then(|(_, total)| *total)
     }
 
     async fn look_at(&self, epoch: Epoch) {
-        let point = self.api.traffic.point_once(&self.breakdown, epoch).await;
-        let now = self.api.traffic.now();
-        let is_final = point.status == Some(Status::Complete);
-        let due = if is_final { Epoch::MAX } else { epoch + 2 * (now.epoch() - epoch) + 1 };
-        let is_first_look = self.due.lock().unwrap().insert(epoch, due).is_none();
-        // What was once known of a second is better than a gap.
-        if is_first_look || point.status.is_some() {
-            self.feed.put(epoch, event(self.name, now, Ok(point)));
+        let (traffic, period, mut total) =
+            (&self.api.traffic, Period::Window(epoch), self.complete_total(epoch));
+        let is_unchanged = total.is_some()
+            && traffic
+                .ask(period, &Question::default())
+                .await
+                .ok()
+                .is_none_or(|view| Some(view.answer.total) == total);
+        if !is_unchanged {
+            let view = traffic.ask(period, &Question::rows(self.breakdown.clone())).await.ok();
+            total =
+                view.as_ref().filter(|view| view.status == Status::Complete).map(|view| view.answer.total);
+            // What was once known of a second is better than a gap.
+            if view.is_some() || !self.due.lock().unwrap().contains_key(&epoch) {
+                let point = view.map_or(Point::gap(epoch), Point::of);
+                self.feed.put(epoch, event(self.name, traffic.now(), Ok(point)));
+            }
         }
+        self.due.lock().unwrap().insert(epoch, (epoch + 2 * (traffic.now().epoch() - epoch) + 1, total));
     }
 }

@@ -1,15 +1,11 @@
 //! Gets each shard's best answer from its replicas.
 //!
 //! A cheap question goes to all three at once. A costly one goes to one, and to the others only if that one is
-//! slow or its answer might be bettered: a replica does not detect floods while it summarises a window, so
-//! they must not all do so together. For the same reason every controller prefers the same replica.
+//! slow or its answer might be bettered: the three must not all spend their time on it. Every controller
+//! prefers the same replica, which then has the window at hand.
 //!
 //! Once there is some answer, the rest get a short grace. A replica that lets that pass is not waited for
 //! again for a while, so a paused process costs one query some time and the next ones none.
-//!
-//! A replica's answers queue behind one another, and are sent even if their asker has given up. So one whose answer
-//! has come too late is asked for no counts until another comes in time, or retries would keep that queue full.
-//! And what is slow may be the way to this controller, so a slow replica is backed up by one other, and only now and then.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -43,7 +39,9 @@ pub trait Aggregators: Send + Sync + 'static {
 
 /// How good an answer is. The better of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Merit {
+pub enum Merit {
+    /// Either of the other two replicas may know better, so this stands only once all have answered.
+    Doubtful,
     /// The other two replicas may know better, so this stands only once a majority has answered.
     Unconfirmed(i64),
     /// Another replica may do better.
@@ -54,29 +52,30 @@ pub(super) enum Merit {
 
 /// Whom to ask first, and how long to wait before asking the rest.
 #[derive(Clone, Debug)]
-pub(super) enum Approach {
+pub enum Approach {
     AllAtOnce,
     OneFirst { patience: Duration, replica: Option<NodeName> },
 }
 
-pub(super) struct Replicas<A> {
-    pub(super) aggregators: A,
+/// Where an answer came from.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    pub replica: NodeName,
+    /// A majority had replied when the answer was chosen.
+    pub has_majority: bool,
+}
+
+pub struct Replicas<A> {
+    pub aggregators: A,
     slow_until: Mutex<BTreeMap<NodeName, Instant>>,
-    clogged_until: Mutex<BTreeMap<NodeName, Instant>>,
-    hedged_at: Mutex<BTreeMap<ShardId, Instant>>,
 }
 
 impl<A: Aggregators> Replicas<A> {
-    pub(super) fn new(aggregators: A) -> Self {
-        Self {
-            aggregators,
-            slow_until: Mutex::default(),
-            clogged_until: Mutex::default(),
-            hedged_at: Mutex::default(),
-        }
+    pub fn new(aggregators: A) -> Self {
+        Self { aggregators, slow_until: Mutex::default() }
     }
 
-    pub(super) fn plans(&self) -> Result<Plans, Error> {
+    pub fn plans(&self) -> Result<Plans, Error> {
         self.aggregators.plans().ok_or_else(Error::catching_up)
     }
 
@@ -84,13 +83,13 @@ impl<A: Aggregators> Replicas<A> {
     ///
     /// `None` means that a majority has no such thing: a lone replica may lack what the other two hold. An
     /// expired window is gone on the word of one of a majority, unless it can still be answered rightly.
-    pub(super) async fn ask<T>(
+    pub async fn ask<T>(
         &self,
         shard: ShardId,
         request: &Request,
         approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
-    ) -> Result<Option<(T, NodeName)>, Error> {
+    ) -> Result<Option<(T, Origin)>, Error> {
         let heard = self.hear(shard, request, approach, judge).await?;
         heard.conclude().map_err(|why| Error::Unavailable(format!("shard {shard} cannot answer ({why})")))
     }
@@ -107,6 +106,7 @@ impl<A: Aggregators> Replicas<A> {
         let mut heard = Heard {
             best: None,
             answers: 0,
+            doubtful: 0,
             lacking: 0,
             expired: false,
             replicas: silent.len(),
@@ -126,7 +126,9 @@ impl<A: Aggregators> Replicas<A> {
                 silent.retain(|other| *other != name);
                 heard.handle(name, reply, &judge);
             }
-            if heard.is_enough() || silent.iter().all(|name| heard.is_answered() && self.is_slow(name)) {
+            if heard.is_enough()
+                || silent.iter().all(|name| heard.is_answered() && heard.has_majority() && self.is_slow(name))
+            {
                 break;
             }
             if let Some(patience) = patience.filter(|_| heard.answers + heard.lacking == 0)
@@ -134,9 +136,6 @@ impl<A: Aggregators> Replicas<A> {
             {
                 asked.push(ask(name.clone()));
                 next = self.next_by(Instant::now() + patience, &mut asked, &[name]).await;
-                if next.is_none() && !self.take_hedge(shard) {
-                    next = asked.next().await;
-                }
                 continue;
             }
             asked.extend(unasked.drain(..).map(ask));
@@ -153,21 +152,9 @@ impl<A: Aggregators> Replicas<A> {
     }
 
     async fn ask_one(&self, name: &NodeName, request: &Request) -> Reply {
-        let began = Instant::now();
-        let is_clogged = self.clogged_until.lock().unwrap().get(name).is_some_and(|until| began < *until);
-        if is_clogged && matches!(request, Request::Window(_) | Request::Minute(_)) {
-            return Reply::Unavailable(format!("{name} did not answer in time"));
-        }
-        let is_long = matches!(request, Request::Minute(_) | Request::Peaks { .. });
+        let is_long = matches!(request, Request::Minute(..) | Request::Peaks { .. });
         let give_up_after = if is_long { GIVE_UP_ON_MINUTES_AFTER } else { GIVE_UP_AFTER };
-        let reply = self.aggregators.ask(name, request.clone(), give_up_after).await;
-        let mut clogged_until = self.clogged_until.lock().unwrap();
-        if began.elapsed() < give_up_after {
-            clogged_until.remove(name);
-        } else {
-            clogged_until.insert(name.clone(), Instant::now() + SLOW_FOR);
-        }
-        reply
+        self.aggregators.ask(name, request.clone(), give_up_after).await
     }
 
     /// The next reply, unless the deadline comes first. Then the replicas that were `awaited` are slow.
@@ -184,14 +171,6 @@ impl<A: Aggregators> Replicas<A> {
         })
     }
 
-    /// Whether a slow replica's question may be put to another as well.
-    fn take_hedge(&self, shard: ShardId) -> bool {
-        let mut hedged_at = self.hedged_at.lock().unwrap();
-        let is_free = hedged_at.get(&shard).is_none_or(|at| at.elapsed() >= SLOW_FOR);
-        hedged_at.extend(is_free.then(|| (shard, Instant::now())));
-        is_free
-    }
-
     fn is_slow(&self, name: &NodeName) -> bool {
         self.slow_until.lock().unwrap().get(name).is_some_and(|until| Instant::now() < *until)
     }
@@ -202,6 +181,7 @@ struct Heard<T> {
     /// Of equal answers, that of the first replica by name.
     best: Option<(Merit, Reverse<NodeName>, T)>,
     answers: usize,
+    doubtful: usize,
     lacking: usize,
     expired: bool,
     replicas: usize,
@@ -220,6 +200,7 @@ impl<T> Heard<T> {
             reply => match judge(reply) {
                 Some((merit, answer)) => {
                     self.answers += 1;
+                    self.doubtful += usize::from(merit == Merit::Doubtful);
                     let from = Reverse(from);
                     if self.best.as_ref().is_none_or(|(best, by, _)| (merit, &from) > (*best, by)) {
                         self.best = Some((merit, from, answer));
@@ -234,10 +215,17 @@ impl<T> Heard<T> {
         count > self.replicas / 2
     }
 
+    fn has_majority(&self) -> bool {
+        self.is_most(self.answers + self.lacking)
+    }
+
     fn has_backed_answer(&self) -> bool {
-        self.best
-            .as_ref()
-            .is_some_and(|(merit, ..)| !matches!(merit, Merit::Unconfirmed(_)) || self.is_most(self.answers))
+        self.best.as_ref().is_some_and(|(merit, ..)| match merit {
+            Merit::Doubtful | Merit::Unconfirmed(_) => {
+                self.is_most(self.answers - self.doubtful) || self.answers == self.replicas
+            }
+            Merit::Fair(_) | Merit::Enough => true,
+        })
     }
 
     fn is_gone(&self) -> bool {
@@ -248,9 +236,10 @@ impl<T> Heard<T> {
         self.has_backed_answer() || self.is_gone()
     }
 
-    fn conclude(self) -> Result<Option<(T, NodeName)>, String> {
+    fn conclude(self) -> Result<Option<(T, Origin)>, String> {
+        let has_majority = self.has_majority();
         if self.has_backed_answer() {
-            Ok(self.best.map(|(_, Reverse(name), answer)| (answer, name)))
+            Ok(self.best.map(|(_, Reverse(replica), answer)| (answer, Origin { replica, has_majority })))
         } else if self.is_gone() {
             Ok(None)
         } else {

@@ -1,0 +1,104 @@
+//! The JSON of one window or minute.
+
+use floodwall_model::{Count, Missing, Time};
+use floodwall_query::{Period, View};
+use floodwall_sketch::{Bounds, Key};
+use floodwall_wire::query::Status;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Error;
+
+/// Past this age an answer is flagged as stale.
+const STALE_AFTER_MS: i64 = 5000;
+
+/// One key's traffic. Counts are upper ends, within 0.1% of the total.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub key: String,
+    pub records: u64,
+    pub packets: u64,
+    pub bytes: u64,
+    /// False if the counts may include traffic of the key's neighbours, as a light address's do.
+    pub exact: bool,
+}
+
+impl Row {
+    pub fn count(&self) -> Count {
+        Count { records: self.records, packets: self.packets, bytes: self.bytes }
+    }
+}
+
+impl From<(String, Count)> for Row {
+    fn from((key, Count { records, packets, bytes }): (String, Count)) -> Self {
+        Self { key, records, packets, bytes, exact: true }
+    }
+}
+
+impl From<(Key, Bounds)> for Row {
+    fn from((key, bounds): (Key, Bounds)) -> Self {
+        Self { exact: bounds.is_exact(), ..(key.to_string(), bounds.upper).into() }
+    }
+}
+
+/// A window's or a minute's traffic.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// The Unix second at which it starts.
+    pub epoch: i64,
+    /// `open` (more may arrive), `complete` (the bound holds) or `partial`.
+    #[schema(value_type = String)]
+    pub status: Status,
+    #[schema(value_type = Vec<crate::schema::Missing>)]
+    pub missing: Vec<Missing>,
+    /// A record was counted after it was complete.
+    pub revised: bool,
+    /// Minutes only: it is durable, and will never change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved: Option<bool>,
+    /// Minutes only: data that it lacks came after it was saved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseded: Option<bool>,
+    /// `age_ms` is over 5,000.
+    pub stale: bool,
+    /// The time since its end.
+    pub age_ms: i64,
+    /// All traffic to customers, whatever the filters. It is exact.
+    #[schema(value_type = crate::schema::Count)]
+    pub total: Count,
+    pub rows: Vec<Row>,
+}
+
+impl Report {
+    /// With the rows of the view's breakdown.
+    pub fn of_rows(view: View, now: Time) -> Self {
+        let is_minute = matches!(view.period, Period::Minute(_));
+        let age_ms = now.ms_since(view.period.end()).max(0);
+        Self {
+            epoch: view.period.epoch(),
+            status: view.status,
+            missing: view.missing,
+            revised: view.revised,
+            saved: is_minute.then_some(view.saved),
+            superseded: is_minute.then_some(view.superseded),
+            stale: age_ms > STALE_AFTER_MS,
+            age_ms,
+            total: view.answer.total,
+            rows: view.answer.rows.into_iter().map(Row::from).collect(),
+        }
+    }
+
+    /// With a row for each of the `targets` that were asked about. It fails for a part of a subnet whose hosts were
+    /// too light to be listed.
+    pub fn of_counts(view: View, targets: &[IpNet], now: Time) -> Result<Self, Error> {
+        let rows = targets.iter().zip(&view.answer.counts).map(|(target, bounds)| {
+            bounds.map(|bounds| Row::from((Key::of(*target), bounds))).ok_or_else(|| {
+                Error::Unavailable(format!(
+                    "{target} cannot be counted within the bound; ask for its hosts or its subnet"
+                ))
+            })
+        });
+        Ok(Self { rows: rows.collect::<Result<_, _>>()?, ..Self::of_rows(view, now) })
+    }
+}

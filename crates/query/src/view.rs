@@ -1,0 +1,77 @@
+//! The answer about one window or minute, with all its shards added up.
+
+use std::collections::BTreeSet;
+
+use floodwall_model::{Missing, MissingKind, Protocol, Time};
+use floodwall_sketch::{Answer, Findings, Question};
+use floodwall_wire::query::{Part, Status};
+use ipnet::IpNet;
+
+use crate::Period;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    pub period: Period,
+    pub status: Status,
+    pub missing: Vec<Missing>,
+    /// A record was counted after it was complete.
+    pub revised: bool,
+    /// Minutes only: it is durable, and will never change.
+    pub saved: bool,
+    /// Minutes only: data that it lacks came after it was saved.
+    pub superseded: bool,
+    pub answer: Answer,
+}
+
+/// By shard. A minute has no part from a shard that was down throughout.
+pub(crate) struct Parts(pub(crate) Vec<Option<Part>>);
+
+impl Parts {
+    /// Whether a shard had missed a plan that moved rows, so that another may have counted the same records.
+    fn is_outdated(&self, part: &Part) -> bool {
+        part.routing.is_outdated_among(self.0.iter().flatten().map(|part| &part.routing))
+    }
+
+    /// By shard, the parts that can be added up.
+    fn counted(&self) -> impl Iterator<Item = Option<&Part>> {
+        self.0.iter().map(|part| part.as_ref().filter(|part| !self.is_outdated(part)))
+    }
+
+    pub(crate) fn findings(&self) -> Vec<&Findings> {
+        self.counted().flatten().map(|part| &*part.findings).collect()
+    }
+
+    fn missing(&self) -> Vec<Missing> {
+        let of_shard = |(shard, part): (usize, &Option<Part>)| {
+            let reason = match part {
+                Some(part) if self.is_outdated(part) => "counted under another configuration",
+                Some(part) => return part.missing.clone(),
+                None => "none of its replicas has any of it",
+            };
+            vec![Missing { kind: MissingKind::Shard, name: shard.to_string(), reason: reason.into() }]
+        };
+        self.0.iter().enumerate().flat_map(of_shard).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub(crate) fn add_up(
+        &self,
+        period: Period,
+        question: &Question,
+        divided: &[(IpNet, Option<Protocol>)],
+        now: Time,
+    ) -> View {
+        let any = |flag: fn(&Part) -> bool| self.0.iter().flatten().any(flag);
+        let status =
+            Status::of_whole(self.counted().map(|part| part.map_or(Status::Partial, |part| part.status)));
+        View {
+            period,
+            status: if status == Status::Complete && period.is_young(now) { Status::Open } else { status },
+            missing: self.missing(),
+            revised: any(|part| part.revised),
+            saved: !period.is_young(now)
+                && self.0.iter().all(|part| part.as_ref().is_some_and(|part| part.saved)),
+            superseded: any(|part| part.superseded),
+            answer: Answer::add_up(question, divided, &self.findings()),
+        }
+    }
+}
