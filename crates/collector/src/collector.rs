@@ -1,21 +1,18 @@
 //! The collector's core: datagrams in, deltas out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::IpAddr;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_exporters::{Exporters, Flows, Refusal, Verdict};
+use floodwall_exporters::{Exporters, Flows, Refusal, Roster, Verdict};
 use floodwall_flow::{Decoder, Record};
-use floodwall_model::{Class, Epoch, ExporterState, Instant, Plans, Role, ShardId, Time};
+use floodwall_model::{Class, Epoch, Instant, Plans, Role, ShardId, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::delta::{Delta, Incarnation, Sighting};
 use floodwall_wire::dual::{Folded, Parcel, Source};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 
 use crate::Received;
-use crate::absent::Absent;
 use crate::apart::{Apart, Place};
 use crate::counter::Harvest;
 use crate::dealer::{Dealer, Order, Report};
@@ -56,22 +53,12 @@ pub(crate) struct Learned {
     pub(crate) roster: Roster,
 }
 
-/// What is known of the exporters themselves.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Roster {
-    /// Those that windows wait for.
-    awaited: BTreeSet<IpAddr>,
-    /// See [`Exporters::slow_lags`].
-    lags: BTreeMap<IpAddr, i64>,
-}
-
 /// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
 /// that was all. At each tick go on to `handle_tick`. Then take the deltas from `poll_delta`.
 ///
 /// After any of these, carry out `poll_order`. A tick's deltas wait for the workers' `handle_report`.
 pub(crate) struct Collector {
     exporters: Exporters,
-    absent: Absent,
     sink: Sink,
     streams: Streams,
     plans: Plans,
@@ -130,7 +117,7 @@ impl Sink {
                     dst,
                     class,
                     treatment: if is_trusted(record) { Treatment::Trusted } else { untrusted },
-                    protocol_unknown: false,
+                    protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,
                     start,
                     end,
@@ -166,14 +153,13 @@ impl Collector {
     ) -> Self {
         let settings = plans.newest().policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
-        exporters.inherit_lags(learned.roster.lags);
+        exporters.inherit(&learned.roster);
         let collectors = plans.newest().with_role(Role::Collector).count() as u64;
         let spread_ms = (RELEASE_SPREAD_MS[0] * collectors).clamp(1, RELEASE_SPREAD_MS[1]);
         Self {
             held_ms: HELD_MS + (incarnation % spread_ms) as i64,
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
-            absent: Absent::new(learned.roster.awaited, since.time),
             sink: Sink {
                 dealer: Dealer::new(plans.clone(), crew, since.instant),
                 apart: Apart::new(since.instant),
@@ -197,13 +183,6 @@ impl Collector {
 
     pub(crate) fn workers(&self) -> usize {
         self.sink.dealer.workers()
-    }
-
-    pub(crate) fn roster(&self) -> Roster {
-        let present =
-            self.exporters.health().into_iter().filter(|health| health.state != ExporterState::Gone);
-        let awaited = present.map(|health| health.address).chain(self.absent.awaited(self.now.time));
-        Roster { awaited: awaited.collect(), lags: self.exporters.slow_lags() }
     }
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
@@ -248,7 +227,6 @@ impl Collector {
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
         self.sink.dealer.handle_datagram(payload.len(), arrived);
-        self.absent.handle_datagram(source.ip(), self.now.time_at(arrived));
         self.exporters
             .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.count(flows, arrived))
     }
@@ -284,8 +262,7 @@ impl Collector {
 
         self.released_through = self.released_through.max(read_at.plus_ms(-self.held_ms).epoch() - 1);
         let (mut verdicts, mut parcels, mut sightings) = (Vec::new(), Vec::new(), Vec::new());
-        while let Some(mut verdict) = self.exporters.poll_verdict() {
-            verdict.gaps.extend(self.absent.gaps(verdict.epoch, &self.plans.newest().policy.exporters));
+        while let Some(verdict) = self.exporters.poll_verdict() {
             self.released_through = self.released_through.max(verdict.epoch);
             verdicts.push(verdict);
         }

@@ -8,7 +8,6 @@
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O. It all
 //! runs on one thread until the load is heavy. Then `ahead` receives on a second, and `workers` count on more.
 
-mod absent;
 mod ahead;
 mod apart;
 mod collector;

@@ -3,11 +3,12 @@
 use std::pin::Pin;
 use std::time::Duration;
 
+use floodwall_exporters::Roster;
 use floodwall_model::{Instant, Time};
 use floodwall_node::{Disk, DiskError};
 use floodwall_wire::Message;
 
-use crate::collector::{Collector, Learned, Moment, Roster};
+use crate::collector::{Collector, Learned, Moment};
 use crate::outbox::{Outbox, SpoolChanges};
 use crate::store::{Saved, Store};
 
@@ -54,7 +55,10 @@ impl Saver {
         outbox.enforce_bounds(now.instant);
 
         let fresh = saved.learned.filter(|(saved_at, _)| now.time.ms_since(*saved_at) < LEARNED_LASTS_MS);
-        let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| postcard::from_bytes(&bytes));
+        let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| {
+            let (decoder, rest) = postcard::take_from_bytes(&bytes)?;
+            postcard::Result::Ok((decoder, Roster::from_saved(rest)?))
+        });
         let parsed = parsed.inspect_err(|error| tracing::error!(%error, "the saved templates are damaged"));
         let (decoder, roster) = parsed.unwrap_or_default();
         (
@@ -69,7 +73,7 @@ impl Saver {
             return;
         }
         self.next_write = now.instant + BETWEEN_WRITES;
-        let (decoder, roster) = (collector.exporters().decoder(), collector.roster());
+        let (decoder, roster) = (collector.exporters().decoder(), collector.exporters().roster());
         let current = self.learned.as_ref().is_some_and(|(revision, saved_roster, saved_at)| {
             (*revision, saved_roster) == (decoder.revision(), &roster)
                 && (0..LEARNED_RENEWED_MS).contains(&now.time.ms_since(*saved_at))

@@ -8,9 +8,9 @@
 //! new. Nearly all are, and they are only appended to a log.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
-use floodwall_flow::numbering;
+use floodwall_flow::Header;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,7 +47,8 @@ impl Duplicates {
         self.previous_since
     }
 
-    pub(crate) fn check(&mut self, source: SocketAddr, payload: &[u8], arrived: Ms) -> Seen {
+    pub(crate) fn check(&mut self, header: &Header, payload: &[u8], arrived: Ms) -> Seen {
+        let source = header.stream.source;
         if self.current.len >= GENERATION.0 || arrived - self.current_since >= GENERATION.1 {
             self.previous = std::mem::take(&mut self.current);
             self.previous.logs.values_mut().for_each(Vec::shrink_to_fit);
@@ -57,7 +58,7 @@ impl Duplicates {
             IpAddr::V4(address) => address.to_bits().into(),
             IpAddr::V6(address) => xxh3_64(&address.octets()),
         };
-        let (domain, sequence) = numbering(payload).unwrap_or_default();
+        let (domain, sequence) = (header.stream.domain, header.sequence);
         let stream = address ^ u64::from(domain) << 32;
         let print = Print { sequence, hash: xxh3_64(payload) ^ address, port: source.port() };
         match self.current.insert(stream, print).or_else(|| self.previous.port_of(stream, print)) {
@@ -125,6 +126,8 @@ fn place_in(log: &[Print], print: Print) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use super::*;
 
     fn ipfix(domain: u32, sequence: u32, body: u32) -> Vec<u8> {
@@ -140,11 +143,15 @@ mod tests {
         let numbers = [5, 6, 6, 9, 7, 0, u32::MAX, 1];
         let originals = (0..).zip(numbers).map(|(body, sequence)| ipfix(0, sequence, body));
         let past_the_logs = (1..=LOGS as u32 + 1).map(|domain| ipfix(domain, 1, 0));
-        let all: Vec<_> = originals.chain(past_the_logs).chain([vec![1, 2, 3]]).collect();
+        let all: Vec<_> = originals.chain(past_the_logs).collect();
         let mut duplicates = Duplicates::new();
         let mut check = |from, arrived, expected| {
             for payload in &all {
-                assert_eq!(duplicates.check(port(from), payload, arrived), expected, "{payload:?}");
+                assert_eq!(
+                    duplicates.check(&Header::read(port(from), payload).unwrap(), payload, arrived),
+                    expected,
+                    "{payload:?}"
+                );
             }
         };
         check(1, 0, Seen::Never);

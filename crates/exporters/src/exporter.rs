@@ -1,6 +1,7 @@
 //! One router: its streams, and what it has sent that cannot be counted yet.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use floodwall_flow::{Datagram, Decoder, Format, Skip, StreamId};
 use floodwall_model::ExporterCounters;
@@ -11,23 +12,36 @@ use crate::held::{Held, Unfinished};
 use crate::lags::LONGEST_LAG;
 use crate::rate_changes::RateChanges;
 use crate::resequencer::{Early, Resequencer};
+use crate::senders::Senders;
 use crate::sequence::Order;
-use crate::sift::Rates;
+use crate::sift::{Rates, Sifted};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{Context, GONE, Stream};
-use crate::succession::end_replaced;
+use crate::succession::{end, end_replaced};
 use crate::windows::{KEPT, Outlet};
-use floodwall_model::routers::Router;
+use floodwall_model::routers::{Router, Settings};
 
 /// Beyond this, the stream that has been quiet the longest makes room.
 const MAX_STREAMS: usize = 1_024;
 /// The least time between two attempts to decode held datagrams.
 const RETRY: Ms = 200;
+/// Whatever an exporter holds back has been let go once it has been quiet for this long.
+const DORMANT: Ms = 15 * SECOND;
 /// A time by which every wait is over.
 const FOR_EVER: Ms = -LONG_AGO;
 
 pub(crate) struct Exporter {
+    /// Its settings, under its name.
     pub(crate) router: Router,
+    /// Where its datagrams come from. Only an sFlow agent can have another name.
+    pub(crate) source: IpAddr,
+    /// The address that it has moved from, whose settings it keeps unless it has its own.
+    pub(crate) former_name: Option<IpAddr>,
+    /// All its streams have moved to another name.
+    pub(crate) has_left: bool,
+    /// Windows before this lack it, because it was known before the collector restarted and had not been heard since.
+    pub(crate) absent_until: Ms,
+    pub(crate) senders: Senders,
     pub(crate) streams: BTreeMap<StreamId, Stream>,
     pub(crate) counters: ExporterCounters,
     pub(crate) rates: Rates,
@@ -37,20 +51,27 @@ pub(crate) struct Exporter {
     pub(crate) held: Held,
     resequencer: Resequencer,
     /// Its lag before the collector restarted, which each of its first streams starts from.
-    inherited_lag: Ms,
+    pub(crate) inherited_lag: Ms,
     /// Faults that belong to no stream that is still here.
     marks: Marks,
     /// A template or an option has come since held datagrams were last tried.
-    learned: bool,
+    pub(crate) learned: bool,
     retried_at: Ms,
+    /// When it was last told the time.
+    ticked_at: Ms,
     /// The earliest sending time whose lack has changed since windows were last reviewed.
     changed_from: Option<Ms>,
 }
 
 impl Exporter {
-    pub(crate) fn new(router: Router, inherited_lag: Ms, now: Ms) -> Self {
+    pub(crate) fn new(router: Router, source: IpAddr, now: Ms) -> Self {
         Self {
             router,
+            source,
+            former_name: None,
+            has_left: false,
+            absent_until: LONG_AGO,
+            senders: Senders::default(),
             streams: BTreeMap::new(),
             counters: ExporterCounters::default(),
             rates: Rates::new(),
@@ -59,7 +80,8 @@ impl Exporter {
             last_heard: now,
             held: Held::default(),
             resequencer: Resequencer::default(),
-            inherited_lag,
+            inherited_lag: 0,
+            ticked_at: now,
             marks: Marks::default(),
             learned: false,
             retried_at: LONG_AGO,
@@ -67,8 +89,19 @@ impl Exporter {
         }
     }
 
-    pub(crate) fn set_router(&mut self, router: Router) {
+    /// Returns whether it is still wanted.
+    pub(crate) fn apply(&mut self, settings: &Settings) -> bool {
+        let Some(router) = settings_of(self.router.address, self.source, self.former_name, settings) else {
+            return false;
+        };
+        self.streams.values_mut().for_each(|stream| stream.sequence.set_ignored(router.no_sequence));
         (self.router, self.learned) = (router, true);
+        true
+    }
+
+    /// Whether this run of the collector has had a datagram from it.
+    pub(crate) fn is_heard(&self) -> bool {
+        self.counters.datagrams > 0
     }
 
     /// A moment at the collector, less the path's delay. This exporter's streams know no other time.
@@ -94,12 +127,9 @@ impl Exporter {
         F: FnMut(&Flows<'_>),
     {
         let id = datagram.header.stream;
-        // NAT can move a stream to another port.
-        let moved = self.streams.iter().find(|(old, stream)| {
-            StreamId { source: id.source, ..**old } == id
-                && stream.sequence.expects(&stream.numbers(datagram))
-        });
-        let moved = moved.map(|(old, _)| *old).and_then(|old| self.streams.remove(&old));
+        if !self.is_heard() {
+            (self.first_heard, self.absent_until) = (arrived, self.absent_until.min(arrived));
+        }
         if self.streams.len() >= MAX_STREAMS
             && let Some((&quietest, _)) = self.streams.iter().min_by_key(|(_, stream)| stream.pace.last_heard)
             && let Some(mut stream) = self.streams.remove(&quietest)
@@ -112,8 +142,10 @@ impl Exporter {
             });
             let heard = Span::between(stream.pace.first_heard, stream.pace.last_heard);
             self.marks.add(Reason::TooManyExporters, heard, 1.0);
+            self.senders.retain(|id| *id != quietest);
         }
-        let mut stream = moved.unwrap_or_else(|| Stream::new(datagram, self.local(arrived)));
+        let mut stream = Stream::new(datagram, self.local(arrived));
+        stream.sequence.set_ignored(self.router.no_sequence);
         if arrived - self.first_heard < LONGEST_LAG {
             stream.lags.inherit(self.inherited_lag, self.local(arrived));
         }
@@ -129,7 +161,8 @@ impl Exporter {
         remembers_since: Ms,
         outlet: &mut Outlet<'_, F>,
     ) {
-        self.last_heard = self.last_heard.max(arrived);
+        (self.last_heard, self.has_left) = (self.last_heard.max(arrived), false);
+        self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
         let arrived = self.local(arrived);
         let id = datagram.header.stream;
         self.note_rate_changes(datagram, arrived);
@@ -192,14 +225,23 @@ impl Exporter {
         let sifted = self.rates.sift(datagram, &self.router, arrived);
         cx.counters.filtered_records += sifted.filtered as u64;
         cx.counters.sampling_rate_changes += sifted.new_rates;
+        let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
+        let undone = (unknown_sets > 0 || sifted.unrated > 0).then(|| datagram.records.clone());
+        let part = 1.0 / stream.pace.per_second().datagrams;
+        let reversed = cx.outlet.flow_ends.correct(datagram, stream.active_timeout(cx.router), arrived);
+        note_unusable(
+            datagram,
+            &Sifted { impossible: sifted.impossible + reversed, ..sifted },
+            sent,
+            part,
+            stream,
+            cx.counters,
+        );
         stream.pass_on(datagram, arrived, &mut cx);
 
-        let part = 1.0 / stream.pace.per_second().datagrams;
-        note_unusable(datagram, sent, part, stream, &mut self.counters);
-        let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
-        if unknown_sets > 0 || sifted.unrated > 0 {
-            let (payload, records) = (payload.to_vec(), datagram.records.clone());
-            let unfinished = Unfinished { stream: id, payload, arrived, sent, part, records, unknown_sets };
+        if let Some(records) = undone {
+            let (header, payload) = (datagram.header, payload.to_vec());
+            let unfinished = Unfinished { header, payload, arrived, sent, part, records, unknown_sets };
             // Only templated formats can say later what they left out.
             if matches!(id.format, Format::NetflowV9 | Format::Ipfix) {
                 self.held.push(unfinished, outlet.held_bytes);
@@ -243,6 +285,9 @@ impl Exporter {
         scratch: &mut Datagram,
         outlet: &mut Outlet<'_, F>,
     ) {
+        if std::mem::replace(&mut self.ticked_at, now) - self.last_heard > DORMANT {
+            return;
+        }
         let now = self.local(now);
         self.resequence_all(now, outlet);
         if self.learned && now - self.retried_at >= RETRY {
@@ -270,19 +315,22 @@ impl Exporter {
         datagram: &mut Datagram,
         outlet: &mut Outlet<'_, F>,
     ) {
-        let decoded = decoder.decode_again(unfinished.stream.source, &unfinished.payload, datagram).is_ok();
-        self.rates.sift(datagram, &self.router, unfinished.arrived);
-        let news = unfinished.news(&mut datagram.records).filter(|_| decoded);
-        let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.stream)) else {
+        decoder.decode_again(unfinished.header, &unfinished.payload, datagram);
+        let sifted = self.rates.sift(datagram, &self.router, unfinished.arrived);
+        let news = unfinished.news(&mut datagram.records);
+        let (Some(news), Some(stream)) = (news, self.streams.get_mut(&unfinished.header.stream)) else {
             return self.give_up(&unfinished);
         };
         unfinished.records = std::mem::replace(&mut datagram.records, news);
         let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
-        if unknown_sets < unfinished.unknown_sets {
-            // It may have held options that an earlier one is waiting for.
-            self.learned |= datagram.options_records > 0;
-
-            note_unusable(datagram, unfinished.sent, unfinished.part, stream, &mut self.counters);
+        let reversed =
+            outlet.flow_ends.correct(datagram, stream.active_timeout(&self.router), unfinished.arrived);
+        let has_new_sets = unknown_sets < unfinished.unknown_sets;
+        // It may have held options that an earlier one is waiting for.
+        self.learned |= has_new_sets && datagram.options_records > 0;
+        if has_new_sets || reversed > 0 {
+            let sifted = Sifted { impossible: sifted.impossible + reversed, ..sifted };
+            note_unusable(datagram, &sifted, unfinished.sent, unfinished.part, stream, &mut self.counters);
         }
         if unfinished.unknown_sets > 0 {
             stream.sequence.fill(&stream.numbers(datagram), unfinished.sent);
@@ -321,14 +369,33 @@ impl Exporter {
     }
 
     /// Ends streams that have been replaced, and forgets the past.
-    pub(crate) fn tidy(&mut self, now: Ms) {
+    pub(crate) fn tidy(&mut self, now: Ms, decoder: &mut Decoder) {
         let now = self.local(now);
         self.rate_changes.tidy(now);
-        end_replaced(&mut self.streams, now);
+        for [old, new] in end_replaced(&mut self.streams, now) {
+            let is_restart = self.senders.is_restart(&old, &new);
+            decoder.replace(old, new, is_restart);
+            self.counters.restarts += u64::from(is_restart);
+            self.learned = true;
+        }
         self.streams.values_mut().for_each(|stream| stream.tidy(now, &mut self.counters));
-        let keep_from = now - KEPT - LONGEST_LAG;
+        let (keep_from, before) = (now - KEPT - LONGEST_LAG, self.streams.len());
         self.streams.retain(|_, stream| stream.expected_until >= keep_from);
+        if self.streams.len() < before {
+            self.senders.retain(|id| self.streams.contains_key(id));
+        }
         self.marks.forget_before(keep_from);
+    }
+
+    /// Stops windows from waiting for the streams that have gone on under another name or port since `began`.
+    pub(crate) fn hand_over(&mut self, has_moved: impl Fn(&StreamId) -> bool, began: Ms) {
+        let began = self.local(began);
+        let moved = self.streams.iter_mut().filter(|(id, _)| has_moved(id));
+        if moved.map(|(_, stream)| end(stream, began)).count() > 0 {
+            let is_over = |stream: &Stream| stream.expected_until < stream.pace.last_heard + GONE;
+            let has_left = self.awaited().all(is_over);
+            self.has_left = has_left;
+        }
     }
 
     pub(crate) fn is_gone(&self, now: Ms) -> bool {
@@ -351,7 +418,7 @@ impl Exporter {
 
     /// The longest lag that it has shown lately, whatever it declares.
     pub(crate) fn seen_lag(&self) -> Ms {
-        self.awaited().map(|stream| stream.lags.seen()).max().unwrap_or(0)
+        self.awaited().map(|stream| stream.lags.seen()).max().unwrap_or(self.inherited_lag)
     }
 
     pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {
@@ -360,6 +427,9 @@ impl Exporter {
 
     pub(crate) fn lack(&self, window: Span, now: Ms) -> Lack {
         let mut lack = Lack::default();
+        if window.from < self.absent_until {
+            lack.add(Reason::Absent, 1.0);
+        }
         for stream in self.awaited() {
             stream.lack_of_progress(window, self.local(now), &self.router, &mut lack);
         }
@@ -377,6 +447,18 @@ impl Exporter {
         lack
     }
 
+    /// What is wrong with the datagrams that were sent in a stretch of time.
+    pub(crate) fn lack_lately(&self, sent: Span) -> Lack {
+        let mut lack = Lack::default();
+        for stream in self.streams.values() {
+            stream.sequence.lack(sent, &mut lack);
+            stream.marks.lack(sent, &mut lack);
+        }
+        self.held.lack(sent, &mut lack);
+        self.marks.lack(sent, &mut lack);
+        lack
+    }
+
     /// The earliest traffic for which a lack may have been made good since this was last asked.
     pub(crate) fn take_changed_from(&mut self) -> Option<Ms> {
         let streams = self.streams.values_mut().filter_map(|stream| stream.sequence.take_changed_from());
@@ -385,8 +467,27 @@ impl Exporter {
     }
 }
 
+/// The settings for an exporter, or `None` if it is not wanted. One with no entry under its name has that of its
+/// former name, or else of its source.
+pub(crate) fn settings_of(
+    name: IpAddr,
+    source: IpAddr,
+    former_name: Option<IpAddr>,
+    settings: &Settings,
+) -> Option<Router> {
+    let of_source = settings.admit(source)?;
+    if settings.lists(name) {
+        return settings.admit(name);
+    }
+    let former =
+        former_name.filter(|former| settings.lists(*former)).and_then(|former| settings.admit(former));
+    Some(Router { address: name, ..former.unwrap_or(of_source) })
+}
+
+/// Makes the windows of a datagram partial if some of it could not be believed. It carries `part` of a second.
 fn note_unusable(
     datagram: &Datagram,
+    sifted: &Sifted,
     sent: Span,
     part: f32,
     stream: &mut Stream,
@@ -394,9 +495,18 @@ fn note_unusable(
 ) {
     let hiding =
         datagram.skips.iter().filter(|(skip, _)| skip.hides_traffic() && *skip != Skip::UnknownTemplate);
-    let unusable: u64 = hiding.map(|(_, count)| u64::from(count)).sum();
+    let unusable: u32 = hiding.map(|(_, count)| count).sum();
+    let share = |records: f32| part * (records / datagram.flow_records as f32).min(1.0);
     if unusable > 0 {
-        counters.unusable += unusable;
+        // A malformed set may have held any number of records.
+        let part = if datagram.skips.get(Skip::Malformed) > 0 { part } else { share(unusable as f32) };
         stream.marks.add(Reason::Unusable, sent, part);
     }
+    if sifted.impossible > 0 {
+        stream.marks.add(Reason::Impossible, sent, share(sifted.impossible as f32));
+    }
+    if sifted.is_rate_ambiguous {
+        stream.marks.add(Reason::AmbiguousRate, sent, part);
+    }
+    counters.unusable += u64::from(unusable) + sifted.impossible as u64;
 }

@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use floodwall_flow::{Datagram, Decoder, Record, StreamId};
+use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
 
+use crate::Roster;
+use crate::agents::Agents;
 use crate::duplicates::{Duplicates, Seen};
-use crate::exporter::Exporter;
+use crate::exporter::{Exporter, settings_of};
 use crate::gaps::{Lack, Marks, Reason};
 use crate::health::{PROMPT, health};
 use crate::lags::LONGEST_LAG;
+use crate::lengths::FlowEnds;
 use crate::pace::Pace;
-use crate::span::{Ms, SECOND, Span};
-use crate::stream::GONE;
+use crate::senders::Identity;
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::stream::{GONE, WARM_UP};
+use crate::succession::Move;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT, Verdict, Windows};
 use floodwall_model::routers::Settings;
 
@@ -21,6 +26,8 @@ const MAX_EXPORTERS: usize = 4_096;
 const MAX_STREAMS: usize = 8_192;
 /// How often closed windows are looked at again.
 const REVIEW: Ms = 200;
+/// A stream that is heard this long after another began to carry on its numbers is a different router's.
+const STRAGGLING: Ms = SECOND;
 /// A router that has been silent this long may have been set up afresh, so its templates and rates expire.
 const TEMPLATES_LAST: Ms = 3_600 * SECOND;
 /// [`Exporters::seen_through`] waits no longer than this for a slow exporter.
@@ -90,8 +97,10 @@ pub struct Exporters {
     datagram: Datagram,
     duplicates: Duplicates,
     exporters: BTreeMap<IpAddr, Exporter>,
-    /// What [`Self::slow_lags`] said before a restart, of exporters that have not been heard since.
-    inherited_lags: BTreeMap<IpAddr, Ms>,
+    agents: Agents,
+    /// Streams that may have moved, until it is known.
+    moves: Vec<Move>,
+    flow_ends: FlowEnds,
     /// No longer allowed, but perhaps still holding records.
     dismissed: Vec<Exporter>,
     windows: Windows,
@@ -120,7 +129,9 @@ impl Exporters {
             datagram: Datagram::default(),
             duplicates: Duplicates::new(),
             exporters: BTreeMap::new(),
-            inherited_lags: BTreeMap::new(),
+            agents: Agents::default(),
+            moves: Vec::new(),
+            flow_ends: FlowEnds::default(),
             dismissed: Vec::new(),
             windows: Windows::new(now, time),
             marks: Marks::default(),
@@ -135,13 +146,13 @@ impl Exporters {
 
     pub fn set_settings(&mut self, settings: Settings) {
         for (address, mut exporter) in std::mem::take(&mut self.exporters) {
-            if let Some(router) = settings.admit(address) {
-                exporter.set_router(router);
+            if exporter.apply(&settings) {
                 self.exporters.insert(address, exporter);
             } else {
                 self.dismissed.push(exporter);
             }
         }
+        self.agents.set_settings(&settings);
         self.settings = settings;
     }
 
@@ -150,19 +161,43 @@ impl Exporters {
         &self.decoder
     }
 
-    /// The lags, in milliseconds, that are too long to be learned again while a stream warms up. They are
-    /// rounded up to seconds, so that they seldom need saving.
-    pub fn slow_lags(&self) -> BTreeMap<IpAddr, i64> {
-        let seen = self.exporters.iter().map(|(address, exporter)| (*address, exporter.seen_lag()));
-        let slow = seen.filter(|(_, lag)| *lag > PROMPT);
-        let rounded = slow.map(|(address, lag)| (address, (lag + SECOND - 1) / SECOND * SECOND));
-        rounded.chain(self.inherited_lags.clone()).collect()
+    /// What is to be saved of the exporters themselves. It seldom changes.
+    pub fn roster(&self) -> Roster {
+        let mut roster = Roster::default();
+        for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
+            let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
+            let is_silent = self.now - exporter.last_heard > WARM_UP
+                && exporter.awaited().all(|stream| stream.is_silent(self.now));
+            roster.names.insert(name);
+            roster.lags.extend((lag > PROMPT).then_some((name, (lag + SECOND - 1) / SECOND * SECOND)));
+            roster.silent_since.extend(is_silent.then_some((name, last_heard.epoch())));
+            roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
+            roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
+        }
+        roster
     }
 
-    /// Takes over the [`Self::slow_lags`] of an earlier run. A router whose flows last a minute shows that
-    /// only when one ends, and until then its windows would be called complete too soon.
-    pub fn inherit_lags(&mut self, lags: BTreeMap<IpAddr, i64>) {
-        self.inherited_lags = lags;
+    /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long
+    /// as any exporter is waited for.
+    pub fn inherit(&mut self, roster: &Roster) {
+        for &name in roster.names.iter().take(MAX_EXPORTERS) {
+            let (source, former_name) =
+                (*roster.sources.get(&name).unwrap_or(&name), roster.former_names.get(&name).copied());
+            let Some(router) = settings_of(name, source, former_name, &self.settings) else { continue };
+            let silent_since = roster
+                .silent_since
+                .get(&name)
+                .map(|epoch| epoch.saturating_mul(SECOND).saturating_sub(self.windows.shift()));
+            let mut exporter = Exporter::new(router, source, self.now);
+            exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
+            exporter.absent_until = exporter.last_heard + GONE;
+            (exporter.inherited_lag, exporter.former_name) =
+                (roster.lags.get(&name).copied().unwrap_or(0), former_name);
+            self.exporters.insert(name, exporter);
+            if source != name {
+                self.agents.restore(source, name, self.now);
+            }
+        }
     }
 
     /// The first window that is listened to from its start. No earlier one gets a verdict.
@@ -179,27 +214,44 @@ impl Exporters {
         count: &mut impl FnMut(&Flows<'_>),
     ) -> Result<(), Refusal> {
         let (address, arrived) = (source.ip().to_canonical(), ms(arrived));
-        let source = SocketAddr::new(address, source.port());
         self.socket.observe(arrived, 0, 0);
-        let exporter = match self.exporters.get_mut(&address) {
-            Some(exporter) => exporter,
-            None => self
-                .admit(source, payload, arrived)
-                .and_then(|()| self.exporters.get_mut(&address).ok_or(Refusal::TooManyExporters))?,
+        let Ok(mut header) = Header::read(source, payload) else {
+            return Err(self.refuse_undecodable(address, source.port(), arrived));
         };
-        if arrived - exporter.last_heard > TEMPLATES_LAST {
-            self.decoder.forget(address);
+        let name = self
+            .agents
+            .name(address, header.stream.agent, &self.settings, arrived)
+            .ok_or(Refusal::NotAllowed)?;
+        header.stream.source.set_ip(name);
+        let exporter = match self.exporters.get_mut(&name) {
+            Some(exporter) => exporter,
+            None => self.admit(name, address, arrived)?,
+        };
+        exporter.source = address;
+        let is_stale = arrived - exporter.last_heard > TEMPLATES_LAST;
+        let identity = exporter.senders.identify(&header, arrived, exporter.router.no_sequence);
+        if is_stale {
+            self.decoder.forget(name);
         }
-        let seen = self.duplicates.check(source, payload, arrived);
-        if seen != Seen::FromThisPort && self.decoder.decode(source, payload, &mut self.datagram).is_err() {
-            exporter.handle_undecodable(source.port(), arrived);
-            return Err(Refusal::Undecodable);
-        }
+        let seen = self.duplicates.check(&header, payload, arrived);
+        let is_open = !matches!(identity, Identity::New(_));
+        header.stream = match identity {
+            Identity::Known(id) => id,
+            Identity::Moved(id) => {
+                self.decoder.note_port(id, source.port());
+                id
+            }
+            Identity::New(id) if seen == Seen::Never => self.begin_stream(id, &header, address, arrived)?,
+            Identity::New(id) => id,
+        };
+        let exporter = self.exporters.get_mut(&name).expect("it was admitted above");
         let datagram = &mut self.datagram;
-        let is_open = exporter.streams.contains_key(&datagram.header.stream);
+        if seen != Seen::FromThisPort {
+            self.decoder.decode_as(header, payload, datagram);
+        }
         if seen != Seen::Never {
             exporter.counters.duplicate_datagrams += 1;
-            if seen == Seen::FromThisPort || !is_open {
+            if seen == Seen::FromThisPort || !is_open || header.stream.source.port() != source.port() {
                 return Ok(());
             }
             // Its stream still needs to see its number.
@@ -208,32 +260,97 @@ impl Exporters {
             datagram.skips = Default::default();
         }
         let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
-        let mut outlet = Outlet { windows: &mut self.windows, held_records, held_bytes, count };
+        let mut outlet = Outlet {
+            windows: &mut self.windows,
+            held_records,
+            held_bytes,
+            flow_ends: &mut self.flow_ends,
+            count,
+        };
         if !is_open {
-            if self.streams >= MAX_STREAMS {
-                self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
-                return Err(Refusal::TooManyExporters);
-            }
-            let before = exporter.streams.len();
             exporter.open_stream(datagram, arrived, &mut outlet);
-            self.streams += exporter.streams.len().saturating_sub(before);
         }
         exporter.handle_datagram(datagram, payload, arrived, self.duplicates.remembers_since(), &mut outlet);
         Ok(())
     }
 
-    /// Makes an exporter of a new source, if it is allowed and sends flow export.
     #[cold]
-    fn admit(&mut self, source: SocketAddr, payload: &[u8], arrived: Ms) -> Result<(), Refusal> {
-        let router = self.settings.admit(source.ip()).ok_or(Refusal::NotAllowed)?;
-        if self.exporters.len() >= MAX_EXPORTERS {
+    fn refuse_undecodable(&mut self, address: IpAddr, port: u16, arrived: Ms) -> Refusal {
+        if let Some(exporter) = self.exporters.get_mut(&address) {
+            exporter.handle_undecodable(port, arrived);
+        }
+        self.settings.admit(address).map_or(Refusal::NotAllowed, |_| Refusal::Undecodable)
+    }
+
+    /// Makes an exporter of a new name, if it is allowed.
+    #[cold]
+    fn admit(&mut self, name: IpAddr, source: IpAddr, arrived: Ms) -> Result<&mut Exporter, Refusal> {
+        let router = settings_of(name, source, None, &self.settings).ok_or(Refusal::NotAllowed)?;
+        if self.exporters.len() >= MAX_EXPORTERS || self.streams >= MAX_STREAMS {
             self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
             return Err(Refusal::TooManyExporters);
         }
-        Decoder::default().decode(source, payload, &mut self.datagram).map_err(|_| Refusal::Undecodable)?;
-        let lag = self.inherited_lags.remove(&source.ip()).unwrap_or(0);
-        self.exporters.insert(source.ip(), Exporter::new(router, lag, arrived));
-        Ok(())
+        Ok(self.exporters.entry(name).or_insert(Exporter::new(router, source, arrived)))
+    }
+
+    /// Makes room for a new stream, and notes which others it may be carrying on.
+    #[cold]
+    fn begin_stream(
+        &mut self,
+        new: StreamId,
+        header: &Header,
+        source: IpAddr,
+        arrived: Ms,
+    ) -> Result<StreamId, Refusal> {
+        if self.streams >= MAX_STREAMS {
+            self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
+            return Err(Refusal::TooManyExporters);
+        }
+        self.streams += 1;
+        if new.sender > 0 {
+            self.decoder.forget_stream(new);
+        }
+        // An sFlow agent that has just been given its own name.
+        if let Some(former) = self.exporters.get_mut(&source).filter(|_| source != new.source.ip()) {
+            former.hand_over(|old| old.agent == new.agent, arrived);
+        }
+        let olds =
+            self.exporters.values().flat_map(|exporter| exporter.senders.carried_on_by(header, arrived));
+        let room = MAX_STREAMS.saturating_sub(self.moves.len());
+        self.moves.extend(olds.take(room).map(|old| Move { old, new, began: arrived }));
+        Ok(new)
+    }
+
+    /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.
+    fn follow(&mut self, &Move { old, new, began }: &Move) -> bool {
+        let stream = |id: &StreamId| {
+            self.exporters
+                .get(&id.source.ip())
+                .and_then(|exporter| Some((exporter, exporter.streams.get(id)?)))
+        };
+        let (Some((from, old_stream)), Some((_, new_stream))) = (stream(&old), stream(&new)) else {
+            return false;
+        };
+        let (now, [former_name, name]) = (from.local(self.now), [old, new].map(|id| id.source.ip()));
+        let is_taken = new_stream.tenure.has_predecessor() && name != former_name;
+        if old_stream.pace.last_heard > from.local(began) + STRAGGLING || is_taken {
+            return false;
+        }
+        if !old_stream.is_silent(now) {
+            return true;
+        }
+        self.decoder.replace(old, new, true);
+        let former_name =
+            from.former_name.filter(|_| !self.settings.lists(former_name)).unwrap_or(former_name);
+        self.exporters
+            .entry(old.source.ip())
+            .and_modify(|exporter| exporter.hand_over(|id| *id == old, began));
+        self.exporters.entry(name).and_modify(|exporter| {
+            exporter.streams.entry(new).and_modify(|stream| _ = stream.tenure.succeed());
+            exporter.former_name = Some(former_name).filter(|former| *former != name);
+            exporter.apply(&self.settings);
+        });
+        false
     }
 
     /// The socket dropped datagrams between the last one handled and `noticed`.
@@ -249,7 +366,13 @@ impl Exporters {
         self.windows.handle_time(ms(read_through), time);
         self.now = self.now.max(ms(read_through));
         let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
-        let mut outlet = Outlet { windows: &mut self.windows, held_records, held_bytes, count };
+        let mut outlet = Outlet {
+            windows: &mut self.windows,
+            held_records,
+            held_bytes,
+            flow_ends: &mut self.flow_ends,
+            count,
+        };
         self.dismissed.drain(..).for_each(|exporter| exporter.dismiss(&mut outlet));
         for exporter in self.exporters.values_mut() {
             exporter.handle_time(self.now, &mut self.decoder, &mut self.datagram, &mut outlet);
@@ -268,38 +391,25 @@ impl Exporters {
     }
 
     fn tidy(&mut self) {
-        self.exporters.values_mut().for_each(|exporter| exporter.tidy(self.now));
-        if self.exporters.len() >= MAX_EXPORTERS {
-            self.exporters.retain(|_, exporter| !exporter.is_gone(self.now));
-        }
+        let mut moves = std::mem::take(&mut self.moves);
+        moves.retain(|moved| self.follow(moved));
+        self.moves = moves;
+        self.exporters.values_mut().for_each(|exporter| exporter.tidy(self.now, &mut self.decoder));
+        let is_full = self.exporters.len() >= MAX_EXPORTERS;
+        self.exporters.retain(|_, exporter| !(exporter.is_gone(self.now) && (is_full || exporter.has_left)));
         self.streams = self.exporters.values().map(|exporter| exporter.streams.len()).sum();
         self.marks.forget_before(self.now - KEPT - LONGEST_LAG);
-        if self.now - self.socket.first_heard > GONE {
-            self.inherited_lags.clear();
-        }
+        self.agents.forget_before(self.now - TEMPLATES_LAST);
     }
 
     /// Replaces the verdicts on partial windows whose lack has changed. A complete window stays complete.
     fn review(&mut self) {
-        let changes =
-            self.exporters.iter_mut().map(|(address, exporter)| (*address, exporter.take_changed_from()));
-        let changed: BTreeMap<_, _> = changes.filter_map(|(address, from)| Some((address, from?))).collect();
-        self.windows.review(|closed| {
-            let mut differs = false;
-            closed.lacks.retain(|address, lack| {
-                if let Some(address) = address
-                    && (lack.may_pass() || changed.get(address).is_some_and(|from| *from <= closed.span.to))
-                    && let Some(exporter) = self.exporters.get(address)
-                    && exporter.first_heard <= closed.closed_at
-                {
-                    let now_lacks = exporter.lack(closed.span, self.now);
-                    differs |= now_lacks != *lack;
-                    *lack = now_lacks;
-                }
-                !lack.is_empty()
+        self.windows.begin_review();
+        for (name, exporter) in &mut self.exporters {
+            self.windows.review(*name, exporter.take_changed_from(), |closed| {
+                (exporter.first_heard <= closed.closed_at).then(|| exporter.lack(closed.span, self.now))
             });
-            differs
-        });
+        }
     }
 
     fn close(&mut self) {
@@ -309,13 +419,32 @@ impl Exporters {
             if now - window.to < SHORTEST_WAIT || self.exporters.values().any(waiting) {
                 return;
             }
-            let lag = self.exporters.values().map(Exporter::lag_of_the_lost).max().unwrap_or(0);
-            let mut own = Lack::default();
-            self.marks.lack(Span { from: window.from, to: window.to + lag }, &mut own);
-            let lacks =
-                self.exporters.iter().map(|(address, exporter)| (Some(*address), exporter.lack(window, now)));
-            self.windows.close_next(lacks.chain([(None, own)]).collect(), now);
+            self.windows.close_next(self.lacks(self.windows.next_epoch(), window).collect(), now);
         }
+    }
+
+    /// What an open window lacks so far, by exporter, with `None` for the collector's own.
+    fn lacks(&self, epoch: Epoch, window: Span) -> impl Iterator<Item = (Option<IpAddr>, Lack)> {
+        let lag = self.exporters.values().map(Exporter::lag_of_the_lost).max().unwrap_or(0);
+        let mut own = Lack::default();
+        self.marks.lack(Span { from: window.from, to: window.to + lag }, &mut own);
+        self.windows.lack_of_time(epoch, &mut own);
+        let lacks =
+            self.exporters.iter().map(move |(name, exporter)| (Some(*name), exporter.lack(window, self.now)));
+        [(None, own)].into_iter().chain(lacks).filter(|(_, lack)| !lack.is_empty())
+    }
+
+    /// What the newest windows that have ended, and are still open, are already known to lack.
+    pub fn outlook(&self) -> Vec<Verdict> {
+        let outlook = |(epoch, window)| {
+            let mut gaps = Vec::new();
+            for (exporter, mut lack) in self.lacks(epoch, window) {
+                lack.remove(Reason::Delayed);
+                gaps.extend(lack.gaps(exporter));
+            }
+            Verdict { epoch, gaps }
+        };
+        self.windows.ended(self.now).map(outlook).collect()
     }
 
     /// First verdicts come in the order of their windows. One is repeated when a window's gaps change, or a
@@ -334,6 +463,10 @@ impl Exporters {
 
     /// By address.
     pub fn health(&self) -> Vec<ExporterHealth> {
-        self.exporters.values().map(|exporter| health(exporter, self.now, self.windows.shift())).collect()
+        self.exporters
+            .values()
+            .filter(|exporter| !exporter.has_left)
+            .map(|exporter| health(exporter, self.now, self.windows.shift()))
+            .collect()
     }
 }

@@ -13,9 +13,11 @@ const MAX_MARKS: usize = 512;
 pub(crate) enum Reason {
     WarmingUp,
     Silent,
+    Absent,
     Delayed,
     TooSlow,
     SequenceGap,
+    NoSequence,
     Restart,
     ClockStep,
     LooseClock,
@@ -23,7 +25,9 @@ pub(crate) enum Reason {
     UnknownTemplate,
     UnknownRate,
     RateChange,
+    AmbiguousRate,
     Unusable,
+    Impossible,
     AgentDrops,
     SocketDrop,
     TooManyExporters,
@@ -39,6 +43,8 @@ impl Reason {
             Self::Delayed => "delayed: its export has not moved past this window",
             Self::TooSlow => "it may hold flows for longer than a window waits",
             Self::SequenceGap => Gap::SEQUENCE,
+            Self::NoSequence => "its sequence numbers follow no known rule, so loss cannot be ruled out",
+            Self::Absent => "silent since its collector restarted",
             Self::Restart => "restarted",
             Self::ClockStep => "its clock stepped",
             Self::LooseClock => "its clock is not known closely enough: its datagrams come in bursts",
@@ -46,7 +52,11 @@ impl Reason {
             Self::UnknownTemplate => "unknown template",
             Self::UnknownRate => "unknown sampling rate",
             Self::RateChange => "its sampling rate changed, and some flows may be scaled by the other one",
-            Self::Unusable => "records that are malformed or carry only running totals",
+            Self::Unusable => {
+                "records that are malformed, or lack a destination or a counter that can be read"
+            }
+            Self::Impossible => "records that no network can carry",
+            Self::AmbiguousRate => "its sampling rate can be read in two ways, and the lower is applied",
             Self::AgentDrops => "the sFlow agent dropped samples",
             Self::SocketDrop => "socket drop",
             Self::TooManyExporters => "too many exporters",
@@ -77,6 +87,15 @@ impl Lack {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The part of a second that this reason may have cost, if it applies.
+    pub(crate) fn part(&self, reason: Reason) -> Option<f32> {
+        self.0.iter().find(|(own, _)| *own == reason).map(|(_, part)| *part)
+    }
+
+    pub(crate) fn remove(&mut self, reason: Reason) {
+        self.0.retain(|(own, _)| *own != reason);
     }
 
     pub(crate) fn may_pass(&self) -> bool {

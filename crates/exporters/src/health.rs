@@ -6,12 +6,40 @@ use floodwall_model::{ExporterHealth, ExporterState};
 
 use crate::clock::EXACT;
 use crate::exporter::Exporter;
-use crate::span::{Ms, SECOND};
+use crate::gaps::Reason;
+use crate::sequence::REORDERING;
+use crate::span::{Ms, SECOND, Span};
 use crate::stream::{Stream, WARM_UP};
 use crate::windows::SHORTEST_WAIT;
 
 /// With more lag than this, a flood that needs half a second to prove itself cannot be blocked within three.
 pub(crate) const PROMPT: Ms = 2_200;
+
+/// How long a loss stays in an exporter's health.
+const LATELY: Ms = 12 * SECOND;
+/// A loss is a fault from this many seconds' worth of export in that time, which is one part in a hundred.
+const GRAVE: f32 = 0.1;
+/// The ways in which a router that is sending can go uncounted.
+const LOSSES: [(Reason, &str); 6] = [
+    (
+        Reason::SequenceGap,
+        "its sequence numbers show that export is being lost; if they mean nothing, set no_sequence for it",
+    ),
+    (
+        Reason::NoSequence,
+        "its sequence numbers follow no known rule, or are those of several routers that cannot be told apart; if they mean nothing, set no_sequence for it",
+    ),
+    (Reason::UnknownTemplate, "sends data whose template has not arrived"),
+    (
+        Reason::Unusable,
+        "sends records that are malformed, or lack a destination or a counter that can be read; `floodwall decode` says which",
+    ),
+    (
+        Reason::Impossible,
+        "sends records that no network can carry, such as packets under 20 bytes or flows that end before they start",
+    ),
+    (Reason::AgentDrops, "its sFlow agent loses samples before it sends them: sample less often"),
+];
 
 /// `shift` is true time less monotonic time.
 pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth {
@@ -23,9 +51,9 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
 
     let state = if exporter.is_gone(now) {
         ExporterState::Gone
-    } else if live().next().is_none() {
+    } else if live().next().is_none() && (exporter.is_heard() || now - exporter.last_heard >= WARM_UP) {
         ExporterState::Silent
-    } else if now - exporter.first_heard < WARM_UP {
+    } else if !exporter.is_heard() || now - exporter.first_heard < WARM_UP {
         ExporterState::WarmingUp
     } else {
         ExporterState::Live
@@ -51,25 +79,50 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         warnings: Vec::new(),
         faults: Vec::new(),
     };
-    health.warnings = warnings(&health, exporter, local);
-    health.warnings.extend(exporter.rates.warning(local));
-    let needs_options = router.sampling_rate.is_none() && streams().any(|stream| stream.needs_options);
-    health.warnings.extend(exporter.rate_changes.warning(local).filter(|_| needs_options));
+    if matches!(state, ExporterState::Silent | ExporterState::Gone) {
+        health.warnings.push(format!("nothing heard for {:.0} s", seconds(health.last_heard_ms_ago)));
+    } else if exporter.is_heard() {
+        let lacks = exporter.lack_lately(Span { from: local - LATELY, to: local - REORDERING });
+        let (faults, lesser): (Vec<_>, Vec<_>) = LOSSES
+            .iter()
+            .filter_map(|(reason, text)| Some((*reason, lacks.part(*reason)?, *text)))
+            .partition(|(reason, part, _)| *part >= GRAVE || *reason == Reason::NoSequence);
+        health.faults = other_faults(&health, exporter, local);
+        health.faults.extend(faults.iter().map(|(.., text)| (*text).to_owned()));
+        health.warnings = health.faults.clone();
+        health.warnings.extend(lesser.iter().map(|(.., text)| (*text).to_owned()));
+        health.warnings.extend(warnings(&health, exporter));
+        health.warnings.extend(exporter.rates.warning(local));
+        let needs_options = router.sampling_rate.is_none() && streams().any(|stream| stream.needs_options);
+        health.warnings.extend(exporter.rate_changes.warning(local).filter(|_| needs_options));
+    }
     health
 }
 
-fn warnings(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<String> {
-    let seconds = |ms: Ms| ms as f64 / SECOND as f64;
-    let mut warnings = Vec::new();
-    if matches!(health.state, ExporterState::Silent | ExporterState::Gone) {
-        warnings.push(format!("nothing heard for {:.0} s", seconds(health.last_heard_ms_ago)));
-        return warnings;
-    }
+fn seconds(ms: Ms) -> f64 {
+    ms as f64 / SECOND as f64
+}
+
+fn other_faults(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<String> {
+    let mut faults = Vec::from_iter(exporter.rates.fault(now));
     let is_missed = |stream: &Stream| stream.carries_flows && stream.is_missed(now);
     if let Some((id, stream)) = exporter.streams.iter().find(|(_, stream)| is_missed(stream)) {
         let (domain, port, silence) = (id.domain, id.source.port(), seconds(now - stream.pace.last_heard));
-        warnings.push(format!("nothing heard for {silence:.0} s of its domain {domain} from port {port}"));
+        faults.push(format!("nothing heard for {silence:.0} s of its domain {domain} from port {port}"));
     }
+    if let Some([one, other]) =
+        exporter.rate_changes.alternating().filter(|_| !health.sampling_rate_overridden)
+    {
+        faults.push(format!("announces 1 in {one} and 1 in {other} by turns, so it may be two routers that cannot be told apart: give each its own observation domain"));
+    }
+    if health.counters.records == 0 && health.counters.filtered_records > 0 {
+        faults.push("every record is left out: check count_egress and external_interfaces".to_owned());
+    }
+    faults
+}
+
+fn warnings(health: &ExporterHealth, exporter: &Exporter) -> Vec<String> {
+    let mut warnings = Vec::new();
     if !health.fast_enough {
         let lag = seconds(exporter.lag());
         warnings
@@ -81,13 +134,7 @@ fn warnings(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<String
             .push(format!("its times are coarse or rare, so records are placed to within {precision} ms"));
     }
     if !health.loss_known {
-        warnings.push("breaks its format's sequence rule, so loss is unknown".to_owned());
-    }
-    if exporter.held.awaits_template() {
-        warnings.push("sends data whose template has not arrived".to_owned());
-    }
-    if health.counters.records == 0 && health.counters.filtered_records > 0 {
-        warnings.push("every record is left out: check count_egress and external_interfaces".to_owned());
+        warnings.push("keeps no usable sequence numbers, so loss is unknown".to_owned());
     }
     warnings
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use floodwall_flow::{Record, StreamId};
+use floodwall_flow::{Header, Record};
 
 use crate::gaps::{Lack, Reason};
 use crate::span::{Ms, SECOND, Span};
@@ -14,7 +14,7 @@ const MAX_BYTES: usize = 8 << 20;
 const MAX_BYTES_EACH: usize = MAX_BYTES / 2;
 
 pub(crate) struct Unfinished {
-    pub(crate) stream: StreamId,
+    pub(crate) header: Header,
     pub(crate) payload: Vec<u8>,
     pub(crate) arrived: Ms,
     pub(crate) sent: Span,
@@ -64,10 +64,6 @@ pub(crate) struct Held {
 impl Held {
     pub(crate) fn len(&self) -> usize {
         self.queue.len()
-    }
-
-    pub(crate) fn awaits_template(&self) -> bool {
-        self.queue.iter().any(|unfinished| unfinished.unknown_sets > 0)
     }
 
     pub(crate) fn push(&mut self, unfinished: Unfinished, total: &mut usize) {

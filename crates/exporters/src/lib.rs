@@ -4,6 +4,7 @@
 //! true time and with its sampling rate; a verdict on each window once it has had its time; and each
 //! exporter's health. [`Exporters`] is the way in.
 
+mod agents;
 mod backlog;
 mod chart;
 mod clock;
@@ -14,12 +15,16 @@ mod gaps;
 mod health;
 mod held;
 mod lags;
+mod lengths;
 mod margin;
+mod numbering;
 mod pace;
 mod placer;
 mod rate_changes;
 mod resequencer;
+mod roster;
 mod sample_loss;
+mod senders;
 mod sequence;
 mod sift;
 mod span;
@@ -32,4 +37,5 @@ mod windows;
 
 pub use exporters::{Exporters, Flows, Refusal, Sending};
 pub use floodwall_model::routers::{Router, Settings};
+pub use roster::Roster;
 pub use windows::Verdict;

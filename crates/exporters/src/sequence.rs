@@ -3,23 +3,20 @@
 //! A jump forwards leaves a *hole*, which a reordered datagram may still fill. Windows close a second or
 //! more later, so a hole that is still open by then is a loss. A jump backwards is a restart.
 //!
-//! Many software exporters do not keep their format's rule, and would show loss for ever. So the rule is
-//! on trial until it has held for a run of datagrams. A stream that fails the trial has its holes forgiven,
-//! and its health says that loss is unknown. One that has passed is believed however much it then loses.
+//! A jump forwards is a loss however often it happens, unless [`Numbering`] finds a way of counting that explains it.
+//! Numbers that keep going back fit no way. They cannot show loss, so windows are partial until they make sense again
+//! or the operator says that the router keeps no sequence.
 
 use std::collections::VecDeque;
 
 use crate::gaps::{Lack, Reason};
+use crate::numbering::{Numbering, Numbers};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Steps in a row that prove the rule.
 const PROOF: u32 = 24;
-/// Steps after which a stream on trial fails, if seven in eight left holes.
+/// A stream's way of counting may still be learned in its first steps, so their holes are not yet counted as lost.
 const TRIAL: u32 = 16;
-/// Steps after which half will do. Over fewer, a fifth lost at random can look like that.
-const LONG_TRIAL: u32 = 64;
-/// After this many steps that only the format's rule fits, a step that fits the other one is a loss.
-const FORMAT_PROOF: u8 = 4;
 /// This many restarts, each within `PROOF` steps of the last, are not restarts.
 const STRIKES: u32 = 3;
 /// A longer jump forwards is a restart at a random number.
@@ -29,7 +26,7 @@ const FRESH_COUNTER: u32 = 64;
 /// How far, and for how long, a datagram may be overtaken by the first one heard.
 const BEFORE_FIRST: (u32, Ms) = (4_096, 3 * SECOND);
 /// A hole counts as lost in an exporter's health once it is this old.
-const REORDERING: Ms = 2 * SECOND;
+pub(crate) const REORDERING: Ms = 2 * SECOND;
 const MAX_HOLES: usize = 256;
 
 /// Where a datagram stands among those before it.
@@ -42,22 +39,9 @@ pub(crate) enum Order {
     Unknown,
 }
 
-/// A datagram's numbers.
-#[derive(Clone, Copy)]
-pub(crate) struct Numbers {
-    pub(crate) sequence: u32,
-    /// What the next number should be above this one, or `None` if some records could not be counted.
-    pub(crate) step: Option<u32>,
-    /// The step by the commonest other rule, where the number includes the datagram's own flow records.
-    pub(crate) own_records: Option<u32>,
-    pub(crate) templates: u32,
-    /// Its header is older than the newest, by no more than a network could explain.
-    pub(crate) overtaken: bool,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rule {
-    OnTrial { steps: u32, holes: u32 },
+    Unproved,
     Kept,
     Broken,
 }
@@ -69,6 +53,8 @@ enum Kind {
     Uncounted,
     /// Whatever was sent just before a restart cannot be checked.
     Restart,
+    /// The numbers fitted no way of counting.
+    Senseless,
 }
 
 #[derive(Clone, Copy)]
@@ -96,14 +82,10 @@ impl Hole {
 
 pub(crate) struct Sequence {
     rule: Rule,
-    includes_own: bool,
-    own_votes: u8,
-    /// Steps since its last restart that fitted the format's rule and not the other.
-    format_votes: u8,
-    /// It has shown that templates take up no numbers. Some exporters count them.
-    skips_templates: bool,
-    /// The first hole that templates would explain. One may be a loss, and a second shows that neither was.
-    template_hole: Option<u32>,
+    numbering: Numbering,
+    /// The operator says that its numbers mean nothing.
+    is_ignored: bool,
+    steps: u32,
     first: (u32, Ms),
     last: Option<Numbers>,
     next: u32,
@@ -120,12 +102,10 @@ pub(crate) struct Sequence {
 impl Sequence {
     pub(crate) fn new(first: u32, arrived: Ms) -> Self {
         Self {
-            rule: Rule::OnTrial { steps: 0, holes: 0 },
-            includes_own: false,
-            own_votes: 0,
-            format_votes: 0,
-            skips_templates: false,
-            template_hole: None,
+            rule: Rule::Unproved,
+            numbering: Numbering::default(),
+            is_ignored: false,
+            steps: 0,
             first: (first, arrived),
             last: None,
             next: first,
@@ -138,13 +118,13 @@ impl Sequence {
         }
     }
 
+    /// Whether its numbers show neither order nor loss.
     pub(crate) fn is_broken(&self) -> bool {
-        self.rule == Rule::Broken
+        self.rule == Rule::Broken || self.is_ignored || self.numbering.is_constant()
     }
 
-    /// Whether a datagram from another port carries on this sequence.
-    pub(crate) fn expects(&self, numbers: &Numbers) -> bool {
-        !self.is_broken() && self.next != self.first.0 && self.range(numbers).0 == self.next
+    pub(crate) fn set_ignored(&mut self, is_ignored: bool) {
+        self.is_ignored = is_ignored;
     }
 
     /// Whether a datagram would leave a hole.
@@ -154,10 +134,7 @@ impl Sequence {
 
     /// The first number that a datagram takes up, and how many.
     fn range(&self, numbers: &Numbers) -> (u32, Option<u32>) {
-        match numbers.own_records {
-            Some(own) if self.includes_own => (numbers.sequence.wrapping_sub(own), numbers.step.map(|_| own)),
-            _ => (numbers.sequence, numbers.step),
-        }
+        self.numbering.range(numbers)
     }
 
     /// Whether an overtaken datagram's number has been seen before.
@@ -172,7 +149,9 @@ impl Sequence {
             return Order::Unknown;
         }
         let (number, step) = self.range(numbers);
-        if self.last.is_none() || number.wrapping_sub(self.next) < LONGEST_LOSS || self.votes_own(numbers) {
+        if number.wrapping_sub(self.next) < LONGEST_LOSS
+            || self.last.is_none_or(|last| self.numbering.may_explain(&last, numbers))
+        {
             return Order::Next;
         }
         let before_first = (1..=BEFORE_FIRST.0).contains(&self.first.0.wrapping_sub(number))
@@ -187,17 +166,6 @@ impl Sequence {
         }
     }
 
-    /// Whether this step fits a number that includes its own records, and not the format's rule.
-    fn votes_own(&self, numbers: &Numbers) -> bool {
-        let step = self.last.map(|last| numbers.sequence.wrapping_sub(last.sequence));
-        !self.includes_own
-            && self.format_votes < FORMAT_PROOF
-            && numbers.sequence != self.next
-            && numbers.step.is_some()
-            && self.last.is_some_and(|last| last.step.is_some())
-            && step.is_some_and(|step| step > 0 && Some(step) == numbers.own_records)
-    }
-
     /// Takes in a datagram. `per_second` is how many numbers this stream uses in a second.
     pub(crate) fn observe(
         &mut self,
@@ -209,9 +177,6 @@ impl Sequence {
     ) {
         if order == Order::Late {
             self.fill(numbers, sent);
-            if let Rule::OnTrial { holes, .. } = &mut self.rule {
-                *holes = holes.saturating_sub(1);
-            }
             return;
         }
         let between = Span::between(self.last_sent, sent.to);
@@ -224,85 +189,50 @@ impl Sequence {
     }
 
     fn step(&mut self, last: &Numbers, numbers: &Numbers, order: Order, sent: Span, per_second: f32) {
-        if self.votes_own(numbers) {
-            self.own_votes += 1;
-            if self.own_votes == 2 {
-                self.includes_own = true;
-                self.forgive(|hole| hole.unreported > 0);
-                return;
-            }
-        } else if numbers.sequence == self.next && numbers.own_records != last.step {
-            (self.own_votes, self.format_votes) = (0, self.format_votes.saturating_add(1));
-        } else if order == Order::Restart {
-            self.format_votes = 0;
+        self.steps = self.steps.saturating_add(1);
+        if self.is_ignored {
+            return;
+        }
+        if let Some(since) = self.numbering.observe(last, numbers, sent.to) {
+            self.holes.retain(|hole| hole.sent.to < since);
+            (self.rule, self.strikes, self.changed_from) = (Rule::Unproved, 0, Some(LONG_AGO));
+            return;
         }
         let (first, missing) = (self.next, self.range(numbers).0.wrapping_sub(self.next));
-        self.skips_templates |= missing == 0 && last.templates > 0;
-        let fits_templates = missing > 0
-            && missing == last.templates
-            && numbers.own_records.is_some()
-            && !self.skips_templates;
-        let earlier = fits_templates.then(|| *self.template_hole.get_or_insert(first));
-        let excused = earlier.is_some_and(|earlier| earlier != first);
-        if excused && self.holes.iter().any(|hole| Some(hole.first) == earlier) {
-            self.forgive(|hole| Some(hole.first) == earlier);
-        }
         let hole = |kind, missing: u32, part| Hole { kind, first, missing, unreported: missing, sent, part };
-        if missing == 0 || excused {
-            self.keep_rule(last.step != Some(0));
+        let last_len = self.range(last).1;
+        if missing == 0 {
+            self.run =
+                self.run.saturating_add(u32::from(last_len != Some(0) || self.numbering.is_constant()));
+            if self.run >= PROOF {
+                (self.rule, self.strikes) = (Rule::Kept, 0);
+            }
         } else if self.is_broken() {
-            self.run = 0;
+            (self.rule, self.run) = (Rule::Broken, 0);
         } else if order == Order::Restart {
             self.holes.iter_mut().for_each(|hole| hole.missing = 0);
             self.push(hole(Kind::Restart, 0, 1.0));
-            self.strike();
+            self.numbering.handle_restart();
+            (self.run, self.strikes) = (0, self.strikes + 1);
+            if self.strikes >= STRIKES {
+                self.rule = Rule::Broken;
+            }
         } else if missing < LONGEST_LOSS {
-            let kind = if last.step.is_none() { Kind::Uncounted } else { Kind::Lost };
+            let is_uncounted = last_len.is_none();
+            let kind = if is_uncounted { Kind::Uncounted } else { Kind::Lost };
             self.push(hole(kind, missing, missing as f32 / per_second));
-            if kind == Kind::Lost {
-                self.break_rule();
-            }
+            self.run = if is_uncounted { self.run } else { 0 };
         }
-    }
-
-    fn keep_rule(&mut self, advanced: bool) {
-        self.run = self.run.saturating_add(advanced.into());
-        if let Rule::OnTrial { steps, .. } = &mut self.rule {
-            *steps += u32::from(advanced);
-        }
-        if self.run >= PROOF {
-            (self.rule, self.strikes) = (Rule::Kept, 0);
-        }
-    }
-
-    fn break_rule(&mut self) {
-        self.run = 0;
-        if let Rule::OnTrial { steps, holes } = &mut self.rule {
-            (*steps, *holes) = (steps.saturating_add(1), holes.saturating_add(1));
-            if (*steps >= TRIAL && *holes >= *steps - *steps / 8)
-                || (*steps >= LONG_TRIAL && *holes >= *steps / 2)
+        if self.rule == Rule::Broken {
+            match self
+                .holes
+                .back_mut()
+                .filter(|hole| hole.kind == Kind::Senseless && hole.sent.to >= sent.from)
             {
-                self.give_up();
+                Some(hole) => hole.sent = hole.sent.cover(sent),
+                None => self.push(hole(Kind::Senseless, 0, 0.0)),
             }
         }
-    }
-
-    fn strike(&mut self) {
-        (self.run, self.strikes) = (0, self.strikes + 1);
-        if self.strikes >= STRIKES {
-            self.give_up();
-        }
-    }
-
-    fn give_up(&mut self) {
-        let proved = self.rule == Rule::Kept;
-        self.forgive(|hole| !proved || hole.unreported > 0);
-        self.rule = Rule::Broken;
-    }
-
-    fn forgive(&mut self, forgiven: impl Fn(&Hole) -> bool) {
-        self.holes.retain(|hole| !forgiven(hole));
-        self.changed_from = Some(LONG_AGO);
     }
 
     fn push(&mut self, hole: Hole) {
@@ -363,7 +293,7 @@ impl Sequence {
     /// Forgets holes from before `keep_from`, and returns how many numbers have newly proved lost.
     pub(crate) fn take_lost(&mut self, now: Ms, keep_from: Ms) -> u64 {
         // A young stream's holes may yet be forgiven.
-        if matches!(self.rule, Rule::OnTrial { steps, .. } if steps < TRIAL) {
+        if self.steps < TRIAL {
             return 0;
         }
         let ripe = |hole: &&mut Hole| hole.kind == Kind::Lost && now - hole.sent.to >= REORDERING;
@@ -383,36 +313,9 @@ impl Sequence {
             match hole.kind {
                 Kind::Lost => lack.add(Reason::SequenceGap, hole.part),
                 Kind::Restart => lack.add(Reason::Restart, hole.part),
+                Kind::Senseless => lack.add(Reason::NoSequence, hole.part),
                 Kind::Uncounted => {}
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_hole_that_templates_would_explain_is_a_loss_until_a_second_one_comes() {
-        let mut sequence = Sequence::new(0, 0);
-        let mut lacks_after = |number, templates| {
-            let numbers = Numbers {
-                sequence: number,
-                step: Some(9),
-                own_records: Some(9),
-                templates,
-                overtaken: false,
-            };
-            sequence.observe(&numbers, Order::Next, number.into(), Span::at(number.into()), 100.0);
-            let mut lack = Lack::default();
-            sequence.lack(Span { from: 0, to: SECOND }, &mut lack);
-            !lack.is_empty()
-        };
-        let datagrams = [(0, 3), (12, 0), (21, 3), (33, 0)];
-        assert_eq!(
-            datagrams.map(|(number, templates)| lacks_after(number, templates)),
-            [false, true, true, false]
-        );
     }
 }

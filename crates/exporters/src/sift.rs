@@ -2,11 +2,13 @@
 
 use std::num::NonZeroU32;
 
-use floodwall_flow::{Datagram, Direction};
+use floodwall_flow::{Datagram, Direction, Record, Skip};
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 use floodwall_model::routers::{MAX_SAMPLING_RATE, Router};
 
+/// The shortest IP packet, and the longest with its link headers.
+const PACKET_BYTES: [u64; 2] = [20, 65_792];
 const MAX_RATES: usize = 16;
 /// How long a rate or a doubt about one stays in an exporter's health.
 const SHOWN: Ms = 60 * SECOND;
@@ -18,6 +20,8 @@ pub(crate) struct Rates {
     changed_at: Ms,
     absurd: (u32, Ms),
     unknown_at: Ms,
+    /// The higher reading of a v5 header's rate, and when it was last in doubt.
+    ambiguous: (u16, Ms),
 }
 
 #[derive(Default)]
@@ -25,17 +29,34 @@ pub(crate) struct Sifted {
     pub(crate) filtered: usize,
     pub(crate) unrated: usize,
     pub(crate) new_rates: u64,
+    /// Records that were removed for their counters, and those that stay although their lengths are suspect.
+    pub(crate) impossible: usize,
+    pub(crate) is_rate_ambiguous: bool,
+}
+
+/// Whether no packets can have these counters. If `lacks_one`, a zero may be a counter that is not exported.
+#[inline]
+fn is_impossible(record: &Record, lacks_one: bool) -> bool {
+    let [least, most] = PACKET_BYTES.map(|bytes| record.packets.saturating_mul(bytes));
+    !((least..=most).contains(&record.bytes) || (lacks_one && record.packets.min(record.bytes) == 0))
 }
 
 impl Rates {
     pub(crate) fn new() -> Self {
-        Self { used: Vec::new(), changed_at: LONG_AGO, absurd: (0, LONG_AGO), unknown_at: LONG_AGO }
+        Self {
+            used: Vec::new(),
+            changed_at: LONG_AGO,
+            absurd: (0, LONG_AGO),
+            unknown_at: LONG_AGO,
+            ambiguous: (0, LONG_AGO),
+        }
     }
 
     /// Removes the records that must not count, and leaves each of the others with the rate to apply, or
     /// with none.
     pub(crate) fn sift(&mut self, datagram: &mut Datagram, router: &Router, now: Ms) -> Sifted {
         let may_be_swapped = datagram.rate_in_field_34 && router.sampling_rate.is_none();
+        let lacks_one = datagram.skips.get(Skip::NoCounters) > 0;
         let records = &mut datagram.records;
         // Their template is probably not the one that they were written by, so any counter may be wild.
         for misfit in datagram.misfits.drain(..).rev() {
@@ -43,11 +64,20 @@ impl Rates {
         }
         let unwanted = if router.count_egress { Direction::Ingress } else { Direction::Egress };
         let external = &router.external_interfaces[..];
-        let (before, mut sifted, mut last) = (records.len(), Sifted::default(), None);
+        let (mut sifted, mut last) = (Sifted::default(), None);
+        if let Some(higher) = datagram.higher_rate.filter(|_| router.sampling_rate.is_none()) {
+            (self.ambiguous, sifted.is_rate_ambiguous) = ((higher, now), true);
+        }
         records.retain_mut(|record| {
             if record.direction == unwanted || !(external.is_empty() || external.contains(&record.input)) {
+                sifted.filtered += 1;
                 return false;
             }
+            if is_impossible(record, lacks_one) {
+                sifted.impossible += 1;
+                return false;
+            }
+            sifted.impossible += usize::from(record.is_suspect);
             record.sampling_rate = router.sampling_rate.or(record.sampling_rate);
             if record.sampling_rate != last || last.is_none() {
                 record.sampling_rate =
@@ -60,7 +90,7 @@ impl Rates {
         if sifted.unrated > 0 {
             self.unknown_at = now;
         }
-        Sifted { filtered: before - records.len(), ..sifted }
+        sifted
     }
 
     fn admit(&mut self, rate: NonZeroU32, may_be_swapped: bool, now: Ms, sifted: &mut Sifted) -> bool {
@@ -91,14 +121,24 @@ impl Rates {
         rates
     }
 
-    pub(crate) fn warning(&self, now: Ms) -> Option<String> {
+    /// Why its records are not being counted at their true rate.
+    pub(crate) fn fault(&self, now: Ms) -> Option<String> {
         const REMEDY: &str = "its records are not counted until it does, or sampling_rate is set for it";
-        if now - self.absurd.1 < SHOWN {
+        let (higher, doubted_at) = self.ambiguous;
+        if now - doubted_at < SHOWN / 12 {
+            let lower = higher & 0x3fff;
+            Some(format!(
+                "its v5 header means either 1 in {lower} or 1 in {higher}: set sampling_rate for it"
+            ))
+        } else if now - self.absurd.1 < SHOWN / 12 {
             Some(format!("announces 1 in {} and no believable sampling rate: {REMEDY}", self.absurd.0))
-        } else if now - self.unknown_at < SHOWN / 12 {
-            Some(format!("has not announced its sampling rate: {REMEDY}"))
         } else {
-            (now - self.changed_at < SHOWN).then(|| "began to use another sampling rate".to_owned())
+            (now - self.unknown_at < SHOWN / 12)
+                .then(|| format!("has not announced its sampling rate: {REMEDY}"))
         }
+    }
+
+    pub(crate) fn warning(&self, now: Ms) -> Option<String> {
+        (now - self.changed_at < SHOWN).then(|| "began to use another sampling rate".to_owned())
     }
 }

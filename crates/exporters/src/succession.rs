@@ -26,26 +26,54 @@ impl Tenure {
     pub(crate) fn new(began: Ms) -> Self {
         Self { began, has_predecessor: false }
     }
-}
 
-/// Stops windows from waiting for the silent streams that have a successor.
-pub(crate) fn end_replaced(streams: &mut BTreeMap<StreamId, Stream>, now: Ms) {
-    let missed: Vec<_> =
-        streams.iter().filter(|(_, stream)| stream.is_missed(now)).map(|(id, _)| *id).collect();
-    for id in missed {
-        let Some(successor) = successor(streams, &id, now).and_then(|new| streams.get_mut(&new)) else {
-            continue;
-        };
-        successor.tenure.has_predecessor = true;
-        let began = successor.tenure.began;
-        streams.entry(id).and_modify(|old| {
-            old.expected_until = old.expected_until.min(began.max(old.pace.last_heard));
-        });
+    pub(crate) fn has_predecessor(&self) -> bool {
+        self.has_predecessor
+    }
+
+    /// Notes that this stream has taken another's place, and returns when it began.
+    pub(crate) fn succeed(&mut self) -> Ms {
+        self.has_predecessor = true;
+        self.began
     }
 }
 
+/// Stops windows from waiting for the silent streams that have a successor. Returns each with its successor.
+pub(crate) fn end_replaced(streams: &mut BTreeMap<StreamId, Stream>, now: Ms) -> Vec<[StreamId; 2]> {
+    let mut replaced = Vec::new();
+    if streams.values().all(|stream| stream.is_silent(now)) {
+        return replaced;
+    }
+    let missed: Vec<_> =
+        streams.iter().filter(|(_, stream)| stream.is_missed(now)).map(|(id, _)| *id).collect();
+    for id in missed {
+        let Some((new, successor)) =
+            successor(streams, &id, now).and_then(|new| Some((new, streams.get_mut(&new)?)))
+        else {
+            continue;
+        };
+        let began = successor.tenure.succeed();
+        streams.entry(id).and_modify(|old| end(old, began));
+        replaced.push([id, new]);
+    }
+    replaced
+}
+
+/// Stops windows from waiting for a stream whose successor `began` then.
+pub(crate) fn end(old: &mut Stream, began: Ms) {
+    old.expected_until = old.expected_until.min(began.max(old.pace.last_heard));
+}
+
+/// A new stream that carries on the numbers and the clock of another, from another port or address. The router has
+/// moved if the old stream now falls silent.
+pub(crate) struct Move {
+    pub(crate) old: StreamId,
+    pub(crate) new: StreamId,
+    pub(crate) began: Ms,
+}
+
 fn differ_only_by_port(one: &StreamId, other: &StreamId) -> bool {
-    StreamId { source: other.source, ..*one } == *other
+    StreamId { source: other.source, sender: other.sender, ..*one } == *other
 }
 
 /// The earliest new stream with the same domain. Failing that, the earliest that is no other's successor by its

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use floodwall_model::{Epoch, Time};
 use floodwall_wire::delta::Gap;
 
 use crate::Flows;
 use crate::gaps::{Lack, Reason};
+use crate::lengths::FlowEnds;
 use crate::span::{Ms, SECOND, Span};
 
 /// No window closes sooner after its end: an exporter not yet heard from may be a second behind.
@@ -15,6 +17,10 @@ pub(crate) const SHORTEST_WAIT: Ms = 2 * SECOND;
 /// How long a verdict can still be replaced.
 pub(crate) const KEPT: Ms = 180 * SECOND;
 const KEPT_WINDOWS: Epoch = KEPT / SECOND;
+/// When thousands of routers return one by one, their windows are announced again at this pace.
+const GAPS_IN_A_ROUND: usize = 8_192;
+/// How many open windows say what they are known to lack.
+const OUTLOOK: Epoch = 5;
 /// A smaller change of true time is followed without remark.
 const TIME_STEP: Ms = 50;
 
@@ -30,8 +36,19 @@ pub(crate) struct Closed {
     /// In monotonic time, as the two scales stood when it closed.
     pub(crate) span: Span,
     pub(crate) closed_at: Ms,
-    /// By exporter, with `None` for the collector's own. No entry is empty.
-    pub(crate) lacks: BTreeMap<Option<IpAddr>, Lack>,
+    /// How many exporters it lacks something of, with the collector itself as one.
+    lacking: usize,
+}
+
+/// The closed windows that lack something of one exporter, in order. Neighbours with the same lack share an entry,
+/// so a silence of any length costs one.
+type Runs = Vec<(Range<Epoch>, Lack)>;
+
+fn extend(runs: &mut Runs, epochs: Range<Epoch>, lack: Lack) {
+    match runs.last_mut() {
+        Some((last, same)) if last.end == epochs.start && *same == lack => last.end = epochs.end,
+        _ => runs.push((epochs, lack)),
+    }
 }
 
 pub(crate) struct Windows {
@@ -41,7 +58,13 @@ pub(crate) struct Windows {
     next: Epoch,
     /// The windows just before `next`.
     closed: VecDeque<Closed>,
+    /// By exporter, with `None` for the collector's own.
+    lacks: BTreeMap<Option<IpAddr>, Runs>,
+    /// Windows that have closed, or have had a record counted into them since.
     unannounced: BTreeSet<Epoch>,
+    /// Windows whose lack has changed, and how many more gaps may be announced for them in this round.
+    reviewed: BTreeSet<Epoch>,
+    allowance: usize,
     /// Windows up to this one were open, or were skipped, when true time stepped.
     stepped_through: Epoch,
     /// The same for when it was last in doubt.
@@ -56,7 +79,10 @@ impl Windows {
             first,
             next: first,
             closed: VecDeque::new(),
+            lacks: BTreeMap::new(),
             unannounced: BTreeSet::new(),
+            reviewed: BTreeSet::new(),
+            allowance: 0,
             stepped_through: Epoch::MIN,
             doubted_through: Epoch::MIN,
         }
@@ -95,28 +121,91 @@ impl Windows {
 
     /// The oldest open window, in monotonic time.
     pub(crate) fn next(&self) -> Span {
-        let from = Time::start_of(self.next).0 - self.shift;
+        self.span(self.next)
+    }
+
+    pub(crate) fn next_epoch(&self) -> Epoch {
+        self.next
+    }
+
+    fn span(&self, epoch: Epoch) -> Span {
+        let from = Time::start_of(epoch).0 - self.shift;
         Span { from, to: from + SECOND - 1 }
     }
 
-    pub(crate) fn close_next(&mut self, mut lacks: BTreeMap<Option<IpAddr>, Lack>, now: Ms) {
-        if self.next <= self.stepped_through {
-            lacks.entry(None).or_default().add(Reason::TimeStep, 1.0);
+    /// The newest few windows that have ended and are still open.
+    pub(crate) fn ended(&self, now: Ms) -> impl Iterator<Item = (Epoch, Span)> {
+        let present = Time(now + self.shift).epoch();
+        (self.next.max(present - OUTLOOK)..present).map(|epoch| (epoch, self.span(epoch)))
+    }
+
+    /// Adds what the collector itself knows to be wrong with a window's time.
+    pub(crate) fn lack_of_time(&self, epoch: Epoch, lack: &mut Lack) {
+        if epoch <= self.stepped_through {
+            lack.add(Reason::TimeStep, 1.0);
         }
-        if self.next <= self.doubted_through {
-            lacks.entry(None).or_default().add(Reason::TimeDoubt, 1.0);
+        if epoch <= self.doubted_through {
+            lack.add(Reason::TimeDoubt, 1.0);
         }
-        lacks.retain(|_, lack| !lack.is_empty());
-        self.closed.push_back(Closed { span: self.next(), closed_at: now, lacks });
+    }
+
+    pub(crate) fn close_next(&mut self, lacks: Vec<(Option<IpAddr>, Lack)>, now: Ms) {
+        self.closed.push_back(Closed { span: self.next(), closed_at: now, lacking: lacks.len() });
+        for (exporter, lack) in lacks {
+            extend(self.lacks.entry(exporter).or_default(), self.next..self.next + 1, lack);
+        }
         self.unannounced.insert(self.next);
         self.next += 1;
     }
 
-    /// Lets `review` change what closed windows lack. It returns whether it did.
-    pub(crate) fn review(&mut self, mut review: impl FnMut(&mut Closed) -> bool) {
-        for (epoch, closed) in (self.oldest()..).zip(&mut self.closed) {
-            if review(closed) {
-                self.unannounced.insert(epoch);
+    /// Begins a round of reviews, and forgets the windows that are no longer kept.
+    pub(crate) fn begin_review(&mut self) {
+        self.allowance = GAPS_IN_A_ROUND;
+        let oldest = self.oldest();
+        self.lacks.retain(|_, runs| {
+            runs.retain_mut(|(epochs, _)| {
+                epochs.start = epochs.start.max(oldest);
+                epochs.start < epochs.end
+            });
+            !runs.is_empty()
+        });
+    }
+
+    /// Replaces what closed windows lack of one exporter: those from `changed_from` on, and those that only waited for
+    /// more of its datagrams. `lack_now` gives `None` for a window that must stay as it is.
+    pub(crate) fn review(
+        &mut self,
+        exporter: IpAddr,
+        changed_from: Option<Ms>,
+        lack_now: impl Fn(&Closed) -> Option<Lack>,
+    ) {
+        let oldest = self.oldest();
+        let Some(runs) = self.lacks.get_mut(&Some(exporter)) else { return };
+        let closed = &mut self.closed;
+        // An exporter moves past windows in order, so a run whose ends still wait for it has not changed.
+        let is_due = |closed: &VecDeque<Closed>, (epochs, lack): &(Range<Epoch>, Lack)| {
+            let ends = [epochs.start, epochs.end - 1].map(|epoch| &closed[(epoch - oldest) as usize]);
+            changed_from.is_some_and(|from| from <= ends[1].span.to)
+                || (lack.may_pass() && ends.iter().any(|end| lack_now(end).is_some_and(|now| now != *lack)))
+        };
+        let Some(first) = runs.iter().position(|run| is_due(closed, run)) else { return };
+        for run in runs.split_off(first) {
+            if !is_due(closed, &run) {
+                extend(runs, run.0, run.1);
+                continue;
+            }
+            for epoch in run.0 {
+                let window = &mut closed[(epoch - oldest) as usize];
+                let has_changed = run.1.may_pass() || changed_from.is_some_and(|from| from <= window.span.to);
+                let lack = has_changed.then(|| lack_now(window)).flatten().unwrap_or_else(|| run.1.clone());
+                if lack != run.1 {
+                    self.reviewed.insert(epoch);
+                }
+                if lack.is_empty() {
+                    window.lacking -= 1;
+                } else {
+                    extend(runs, epoch..epoch + 1, lack);
+                }
             }
         }
     }
@@ -126,10 +215,19 @@ impl Windows {
     }
 
     pub(crate) fn poll_verdict(&mut self) -> Option<Verdict> {
-        while let Some(epoch) = self.unannounced.pop_first() {
-            let index = usize::try_from(epoch - self.oldest()).ok();
-            if let Some(closed) = index.and_then(|index| self.closed.get(index)) {
-                let gaps = closed.lacks.iter().flat_map(|(exporter, lack)| lack.gaps(*exporter)).collect();
+        while let Some(epoch) = self
+            .unannounced
+            .pop_first()
+            .or_else(|| (self.allowance > 0).then(|| self.reviewed.pop_first())?)
+        {
+            if epoch >= self.oldest() && epoch < self.next {
+                let lacks = self.lacks.iter().filter_map(|(exporter, runs)| {
+                    let run = runs.get(runs.partition_point(|(epochs, _)| epochs.end <= epoch));
+                    run.filter(|(epochs, _)| epochs.start <= epoch).map(|(_, lack)| lack.gaps(*exporter))
+                });
+                let gaps: Vec<_> = lacks.flatten().collect();
+                self.reviewed.remove(&epoch);
+                self.allowance = self.allowance.saturating_sub(gaps.len());
                 return Some(Verdict { epoch, gaps });
             }
         }
@@ -145,7 +243,7 @@ impl Windows {
         let mut breached = false;
         for epoch in start.epoch().max(oldest)..=end.epoch().min(self.next - 1) {
             self.unannounced.insert(epoch);
-            breached |= self.closed[(epoch - oldest) as usize].lacks.is_empty();
+            breached |= self.closed[(epoch - oldest) as usize].lacking == 0;
         }
         breached
     }
@@ -156,6 +254,7 @@ pub(crate) struct Outlet<'a, F> {
     pub(crate) windows: &'a mut Windows,
     pub(crate) held_records: &'a mut usize,
     pub(crate) held_bytes: &'a mut usize,
+    pub(crate) flow_ends: &'a mut FlowEnds,
     pub(crate) count: &'a mut F,
 }
 

@@ -33,6 +33,8 @@ pub struct StreamId {
     pub domain: u32,
     /// The address by which an sFlow agent calls itself. Anyone can claim any.
     pub agent: Option<IpAddr>,
+    /// Tells apart the routers that are alike in all the rest, as behind a replicator. No header has it.
+    pub sender: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,8 @@ pub struct Datagram {
     pub misfits: Vec<Range<usize>>,
     /// Some records have their rate in this field, whose bytes some routers swap.
     pub rate_in_field_34: bool,
+    /// The other way to read its v5 sampling field, where that is as likely. The records have the lower rate.
+    pub higher_rate: Option<u16>,
     /// Some records have no rate of their own, and depend on options.
     pub rate_from_options: bool,
     /// The announced rates that its options replaced.
@@ -82,6 +86,7 @@ impl Datagram {
         self.records.clear();
         self.misfits.clear();
         (self.rate_in_field_34, self.rate_from_options) = (false, false);
+        self.higher_rate = None;
         self.rate_changes.clear();
         self.sample_sources.clear();
         (self.flow_records, self.options_records, self.template_records) = (0, 0, 0);
@@ -96,23 +101,26 @@ impl Datagram {
         match self.header.stream.format {
             Format::NetflowV5 => Some(self.flow_records),
             Format::NetflowV9 | Format::Sflow => Some(1),
-            Format::Ipfix => {
-                let uncounted = self.skips.get(Skip::UnknownTemplate) + self.skips.get(Skip::Malformed);
-                (uncounted == 0).then_some(self.flow_records + self.options_records)
-            }
+            Format::Ipfix => self.is_counted().then_some(self.flow_records + self.options_records),
         }
+    }
+
+    /// Whether every record in it could at least be counted.
+    pub fn is_counted(&self) -> bool {
+        self.skips.get(Skip::UnknownTemplate) + self.skips.get(Skip::Malformed) == 0
     }
 }
 
 impl Default for Datagram {
     fn default() -> Self {
         let source = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0);
-        let stream = StreamId { source, format: Format::Ipfix, domain: 0, agent: None };
+        let stream = StreamId { source, format: Format::Ipfix, domain: 0, agent: None, sender: 0 };
         Self {
             header: Header { stream, sequence: 0, unix_ms: None, uptime_ms: None },
             records: Vec::new(),
             misfits: Vec::new(),
             rate_in_field_34: false,
+            higher_rate: None,
             rate_from_options: false,
             rate_changes: Vec::new(),
             flow_records: 0,
@@ -147,6 +155,10 @@ pub struct SampleSource {
     pub id: u64,
     /// Samples that the agent has lost since it started. It wraps.
     pub drops: u32,
+    /// The source's count of samples taken, and of the packets that it took them from. Both wrap.
+    pub sequence: u32,
+    pub pool: u32,
+    pub rate: u32,
 }
 
 /// Why part of a datagram adds no traffic.
@@ -158,25 +170,31 @@ pub enum Skip {
     Malformed,
     /// A template that cannot describe a record, or for which there is no room.
     RefusedTemplate,
-    /// A record or sample with no IP destination, such as ARP or a layer 2 flow.
+    /// A record or sample that is not of routed IP traffic, such as ARP, a pseudowire or a layer 2 flow.
     NotIp,
+    /// A record or sample that may be of IP traffic, but whose destination cannot be found.
+    Unreadable,
     /// A record with only running totals (fields 85 and 86), or only a firewall's counters for each side of a
     /// connection (231 and 298). Neither can be summed. It is kept, with zero counters.
     TotalsOnly,
-    /// A record with no counters at all, such as a NAT or firewall event. It is kept too.
+    /// A flow record that lacks a packet count, a byte count or both. It is kept too.
     NoCounters,
+    /// A NAT or firewall event, which has no counters because it is not traffic. It is kept too.
+    Event,
     /// An sFlow sample that is not a flow sample: interface counters, or a vendor's own kind.
     NotAFlowSample,
 }
 
 impl Skip {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::UnknownTemplate,
         Self::Malformed,
         Self::RefusedTemplate,
         Self::NotIp,
+        Self::Unreadable,
         Self::TotalsOnly,
         Self::NoCounters,
+        Self::Event,
         Self::NotAFlowSample,
     ];
 
@@ -187,6 +205,8 @@ impl Skip {
             Self::Malformed => "malformed",
             Self::RefusedTemplate => "refused_template",
             Self::NotIp => "not_ip",
+            Self::Unreadable => "unreadable",
+            Self::Event => "event",
             Self::TotalsOnly => "totals_only",
             Self::NoCounters => "no_counters",
             Self::NotAFlowSample => "not_a_flow_sample",
@@ -195,7 +215,10 @@ impl Skip {
 
     /// Whether customers' traffic may have gone uncounted, so that a window is not whole.
     pub const fn hides_traffic(self) -> bool {
-        matches!(self, Self::UnknownTemplate | Self::Malformed | Self::TotalsOnly)
+        matches!(
+            self,
+            Self::UnknownTemplate | Self::Malformed | Self::Unreadable | Self::TotalsOnly | Self::NoCounters
+        )
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::{Pass, Sessions};
-use crate::{Datagram, Skip, sets, sflow, v5};
+use crate::{Datagram, Format, Header, Skip, StreamId, sets, sflow, v5};
 
 /// Why a whole datagram was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,59 +31,76 @@ pub struct Decoder {
     skipped: [u64; Skip::ALL.len()],
 }
 
-/// A datagram's domain and sequence number, read without decoding it.
-pub fn numbering(payload: &[u8]) -> Option<(u32, u32)> {
-    let word = |offset: usize| Some(u32::from_be_bytes(*payload.get(offset..)?.first_chunk()?));
-    match payload {
-        [0, 5, ..] => Some((word(20)? >> 16, word(16)?)),
-        [0, 9, ..] => Some((word(16)?, word(12)?)),
-        [0, 10, ..] => Some((word(12)?, word(8)?)),
-        [0, 0, 0, 5, ..] => {
-            let after_agent = [8, 12, 24].get(word(4)? as usize)?;
-            Some((word(*after_agent)?, word(after_agent + 4)?))
+impl Header {
+    /// When the exporter booted, in the low bits of its own Unix milliseconds. Only v5 and v9 say.
+    pub fn boot(&self) -> Option<u32> {
+        Some((self.unix_ms? as u32).wrapping_sub(self.uptime_ms?))
+    }
+
+    /// Reads a datagram's header alone. It refuses exactly what decoding refuses.
+    #[inline]
+    pub fn read(source: SocketAddr, payload: &[u8]) -> Result<Self, Refused> {
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        match payload {
+            [0, 5, ..] => v5::header(source, payload),
+            [0, 9 | 10, ..] => sets::header(source, payload),
+            [0, 0, 0, 5, ..] => sflow::header(source, payload),
+            _ => return Err(Refused::UnknownFormat),
         }
-        _ => None,
+        .ok_or(Refused::Truncated)
     }
 }
 
 impl Decoder {
-    /// Decodes one UDP payload into `out`. After an error, `out` holds nothing of use.
+    /// Decodes one UDP payload into `out`, for a caller that does not follow streams itself. A v9 router that
+    /// appears on a new port with the same boot time keeps its templates. After an error, `out` holds nothing of use.
     pub fn decode(&mut self, source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Result<(), Refused> {
-        self.read(source, payload, out, Pass::First)?;
+        let header = Header::read(source, payload)?;
+        self.sessions.follow_port(&header);
+        self.decode_as(header, payload, out);
+        Ok(())
+    }
+
+    /// Decodes the payload that `header` was read from, by the templates of the stream that `header` now names.
+    #[inline]
+    pub fn decode_as(&mut self, header: Header, payload: &[u8], out: &mut Datagram) {
+        self.read(header, payload, out, Pass::First);
         for (reason, count) in out.skips.iter() {
             self.skipped[reason as usize] += u64::from(count);
         }
-        Ok(())
     }
 
     /// Decodes a payload that was held back for a template or a rate. What it defines or announces is old
     /// by now, so it fills in what is unknown and replaces nothing.
-    pub fn decode_again(
-        &mut self,
-        source: SocketAddr,
-        payload: &[u8],
-        out: &mut Datagram,
-    ) -> Result<(), Refused> {
-        self.read(source, payload, out, Pass::Again)
+    pub fn decode_again(&mut self, header: Header, payload: &[u8], out: &mut Datagram) {
+        self.read(header, payload, out, Pass::Again);
     }
 
-    fn read(
-        &mut self,
-        source: SocketAddr,
-        payload: &[u8],
-        out: &mut Datagram,
-        pass: Pass,
-    ) -> Result<(), Refused> {
-        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
-        match payload {
-            [0, 5, ..] => v5::decode(source, payload, out),
-            [0, 9 | 10, ..] => {
-                sets::decode(&mut self.sessions, &mut self.scratch, source, payload, out, pass)
+    fn read(&mut self, header: Header, payload: &[u8], out: &mut Datagram, pass: Pass) {
+        out.begin(header);
+        match header.stream.format {
+            Format::NetflowV5 => v5::decode(payload, out),
+            Format::Sflow => sflow::decode(payload, out),
+            Format::NetflowV9 | Format::Ipfix => {
+                sets::decode(&mut self.sessions, &mut self.scratch, payload, out, pass)
             }
-            [0, 0, 0, 5, ..] => sflow::decode(source, payload, out),
-            _ => return Err(Refused::UnknownFormat),
         }
-        .ok_or(Refused::Truncated)
+    }
+
+    /// Notes that a stream has ended and `new` has taken its place. If `is_same_router`, the new stream gets
+    /// whatever the old one defined and announced that it has not said itself.
+    pub fn replace(&mut self, old: StreamId, new: StreamId, is_same_router: bool) {
+        self.sessions.replace(old.into(), new.into(), is_same_router);
+    }
+
+    /// Notes that a stream now comes from another port, where it is to be expected after a restart.
+    pub fn note_port(&mut self, stream: StreamId, port: u16) {
+        self.sessions.note_port(stream.into(), port);
+    }
+
+    /// Forgets what one stream has defined and announced.
+    pub fn forget_stream(&mut self, stream: StreamId) {
+        self.sessions.forget_session(stream.into());
     }
 
     /// Lets an exporter's templates, rates and timeouts expire.

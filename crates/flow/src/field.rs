@@ -14,6 +14,8 @@ pub(crate) mod id {
     pub(crate) const OUTPUT: u16 = 14;
     pub(crate) const END_UPTIME: u16 = 21;
     pub(crate) const START_UPTIME: u16 = 22;
+    pub(crate) const OUT_BYTES: u16 = 23;
+    pub(crate) const OUT_PACKETS: u16 = 24;
     pub(crate) const SRC_V6: u16 = 27;
     pub(crate) const DST_V6: u16 = 28;
     pub(crate) const SAMPLING_INTERVAL: u16 = 34;
@@ -21,7 +23,9 @@ pub(crate) mod id {
     pub(crate) const IDLE_TIMEOUT: u16 = 37;
     pub(crate) const SAMPLER: u16 = 48;
     pub(crate) const SAMPLER_INTERVAL: u16 = 50;
+    pub(crate) const SRC_MAC: u16 = 56;
     pub(crate) const DIRECTION: u16 = 61;
+    pub(crate) const DST_MAC: u16 = 80;
     pub(crate) const TOTAL_BYTES: u16 = 85;
     pub(crate) const TOTAL_PACKETS: u16 = 86;
     pub(crate) const FRAGMENT_OFFSET: u16 = 88;
@@ -52,11 +56,14 @@ pub(crate) mod id {
     pub(crate) const TCP_DST_PORT: u16 = 183;
     pub(crate) const TOTAL_LENGTH_V4: u16 = 190;
     pub(crate) const TOTAL_LENGTH: u16 = 224;
+    pub(crate) const NAT_EVENT: u16 = 230;
     pub(crate) const INITIATOR_BYTES: u16 = 231;
+    pub(crate) const FIREWALL_EVENT: u16 = 233;
     pub(crate) const PHYSICAL_INPUT: u16 = 252;
     pub(crate) const INITIATOR_PACKETS: u16 = 298;
     pub(crate) const SELECTION_SEQUENCE: u16 = 301;
     pub(crate) const SELECTOR: u16 = 302;
+    pub(crate) const SELECTOR_ALGORITHM: u16 = 304;
     pub(crate) const PACKET_INTERVAL: u16 = 305;
     pub(crate) const PACKET_SPACE: u16 = 306;
     pub(crate) const TIME_INTERVAL: u16 = 307;
@@ -74,6 +81,8 @@ pub(crate) mod id {
     pub(crate) const OBSERVED_NANOSECONDS: u16 = 325;
     pub(crate) const LAYER2_BYTES: u16 = 352;
     pub(crate) const SECTION_OFFSET: u16 = 409;
+    /// What Cisco's firewalls sent in v9 before field 233 existed.
+    pub(crate) const OLD_FIREWALL_EVENT: u16 = 40_005;
     /// The other way of a two-way flow (RFC 5103). They keep their enterprise bit.
     pub(crate) const REVERSE_BYTES: u16 = 0x8000 | BYTES;
     pub(crate) const REVERSE_PACKETS: u16 = 0x8000 | PACKETS;
@@ -186,8 +195,12 @@ pub(crate) struct Placed {
 
 impl Offsets {
     pub(crate) fn number(&self, id: u16) -> Number {
-        let field = self.0.iter().find(|field| field.id == id && (1..=8).contains(&field.len));
-        field.map_or_else(Number::default, |field| {
+        self.numbers(id).next().unwrap_or_default()
+    }
+
+    /// Each of a repeated field.
+    pub(crate) fn numbers(&self, id: u16) -> impl Iterator<Item = Number> {
+        self.0.iter().filter(move |field| field.id == id && (1..=8).contains(&field.len)).map(|field| {
             let len = field.len as u8;
             Number { offset: field.offset, len, shift: 64 - 8 * len, mask: u64::MAX }
         })

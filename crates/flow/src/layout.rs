@@ -4,10 +4,11 @@
 //! several ways, is then decided once for the set and not for each record.
 
 use crate::field::{Number, Offsets, Placed, Rows, id};
-use crate::packet::{Link, Packet};
+use crate::packet::Link;
 use crate::rates::RateFields;
 use crate::record::looks_like_fragment;
 use crate::reverse::ReverseFields;
+use crate::sampled::{self, Transport};
 use crate::times::TimeFields;
 use crate::{Direction, FlowTimes, Format, Record, Skip, Skips};
 
@@ -43,7 +44,8 @@ impl Pair {
 /// Where a record's addresses, protocol and ports come from.
 #[derive(Clone, Copy, Debug)]
 enum Headers {
-    Absent,
+    /// Nowhere, for this reason.
+    Absent(Skip),
     /// From fields. The second pair serves when the first is zero.
     Fields(Pair, Option<Pair>),
     /// From the sampled packet of a packet report.
@@ -62,6 +64,7 @@ pub(crate) struct FlowLayout {
     fragment_offset: Number,
     packets: Number,
     bytes: Number,
+    out_packets: Number,
     /// Each record is one sampled packet, whatever counters it has.
     single_packet: bool,
     direction: Number,
@@ -73,8 +76,9 @@ pub(crate) struct FlowLayout {
     pub(crate) reverse: Option<ReverseFields>,
     pub(crate) has_field_34: bool,
     pub(crate) sampler: Number,
+    pub(crate) sequence: Number,
     pub(crate) boot_time: Number,
-    /// Why this template's records have no counters, if they have none.
+    /// Why this template's records lack a counter, if they do.
     pub(crate) uncounted: Option<Skip>,
 }
 
@@ -103,6 +107,11 @@ impl FlowLayout {
         let number = |element| offsets.number(element);
         let has = |elements: &[u16]| elements.iter().any(|element| number(*element).is_present());
         let has_counters = has(&[id::PACKETS, id::BYTES, id::LAYER2_BYTES]);
+        // Out counters are never added, since some routers repeat the others in them. Alone they are the flow's own.
+        let is_outbound = !has_counters && section.is_none() && has(&[id::OUT_PACKETS, id::OUT_BYTES]);
+        let [packets, bytes] =
+            if is_outbound { [id::OUT_PACKETS, id::OUT_BYTES] } else { [id::PACKETS, id::BYTES] };
+        let has_counters = has_counters || is_outbound;
 
         let mut pairs: Vec<_> =
             [Pair::find(offsets, id::SRC_V4, id::DST_V4, 4), Pair::find(offsets, id::SRC_V6, id::DST_V6, 16)]
@@ -115,7 +124,13 @@ impl FlowLayout {
                 Headers::Fields(*first, pairs.get(1).copied())
             }
             (_, Some(link)) => Headers::Section(link),
-            (_, None) => Headers::Absent,
+            (_, None)
+                if !has_counters
+                    || (has(&[id::SRC_MAC, id::DST_MAC]) && !has(&[id::PROTOCOL, id::SRC_V4])) =>
+            {
+                Headers::Absent(Skip::NotIp)
+            }
+            (_, None) => Headers::Absent(Skip::Unreadable),
         };
 
         let totals = has(&[id::TOTAL_PACKETS, id::TOTAL_BYTES, id::INITIATOR_PACKETS, id::INITIATOR_BYTES]);
@@ -123,7 +138,14 @@ impl FlowLayout {
         let ip_length = number(id::TOTAL_LENGTH).or(number(id::TOTAL_LENGTH_V4));
         let is_extended_report = ip_length.is_present() && !has_counters && !totals;
         let single_packet =
-            !has(&[id::PACKETS]) && (section.is_some() || has(&[id::FRAME_SIZE]) || is_extended_report);
+            !has(&[packets]) && (section.is_some() || has(&[id::FRAME_SIZE]) || is_extended_report);
+        let bytes = match single_packet {
+            true if section.is_some() => number(id::FRAME_SIZE).or(number(bytes)),
+            true => number(id::FRAME_SIZE).or(number(bytes)).or(ip_length),
+            false => number(bytes).or(number(id::LAYER2_BYTES)).or(number(id::FRAME_SIZE)),
+        };
+        let is_counted = single_packet || (has(&[packets]) && (bytes.is_present() || section.is_some()));
+        let is_event = !has_counters && has(&[id::NAT_EVENT, id::FIREWALL_EVENT, id::OLD_FIREWALL_EVENT]);
         let by_protocol = [id::UDP_SRC_PORT, id::UDP_DST_PORT, id::TCP_SRC_PORT, id::TCP_DST_PORT];
         Self {
             headers,
@@ -134,11 +156,12 @@ impl FlowLayout {
                 .then(|| by_protocol.map(number)),
             tcp_flags: number(id::TCP_FLAGS),
             fragment_offset: number(id::FRAGMENT_OFFSET),
-            packets: number(id::PACKETS),
-            bytes: match single_packet {
-                true if section.is_some() => number(id::FRAME_SIZE).or(number(id::BYTES)),
-                true => number(id::FRAME_SIZE).or(number(id::BYTES)).or(ip_length),
-                false => number(id::BYTES).or(number(id::LAYER2_BYTES)).or(number(id::FRAME_SIZE)),
+            packets: number(packets),
+            bytes,
+            out_packets: if is_outbound || single_packet {
+                Number::default()
+            } else {
+                number(id::OUT_PACKETS)
             },
             single_packet,
             direction: if is_softflowd(offsets) { Number::default() } else { number(id::DIRECTION) },
@@ -151,10 +174,11 @@ impl FlowLayout {
             has_field_34: offsets.exact(id::SAMPLING_INTERVAL, 4).is_some(),
             sampler: number(id::SELECTOR).or(number(id::SAMPLER)),
             boot_time: number(id::BOOT_TIME),
-            uncounted: (!has_counters && !single_packet).then_some(if totals {
-                Skip::TotalsOnly
-            } else {
-                Skip::NoCounters
+            sequence: number(id::SELECTION_SEQUENCE),
+            uncounted: (!is_counted).then_some(match (totals && !has_counters, is_event) {
+                (true, _) => Skip::TotalsOnly,
+                (_, true) => Skip::Event,
+                _ => Skip::NoCounters,
             }),
         }
     }
@@ -186,12 +210,19 @@ impl FlowLayout {
                     }
                 }
             }
-            Headers::Absent => (0..rows.len()).for_each(|row| skip(row, Skip::NotIp)),
+            Headers::Absent(reason) => (0..rows.len()).for_each(|row| skip(row, reason)),
         }
         if self.single_packet {
             records.iter_mut().for_each(|record| (record.packets, record.times) = (1, FlowTimes::AtExport));
         }
         rows.column(self.packets, records, |record, packets| record.packets = packets);
+        // Whether these went to the record's destination or came from it depends on the vendor.
+        if self.out_packets.is_present() {
+            let pairs = records.iter().zip(rows.iter());
+            let unread =
+                pairs.filter(|(record, fields)| record.packets == 0 && self.out_packets.read(fields) > 0);
+            skips.add(Skip::NoCounters, unread.count() as u32);
+        }
         rows.column(self.input, records, |record, input| record.input = input as u32);
         rows.column(self.output, records, |record, output| record.output = output as u32);
         rows.column(self.direction, records, |record, direction| {
@@ -224,7 +255,11 @@ impl FlowLayout {
                 pairs.filter(|(record, _)| record.dst.is_unspecified() && record.src.is_unspecified());
             blank.for_each(|(record, fields)| second.read(fields, record));
         }
-        rows.column(self.protocol, records, |record, protocol| record.protocol = protocol as u8);
+        // A flow mask without the protocol leaves it zero. So does a router that stops at IPv6's first extension.
+        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+            record.protocol = self.protocol.read(fields) as u8;
+            record.protocol_unknown = record.protocol == 0;
+        }
         rows.column(self.tcp_flags, records, |record, flags| record.tcp_flags = flags as u8);
         rows.column(self.bytes, records, |record, bytes| record.bytes = bytes);
 
@@ -261,8 +296,17 @@ impl FlowLayout {
             // It starts somewhere inside the packet, so what looks like an address is not.
             return Err(Skip::Malformed);
         }
-        Packet::parse(link, section)?.describe(record);
-        record.bytes = self.bytes.get(fields).unwrap_or(record.bytes);
+        // The bytes of several packets say nothing of one frame.
+        let bytes = self.bytes.get(fields).filter(|bytes| *bytes > 0);
+        let is_one = self.packets.read(fields) <= 1;
+        if sampled::describe(link, section, bytes.filter(|_| is_one), record)? == Transport::Cut {
+            let [src_port, dst_port] = [self.src_port, self.dst_port].map(|port| port.read(fields) as u16);
+            let [protocol, tcp_flags] = [self.protocol, self.tcp_flags].map(|field| field.read(fields) as u8);
+            sampled::take_transport(&Record { protocol, src_port, dst_port, tcp_flags, ..*record }, record);
+        }
+        if !is_one {
+            record.bytes = bytes.unwrap_or(record.bytes.saturating_mul(self.packets.read(fields)));
+        }
         Ok(())
     }
 }

@@ -13,6 +13,7 @@ pub mod packet;
 mod rates;
 mod record;
 mod reverse;
+mod sampled;
 mod sessions;
 mod sets;
 mod sflow;
@@ -21,5 +22,5 @@ mod times;
 mod v5;
 
 pub use datagram::{Datagram, Format, Header, RateChange, SampleSource, Skip, Skips, StreamId, Timeouts};
-pub use decoder::{Decoder, Refused, numbering};
+pub use decoder::{Decoder, Refused};
 pub use record::{Direction, FlowTimes, Record};

@@ -1,9 +1,14 @@
 //! An options template, compiled: what its records announce about the exporter.
 
+use std::num::NonZeroU32;
+
 use crate::field::{Number, Offsets, id};
-use crate::rates::{RateFields, Scope};
+use crate::rates::{RateFields, Rates, Scope};
 use crate::sessions::{Announced, Pass};
 use crate::{RateChange, Timeouts};
+
+/// The selector algorithm (field 304) that keeps every packet whose fields match.
+const PROPERTY_MATCH: u64 = 5;
 
 /// The scopes that name a part of a router, and that its flow records are not matched against.
 const PARTS: [u16; 6] = [
@@ -22,6 +27,10 @@ pub(crate) struct OptionsLayout {
     domain: Number,
     parts: Vec<Number>,
     sampler: Number,
+    sequence: Number,
+    /// The selectors of that sequence, in order.
+    stages: Vec<Number>,
+    algorithm: Number,
     rate: Option<RateFields>,
     active_timeout: Number,
     idle_timeout: Number,
@@ -38,6 +47,9 @@ impl OptionsLayout {
             domain: scopes.number(id::DOMAIN),
             parts: PARTS.into_iter().map(|id| scopes.number(id)).filter(|part| part.is_present()).collect(),
             sampler: all.number(id::SELECTOR).or(all.number(id::SAMPLER)),
+            sequence: scopes.number(id::SELECTION_SEQUENCE),
+            stages: all.numbers(id::SELECTOR).collect(),
+            algorithm: all.number(id::SELECTOR_ALGORITHM),
             rate: RateFields::new(all),
             active_timeout: all.number(id::ACTIVE_TIMEOUT),
             idle_timeout: all.number(id::IDLE_TIMEOUT),
@@ -69,7 +81,28 @@ impl OptionsLayout {
         if new_rate && let (Some(old), Some(new)) = (old, announced.rates.get(sampler, scope)) {
             changes.push(RateChange { old, new });
         }
-        new_rate || before != (announced.timeouts, announced.boot_unix_ms)
+        self.apply_selection(record, &mut announced.rates, pass) | new_rate
+            || before != (announced.timeouts, announced.boot_unix_ms)
+    }
+
+    /// Notes what a record says of a selection sequence or a filter (RFC 5476, section 6.5).
+    fn apply_selection(&self, record: &[u8], rates: &mut Rates, pass: Pass) -> bool {
+        let rate = self.rate.and_then(|rate| rate.read(record));
+        let (id, scope, rate) = match (self.sequence.get(record), self.sampler.get(record)) {
+            (Some(sequence), _) if !self.stages.is_empty() && (self.stages.len() > 1 || rate.is_none()) => {
+                let selectors = self.stages.iter().map(|selector| selector.read(record));
+                return (pass == Pass::First || rates.stages(sequence).next().is_none())
+                    && rates.announce_stages(sequence, selectors);
+            }
+            (Some(sequence), _) if self.rate.is_some() => (sequence, Scope::Sequence, rate),
+            (None, Some(selector)) if self.algorithm.is_present() => (
+                selector,
+                Scope::Filter,
+                (self.algorithm.read(record) == PROPERTY_MATCH).then_some(NonZeroU32::MIN),
+            ),
+            _ => return false,
+        };
+        (pass == Pass::First || rates.get(Some(id), scope).is_none()) && rates.announce(Some(id), scope, rate)
     }
 
     /// One number for all the parts that a record names together, such as a line card and a port on it.

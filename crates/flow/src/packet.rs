@@ -4,15 +4,10 @@
 //! addresses, and its ports and flags are zero if they were cut off. Tunnels are not opened, because the
 //! outer header is the one that edges filter on.
 
-use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
+use crate::Skip;
 use crate::cursor::Cursor;
-use crate::{Record, Skip};
-
-const TCP: u8 = 6;
-const UDP: u8 = 17;
-const SCTP: u8 = 132;
 
 /// The first header of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +31,12 @@ pub struct Packet<'a> {
     /// The protocol past any IPv6 extension headers.
     pub protocol: u8,
     pub fragment: Option<Fragment>,
-    /// The frame's length on the wire, going by the IP header.
-    pub frame_len: usize,
+    /// How many bytes come before the IP header.
+    pub link_len: usize,
+    /// The packet's length by its header. Segmentation offload leaves it zero in IPv4.
+    pub len: usize,
+    /// It follows MPLS labels, which do not say what they carry.
+    pub is_labelled: bool,
     /// What follows the IP headers, without the link's padding.
     pub payload: &'a [u8],
 }
@@ -52,44 +51,43 @@ pub struct Fragment {
 }
 
 impl<'a> Packet<'a> {
-    /// Fails with [`Skip::NotIp`], or with [`Skip::Malformed`] if the frame ends before the addresses.
+    /// Fails with [`Skip::NotIp`] or [`Skip::Unreadable`], or with [`Skip::Malformed`] if the frame ends before the addresses.
     #[inline(always)]
     pub fn parse(link: Link, frame: &'a [u8]) -> Result<Self, Skip> {
         let mut cursor = Cursor(frame);
-        if !skip_to_ip(link, &mut cursor).ok_or(Skip::Malformed)? {
-            return Err(Skip::NotIp);
-        }
+        let is_labelled = skip_to_ip(link, &mut cursor).unwrap_or(Err(Skip::Malformed))?;
         let link_len = frame.len() - cursor.0.len();
         match cursor.0.first().map(|byte| byte >> 4) {
-            Some(4) => ipv4(cursor, link_len),
-            Some(6) => ipv6(cursor, link_len),
+            Some(4) => ipv4(cursor, link_len, is_labelled),
+            Some(6) => ipv6(cursor, link_len, is_labelled),
             _ => None,
         }
         .ok_or(Skip::Malformed)
     }
+}
 
-    /// Fills in what the packet's headers tell of it.
-    #[inline(always)]
-    pub(crate) fn describe(&self, record: &mut Record) {
-        (record.src, record.dst, record.protocol) = (self.src, self.dst, self.protocol);
-        record.bytes = self.frame_len as u64;
-        record.later_fragment = self.fragment.is_some_and(|fragment| fragment.offset > 0);
-        // Protocols come in no order, so a branch on them would often be mispredicted.
-        let is = |protocol| (self.protocol == protocol) & !record.later_fragment;
-        let (is_tcp, has_ports) = (is(TCP), is(TCP) | is(UDP) | is(SCTP));
-        let mut ports = Cursor(self.payload);
-        record.src_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
-        record.dst_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
-        record.tcp_flags = select_unpredictable(is_tcp, self.payload.get(13).copied().unwrap_or(0), 0);
+/// Why a frame of this EtherType gives no IP packet. A type that is not known may be a tag with a customer's packet
+/// behind it, or the sign of a header that was sampled wrongly.
+pub(crate) fn not_ip(ether_type: u16) -> Skip {
+    match ether_type {
+        // An 802.3 length (spanning tree, IS-IS, CDP), ARP, wake-on-LAN, DEC's and Apple's protocols, RARP and IPX.
+        ..=1500 | 0x0806 | 0x0842 | 0x6000..=0x6007 | 0x809b | 0x80f3 | 0x8035 | 0x8137 => Skip::NotIp,
+        // Flow control, LACP, PPPoE discovery, 802.1X, LLDP, registration, PTP, CFM, FCoE and loopback tests.
+        0x8808 | 0x8809 | 0x8863 | 0x888e | 0x88cc | 0x88f5..=0x88f7 | 0x8902 | 0x8906 | 0x8914 | 0x9000 => {
+            Skip::NotIp
+        }
+        // IS-IS in jumbo frames, and bridged traffic: provider backbones, TRILL.
+        0x8870 | 0x22f4 | 0x88e7 | 0x22f3 => Skip::NotIp,
+        _ => Skip::Unreadable,
     }
 }
 
-/// Steps over link headers. `Some(false)` if they lead to something other than IP.
+/// Steps over link headers to an IP header, and returns whether the last of them was an MPLS label.
 #[inline]
-fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
+fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<Result<bool, Skip>> {
     loop {
         link = match link {
-            Link::Ip | Link::EtherType(0x0800 | 0x86dd) => return Some(true),
+            Link::Ip | Link::EtherType(0x0800 | 0x86dd) => return Some(Ok(false)),
             Link::Ethernet => {
                 cursor.take(12)?;
                 Link::EtherType(cursor.u16()?)
@@ -110,14 +108,16 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
                 cursor.take(6)?;
                 Link::EtherType(cursor.u16()?)
             }
-            Link::EtherType(_) => return Some(false),
+            Link::EtherType(other) => return Some(Err(not_ip(other))),
             Link::Ppp => match cursor.u16()? {
                 0xff03 => Link::Ppp,
                 // Cisco's HDLC, which a POS link may carry in its place.
                 0x0f00 => Link::EtherType(cursor.u16()?),
                 0x0021 | 0x0057 => Link::Ip,
                 0x0281 | 0x0283 => Link::Mpls,
-                _ => return Some(false),
+                // Control protocols, and OSI.
+                0x8000.. | 0x0023 => return Some(Err(Skip::NotIp)),
+                _ => return Some(Err(Skip::Unreadable)),
             },
             Link::Mpls => {
                 const BOTTOM_OF_STACK: u32 = 0x100;
@@ -125,13 +125,17 @@ fn skip_to_ip(mut link: Link, cursor: &mut Cursor) -> Option<bool> {
                 Link::MplsPayload
             }
             // Labels do not name their payload. Anything else is a pseudowire, which is not routed.
-            Link::MplsPayload => return Some(matches!(cursor.0.first()?, 0x45..=0x4f | 0x60..=0x6f)),
+            Link::MplsPayload => {
+                return Some(
+                    matches!(cursor.0.first()?, 0x45..=0x4f | 0x60..=0x6f).then_some(true).ok_or(Skip::NotIp),
+                );
+            }
         };
     }
 }
 
 #[inline(always)]
-fn ipv4(mut cursor: Cursor<'_>, link_len: usize) -> Option<Packet<'_>> {
+fn ipv4(mut cursor: Cursor<'_>, link_len: usize, is_labelled: bool) -> Option<Packet<'_>> {
     let whole = cursor.0;
     let header_len = usize::from(cursor.u16()? >> 8 & 0xf) * 4;
     let (total_len, id, fragmentation) = (usize::from(cursor.u16()?), cursor.u16()?, cursor.u16()?);
@@ -144,13 +148,15 @@ fn ipv4(mut cursor: Cursor<'_>, link_len: usize) -> Option<Packet<'_>> {
         dst: cursor.array::<4>()?.into(),
         protocol,
         fragment: (more || offset > 0).then_some(Fragment { id: id.into(), offset, more }),
-        frame_len: link_len + total_len,
+        link_len,
+        len: total_len,
+        is_labelled,
         payload: whole.get(header_len.max(20)..end).unwrap_or_default(),
     })
 }
 
 #[inline]
-fn ipv6(mut cursor: Cursor<'_>, link_len: usize) -> Option<Packet<'_>> {
+fn ipv6(mut cursor: Cursor<'_>, link_len: usize, is_labelled: bool) -> Option<Packet<'_>> {
     const HOP_BY_HOP: u8 = 0;
     const ROUTING: u8 = 43;
     const FRAGMENT: u8 = 44;
@@ -164,7 +170,9 @@ fn ipv6(mut cursor: Cursor<'_>, link_len: usize) -> Option<Packet<'_>> {
         dst: cursor.array::<16>()?.into(),
         protocol,
         fragment: None,
-        frame_len: link_len + 40 + payload_len,
+        link_len,
+        len: 40 + payload_len,
+        is_labelled,
         payload: cursor.0.get(..payload_len).filter(|_| payload_len > 0).unwrap_or(cursor.0),
     };
     while packet.fragment.is_none_or(|fragment| fragment.offset == 0) {

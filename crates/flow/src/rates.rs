@@ -85,12 +85,20 @@ pub(crate) enum Scope {
     Domain(u32),
     /// A line card, flow cache, port or the like.
     Part(u32),
+    /// The "sampler" is a selection sequence, which has this rate as a whole.
+    Sequence,
+    /// The "sampler" is a selection sequence that applies this selector. The "rate" says how many times.
+    Stage(u64),
+    /// The sampler only picks packets by their contents, and keeps all that match.
+    Filter,
 }
 
 /// What a flow record offers for finding its rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Selection {
     pub(crate) sampler: Option<u64>,
+    /// The selection sequence (RFC 5476), which applies several selectors in turn.
+    pub(crate) sequence: Option<u64>,
     /// Where it was sampled, or zero.
     pub(crate) interface: u32,
     pub(crate) template: u16,
@@ -98,7 +106,7 @@ pub(crate) struct Selection {
 }
 
 /// The rates that one session's options have announced, by sampler and scope.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rates {
     announced: BTreeMap<(Option<u64>, Scope), NonZeroU32>,
     /// Some rate has had an interface as its scope.
@@ -129,8 +137,93 @@ impl Rates {
         self.announced.insert(key, rate) != Some(rate)
     }
 
-    /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
+    /// Notes the selectors that a selection sequence applies. Returns whether it is news.
+    pub(crate) fn announce_stages(&mut self, sequence: u64, selectors: impl Iterator<Item = u64>) -> bool {
+        let mut stages = BTreeMap::new();
+        for selector in selectors {
+            stages
+                .entry(selector)
+                .and_modify(|times: &mut NonZeroU32| *times = times.saturating_add(1))
+                .or_insert(NonZeroU32::MIN);
+        }
+        if self.stages(sequence).eq(stages.clone()) {
+            return false;
+        }
+        self.announced.retain(|key, _| !matches!(key, (Some(of), Scope::Stage(_)) if *of == sequence));
+        // A sequence with a stage left out would have too low a rate.
+        if self.announced.len() + stages.len() <= MAX_RATES {
+            self.announced.extend(
+                stages.into_iter().map(|(selector, times)| ((Some(sequence), Scope::Stage(selector)), times)),
+            );
+        }
+        true
+    }
+
+    pub(crate) fn stages(&self, sequence: u64) -> impl Iterator<Item = (u64, NonZeroU32)> {
+        let stages = self
+            .announced
+            .range((Some(sequence), Scope::Stage(0))..=(Some(sequence), Scope::Stage(u64::MAX)));
+        stages.filter_map(
+            |((_, scope), times)| {
+                if let Scope::Stage(selector) = scope { Some((*selector, *times)) } else { None }
+            },
+        )
+    }
+
+    /// Takes over another session's rates, unless this one has announced its own.
+    pub(crate) fn inherit(&mut self, other: &Self) {
+        if self.announced.is_empty() {
+            *self = other.clone();
+        }
+    }
+
+    /// The rate of the record's selection sequence, else of its sampler.
     pub(crate) fn find(&self, selection: Selection) -> Option<NonZeroU32> {
+        let described = |sequence| {
+            self.get(Some(sequence), Scope::Sequence).is_some() || self.stages(sequence).next().is_some()
+        };
+        let of_sequence = |sequence| {
+            self.get(Some(sequence), Scope::Sequence).or_else(|| self.product(sequence, selection))
+        };
+        let is_stage = |((sequence, scope), _): (&(Option<u64>, Scope), _)| {
+            sequence.filter(|_| matches!(scope, Scope::Stage(_)))
+        };
+        match (selection.sequence, selection.sampler) {
+            (Some(sequence), _) if described(sequence) => of_sequence(sequence),
+            // It may apply any of the selectors, or none. Only a rate that names no selector speaks for it.
+            (Some(_), None) if self.announced.keys().any(|(sampler, _)| sampler.is_some()) => {
+                self.get(None, Scope::System)
+            }
+            // It came through one of the sequences, which is no matter if they agree.
+            (None, None) if self.announced.iter().any(|entry| is_stage(entry).is_some()) => {
+                let mut rates = self.announced.iter().filter_map(is_stage).map(of_sequence);
+                let first = rates.next()?;
+                first.filter(|_| rates.all(|rate| rate == first))
+            }
+            _ => self.of_sampler(selection),
+        }
+    }
+
+    /// The rates of a sequence's selectors multiply.
+    fn product(&self, sequence: u64, selection: Selection) -> Option<NonZeroU32> {
+        self.stages(sequence).try_fold(NonZeroU32::MIN, |product, (selector, times)| {
+            let sampler = Some(selector);
+            let is_described = self
+                .announced
+                .range((sampler, Scope::System)..=(sampler, Scope::Part(u32::MAX)))
+                .next()
+                .is_some();
+            let rate = if is_described {
+                self.of_sampler(Selection { sampler, ..selection })
+            } else {
+                self.get(sampler, Scope::Filter)
+            };
+            Some(product.saturating_mul(rate?.saturating_pow(times.get())))
+        })
+    }
+
+    /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
+    fn of_sampler(&self, selection: Selection) -> Option<NonZeroU32> {
         let Selection { interface, template, domain, .. } = selection;
         let scopes = [
             Scope::TemplateOnInterface(template, interface),
@@ -147,7 +240,8 @@ impl Rates {
         };
         if let sampler @ Some(_) = selection.sampler {
             // A sampler that is described for one interface is the same sampler on another.
-            return narrowest(sampler).or_else(|| unanimous(all(sampler))).or_else(|| narrowest(None));
+            let described = narrowest(sampler).or_else(|| unanimous(all(sampler)));
+            return described.or_else(|| self.get(sampler, Scope::Filter)).or_else(|| narrowest(None));
         }
         // The record does not name its sampler, or its interface. That is no matter if all that it could
         // have come from agree. Some exporters scope their rate by a domain that is not the header's.

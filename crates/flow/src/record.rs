@@ -12,6 +12,8 @@ pub struct Record {
     pub dst: IpAddr,
     /// The IP protocol number, past any IPv6 extension headers.
     pub protocol: u8,
+    /// The exporter does not say which protocol it was, so `protocol` stands for any.
+    pub protocol_unknown: bool,
     pub src_port: u16,
     pub dst_port: u16,
     /// For a flow, the union of its packets' flags.
@@ -31,6 +33,8 @@ pub struct Record {
     pub output: u32,
     /// It is the other way of a two-way flow, which also has a record of its own.
     pub is_reverse: bool,
+    /// Its lengths or times contradict each other. It is counted as well as can be, and is no evidence of a flood.
+    pub is_suspect: bool,
 }
 
 impl Default for Record {
@@ -39,6 +43,7 @@ impl Default for Record {
             src: Ipv4Addr::UNSPECIFIED.into(),
             dst: Ipv4Addr::UNSPECIFIED.into(),
             protocol: 0,
+            protocol_unknown: false,
             src_port: 0,
             dst_port: 0,
             tcp_flags: 0,
@@ -51,6 +56,7 @@ impl Default for Record {
             input: 0,
             output: 0,
             is_reverse: false,
+            is_suspect: false,
         }
     }
 }

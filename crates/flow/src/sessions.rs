@@ -1,19 +1,18 @@
 //! What v9 and IPFIX exporters have defined and announced, within bounds.
 //!
-//! Template IDs clash between routers, line cards, and processes behind one address, so each source
-//! address, port and domain is a session of its own. Two things cross that line, when a session lacks them:
-//!
-//! - v9 knows no ports (RFC 3954, section 5.1), so its sessions that differ only by port share everything.
-//! - Some routers announce their samplers in a domain that carries no flows. That speaks for the others.
+//! Template IDs clash between routers, line cards, and processes behind one address, so each stream is a session of
+//! its own. Behind NAT any other session may be another router's, and its sampling rate would cause false blocks. So
+//! a session borrows only from one that sends no flows itself, as some routers announce their samplers that way, and
+//! only if nothing shows that they are two routers.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::rates::{Rates, Scope};
 use crate::template::{Definition, Layout, Template, Unusable};
-use crate::{Format, StreamId, Timeouts};
+use crate::{Format, Header, StreamId, Timeouts};
 
 const MAX_TEMPLATES_IN_SESSION: usize = 256;
 /// Past this many scopes with timeouts in a session, the rest share the system's.
@@ -23,6 +22,8 @@ const MAX_SESSIONS_OF_ADDRESS: usize = 256;
 const MAX_SESSIONS: usize = 8192;
 const MAX_TEMPLATES: usize = 16_384;
 const MAX_RATES: usize = 65_536;
+/// The uptimes of one router's line cards differ by less than this.
+const SAME_BOOT_MS: u32 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Key {
@@ -30,6 +31,8 @@ pub(crate) struct Key {
     format: Format,
     pub(crate) domain: u32,
     port: u16,
+    #[serde(skip)]
+    sender: u8,
 }
 
 impl From<StreamId> for Key {
@@ -39,6 +42,7 @@ impl From<StreamId> for Key {
             format: stream.format,
             domain: stream.domain,
             port: stream.source.port(),
+            sender: stream.sender,
         }
     }
 }
@@ -57,7 +61,7 @@ impl Pass {
 }
 
 /// What a session's options records have said.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Announced {
     pub(crate) rates: Rates,
     /// The longest of any scope. A flow's span is capped by them, and a cap that is too short makes it a burst.
@@ -68,6 +72,13 @@ pub(crate) struct Announced {
 }
 
 impl Announced {
+    /// Takes over what another session announced and this one has not. A boot time does not outlast a restart.
+    fn inherit(&mut self, other: &Self) {
+        self.rates.inherit(&other.rates);
+        self.timeouts.active_s = self.timeouts.active_s.or(other.timeouts.active_s);
+        self.timeouts.idle_s = self.timeouts.idle_s.or(other.timeouts.idle_s);
+    }
+
     pub(crate) fn note_timeouts(&mut self, scope: Scope, stated: Timeouts, pass: Pass) {
         if stated == Timeouts::default() {
             return;
@@ -89,6 +100,24 @@ struct Session {
     announced: Announced,
     /// The value of `Sessions::datagrams` when it was last heard.
     heard: u64,
+    #[serde(skip)]
+    run: Run,
+}
+
+/// What is known of a session only since the decoder was made or loaded.
+#[derive(Debug, Default)]
+struct Run {
+    is_live: bool,
+    /// Another session has taken its place.
+    is_replaced: bool,
+    /// It has sent a data set that is not known to hold options.
+    has_data: bool,
+    /// When it booted, in the low bits of Unix milliseconds. Only v9's header says.
+    boot: Option<u32>,
+    /// The port that it has moved to.
+    port: Option<u16>,
+    /// The sessions that it borrows from, as of this value of `Sessions::shape`.
+    lenders: (Vec<Key>, u64),
 }
 
 impl Session {
@@ -99,10 +128,25 @@ impl Session {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sessions {
+    #[serde(serialize_with = "save")]
     sessions: BTreeMap<Key, Session>,
     datagrams: u64,
     #[serde(skip)]
     revision: u64,
+    /// Rises with whatever can change who lends to whom.
+    #[serde(skip)]
+    shape: u64,
+}
+
+/// After a restart nothing says which of the routers behind one socket is heard first, so theirs are not saved.
+fn save<S: Serializer>(sessions: &BTreeMap<Key, Session>, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut by_socket = BTreeMap::new();
+    for (key, session) in sessions.iter().filter(|(_, session)| !session.run.is_replaced) {
+        let socket = Key { port: session.run.port.unwrap_or(key.port), sender: 0, ..*key };
+        by_socket.entry(socket).and_modify(|only| *only = None).or_insert(Some(session));
+    }
+    by_socket.retain(|_, only| only.is_some());
+    serializer.collect_map(by_socket.iter().map(|(key, only)| (key, only.expect("the others are gone"))))
 }
 
 impl Sessions {
@@ -114,12 +158,99 @@ impl Sessions {
         self.sessions.values().map(|session| session.templates.len()).sum()
     }
 
-    /// Notes that a datagram of this session has been read.
-    pub(crate) fn heard(&mut self, key: Key) {
+    /// Notes that a datagram of this session is about to be read.
+    pub(crate) fn heard(&mut self, key: Key, header: &Header) {
         self.datagrams = self.datagrams.wrapping_add(1);
-        if let Some(session) = self.sessions.get_mut(&key) {
-            session.heard = self.datagrams;
+        let session = self.sessions.entry(key).or_default();
+        (session.heard, session.run.boot) = (self.datagrams, header.boot());
+        if !session.run.is_live || session.run.is_replaced {
+            (session.run.is_live, session.run.is_replaced) = (true, false);
+            (self.revision, self.shape) = (self.revision + u64::from(key.sender > 0), self.shape + 1);
         }
+        if session.run.lenders.1 != self.shape {
+            let lenders = (self.lenders(key), self.shape);
+            self.sessions.entry(key).or_default().run.lenders = lenders;
+        }
+    }
+
+    /// Notes that a session has sent a data set for this template.
+    pub(crate) fn note_data(&mut self, key: Key, id: u16) {
+        let is_options = |template: &Template| matches!(template.layout, Layout::Options(_));
+        if self.sessions.get(&key).is_some_and(|session| !session.run.has_data)
+            && !self.template(key, id).is_some_and(is_options)
+        {
+            self.sessions.entry(key).or_default().run.has_data = true;
+            self.shape += 1;
+        }
+    }
+
+    fn lenders(&self, key: Key) -> Vec<Key> {
+        let current = || self.of_address(key).filter(|(_, session)| !session.run.is_replaced);
+        let live: Vec<_> =
+            current().filter(|(_, session)| session.run.is_live).map(|(key, _)| *key).collect();
+        // One router does not use a domain twice.
+        let twins = || live.windows(2).filter(|pair| pair[0].domain == pair[1].domain);
+        let is_crowded = twins().next().is_some();
+        let shares_socket = twins().any(|pair| pair[0].port == key.port && pair[1].port == key.port);
+        let own_boot = self.sessions.get(&key).and_then(|session| session.run.boot);
+        let lends = |(other, session): &(&Key, &Session)| {
+            let sends_no_flows = other.domain != key.domain && !session.carries_flows();
+            match own_boot.zip(session.run.boot) {
+                Some((own, boot)) => {
+                    is_same_boot(own, boot) && (sends_no_flows || other.domain == key.domain)
+                }
+                None => sends_no_flows && (!is_crowded || (other.port == key.port && !shares_socket)),
+            }
+        };
+        let idle = current().filter(|(other, session)| **other != key && !session.run.has_data);
+        idle.filter(lends).map(|(other, _)| *other).collect()
+    }
+
+    /// Lets a v9 session that is new take over from one on another port that has the same domain and boot time.
+    pub(crate) fn follow_port(&mut self, header: &Header) {
+        let key = Key::from(header.stream);
+        let Some(own) = header
+            .boot()
+            .filter(|_| header.stream.format == Format::NetflowV9 && !self.sessions.contains_key(&key))
+        else {
+            return;
+        };
+        let same = self.of_address(key).filter(|(other, session)| {
+            other.domain == key.domain && session.run.boot.is_some_and(|boot| is_same_boot(own, boot))
+        });
+        if let Some((&old, _)) = same.max_by_key(|(_, session)| session.heard) {
+            self.replace(old, key, true);
+        }
+    }
+
+    pub(crate) fn replace(&mut self, old: Key, new: Key, is_same_router: bool) {
+        let Some(session) = self.sessions.get_mut(&old) else { return };
+        session.run.is_replaced = true;
+        (self.revision, self.shape) = (self.revision + 1, self.shape + 1);
+        if is_same_router {
+            let (templates, announced, heard) =
+                (session.templates.clone(), session.announced.clone(), session.heard);
+            let heir = self.sessions.entry(new).or_default();
+            for (id, template) in templates.into_iter().take(MAX_TEMPLATES_IN_SESSION - heir.templates.len())
+            {
+                heir.templates.entry(id).or_insert(template);
+            }
+            heir.announced.inherit(&announced);
+            heir.heard = heir.heard.max(heard);
+            self.enforce_limits(new);
+        }
+    }
+
+    pub(crate) fn note_port(&mut self, key: Key, port: u16) {
+        if let Some(session) = self.sessions.get_mut(&key) {
+            session.run.port = Some(port);
+            self.revision += 1;
+        }
+    }
+
+    pub(crate) fn forget_session(&mut self, key: Key) {
+        self.revision += u64::from(self.sessions.remove(&key).is_some());
+        self.shape += 1;
     }
 
     /// Replaces a template at once. After a refusal the old one is gone too, as it would misread new data.
@@ -129,7 +260,7 @@ impl Sessions {
             template.refreshed = self.datagrams;
             return Ok(());
         }
-        self.revision += 1;
+        (self.revision, self.shape) = (self.revision + 1, self.shape + 1);
         templates.remove(&id);
         let mut template = Template::try_from(definition)?;
         template.refreshed = self.datagrams;
@@ -154,28 +285,30 @@ impl Sessions {
     }
 
     pub(crate) fn template(&self, key: Key, id: u16) -> Option<&Template> {
-        let own = self.sessions.get(&key).and_then(|session| session.templates.get(&id));
-        own.or_else(|| {
-            let others = self.of_address(key).filter(|(other, _)| same_v9_domain(key, **other));
-            let defined =
-                others.filter_map(|(_, session)| Some((session.heard, session.templates.get(&id)?)));
-            defined.max_by_key(|(heard, _)| *heard).map(|(_, template)| template)
-        })
+        let mut same_domain = self.with_lenders(key).filter(|(other, _)| other.domain == key.domain);
+        same_domain.find_map(|(_, session)| session.templates.get(&id))
     }
 
     /// The announcements that speak for a session, its own first.
     pub(crate) fn announcements(&self, key: Key) -> impl Iterator<Item = &Announced> {
-        let shared =
-            std::iter::once_with(move || self.of_address(key)).flatten().filter(move |(other, session)| {
-                **other != key && (same_v9_domain(key, **other) || !session.carries_flows())
-            });
-        let own = self.sessions.get(&key);
-        own.into_iter().chain(shared.map(|(_, session)| session)).map(|session| &session.announced)
+        self.with_lenders(key).map(|(_, session)| &session.announced)
+    }
+
+    fn with_lenders(&self, key: Key) -> impl Iterator<Item = (&Key, &Session)> {
+        let own = self.sessions.get_key_value(&key);
+        let lenders = own.into_iter().flat_map(|(_, session)| &session.run.lenders.0);
+        own.into_iter().chain(lenders.filter_map(|lender| self.sessions.get_key_value(lender)))
     }
 
     fn of_address(&self, key: Key) -> impl Iterator<Item = (&Key, &Session)> {
-        self.sessions
-            .range(Key { domain: 0, port: 0, ..key }..=Key { domain: u32::MAX, port: u16::MAX, ..key })
+        self.sessions.range(
+            Key { domain: 0, port: 0, sender: 0, ..key }..=Key {
+                domain: u32::MAX,
+                port: u16::MAX,
+                sender: u8::MAX,
+                ..key
+            },
+        )
     }
 
     /// Forgets idle sessions until every limit holds again, after `key` has grown.
@@ -204,6 +337,6 @@ impl Sessions {
     }
 }
 
-fn same_v9_domain(one: Key, other: Key) -> bool {
-    one.format == Format::NetflowV9 && one.domain == other.domain
+fn is_same_boot(one: u32, other: u32) -> bool {
+    one.wrapping_sub(other).cast_signed().unsigned_abs() < SAME_BOOT_MS
 }

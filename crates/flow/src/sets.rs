@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
-use crate::field::{Number, Rows};
+use crate::field::Rows;
 use crate::layout::FlowLayout;
 use crate::options::boot_unix_ms;
 use crate::rates::Selection;
@@ -20,15 +20,14 @@ const FIRST_TEMPLATE_ID: u16 = 256;
 pub(crate) fn decode(
     sessions: &mut Sessions,
     scratch: &mut Vec<u8>,
-    source: SocketAddr,
     payload: &[u8],
     out: &mut Datagram,
     pass: Pass,
-) -> Option<()> {
-    let (header, mut sets) = header(source, payload)?;
-    out.begin(header);
-    let key = Key::from(header.stream);
+) {
+    let (header, key) = (out.header, Key::from(out.header.stream));
+    let mut sets = Cursor(sets_of(payload).unwrap_or_default());
     let before = sessions.growth();
+    sessions.heard(key, &header);
 
     let mut reader =
         Reader { sessions, scratch, key, format: header.stream.format, out, pass, looked_ahead: false };
@@ -44,26 +43,32 @@ pub(crate) fn decode(
         out.timeouts.active_s = out.timeouts.active_s.or(announced.timeouts.active_s);
         out.timeouts.idle_s = out.timeouts.idle_s.or(announced.timeouts.idle_s);
     }
-    sessions.heard(key);
     if sessions.growth() != before {
         sessions.enforce_limits(key);
     }
-    Some(())
 }
 
-/// The header, and the sets that follow it.
-fn header(source: SocketAddr, payload: &[u8]) -> Option<(Header, Cursor<'_>)> {
+#[inline]
+pub(crate) fn header(source: SocketAddr, payload: &[u8]) -> Option<Header> {
+    sets_of(payload)?;
     let mut cursor = Cursor(payload);
     let (format, uptime_ms) = match (cursor.u16()?, cursor.u16()?) {
         (9, _count) => (Format::NetflowV9, Some(cursor.u32()?)),
-        (_, len) => {
-            cursor = Cursor(payload.get(4..len.into())?);
-            (Format::Ipfix, None)
-        }
+        _ => (Format::Ipfix, None),
     };
     let (seconds, sequence, domain) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
-    let stream = StreamId { source, format, domain, agent: None };
-    Some((Header { stream, sequence, unix_ms: Some(i64::from(seconds) * 1000), uptime_ms }, cursor))
+    let stream = StreamId { source, format, domain, agent: None, sender: 0 };
+    Some(Header { stream, sequence, unix_ms: Some(i64::from(seconds) * 1000), uptime_ms })
+}
+
+/// What follows the header.
+#[inline]
+fn sets_of(payload: &[u8]) -> Option<&[u8]> {
+    match *payload {
+        [0, 9, ..] => payload.get(20..),
+        [_, _, high, low, ..] => payload.get(16..u16::from_be_bytes([high, low]).into()),
+        _ => None,
+    }
 }
 
 /// A set's ID and body. If there is no whole set, `sets` stays where it was.
@@ -144,6 +149,7 @@ impl Reader<'_> {
     }
 
     fn data(&mut self, id: u16, body: &[u8]) -> Result<(), Skip> {
+        self.sessions.note_data(self.key, id);
         let template = self.sessions.template(self.key, id).ok_or(Skip::UnknownTemplate)?;
         match &template.layout {
             Layout::Flow(layout) => {
@@ -181,7 +187,7 @@ fn flows(
     out.flow_records += rows.len() as u32;
     let void = layout.read(&rows, header_unix_ms, &mut out.records, &mut out.skips);
     out.rate_from_options |= out.records[before..].iter().any(|record| record.sampling_rate.is_none());
-    rates.fill(&rows, layout.sampler, &mut out.records[before..]);
+    rates.fill(&rows, layout, &mut out.records[before..]);
     if !void.is_empty() {
         let mut rows = 0..;
         let is_void = |_: &mut Record| rows.next().is_some_and(|row| void.binary_search(&row).is_ok());
@@ -220,24 +226,28 @@ impl<'a> RateFinder<'a> {
     }
 
     /// Gives the announced rate to each record that has none of its own.
-    fn fill(&mut self, rows: &Rows, sampler: Number, records: &mut [Record]) {
-        if !sampler.is_present() && !self.by_interface {
-            let rate = self.find(None, 0);
+    fn fill(&mut self, rows: &Rows, layout: &FlowLayout, records: &mut [Record]) {
+        let (sampler, sequence) = (layout.sampler, layout.sequence);
+        if !sampler.is_present() && !sequence.is_present() && !self.by_interface {
+            let rate = self.find(None, None, 0);
             return records
                 .iter_mut()
                 .for_each(|record| record.sampling_rate = record.sampling_rate.or(rate));
         }
         for (record, fields) in records.iter_mut().zip(rows.iter()) {
             let interface = if record.direction == Direction::Egress { record.output } else { record.input };
-            record.sampling_rate = record.sampling_rate.or_else(|| self.find(sampler.get(fields), interface));
+            record.sampling_rate = record
+                .sampling_rate
+                .or_else(|| self.find(sampler.get(fields), sequence.get(fields), interface));
         }
     }
 
     #[inline(always)]
-    fn find(&mut self, sampler: Option<u64>, interface: u32) -> Option<NonZeroU32> {
+    fn find(&mut self, sampler: Option<u64>, sequence: Option<u64>, interface: u32) -> Option<NonZeroU32> {
         let interface = if self.by_interface { interface } else { 0 };
-        let selection = Selection { sampler, interface, template: self.template, domain: self.key.domain };
-        let slot = (sampler.unwrap_or(0) as usize ^ interface as usize) % self.found.len();
+        let selection =
+            Selection { sampler, sequence, interface, template: self.template, domain: self.key.domain };
+        let slot = (sampler.or(sequence).unwrap_or(0) as usize ^ interface as usize) % self.found.len();
         match self.found[slot] {
             Some((known, rate)) if known == selection => rate,
             _ => self.look_up(selection, slot),

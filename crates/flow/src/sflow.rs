@@ -4,7 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
-use crate::packet::{Link, Packet};
+use crate::packet::{Link, not_ip};
+use crate::sampled::{self, Transport};
 use crate::{Datagram, Direction, FlowTimes, Format, Header, Record, SampleSource, Skip, StreamId};
 
 const FLOW_SAMPLE: u32 = 1;
@@ -15,20 +16,32 @@ const SAMPLED_ETHERNET: u32 = 2;
 const SAMPLED_IPV4: u32 = 3;
 const SAMPLED_IPV6: u32 = 4;
 
-pub(crate) fn decode(source: SocketAddr, payload: &[u8], out: &mut Datagram) -> Option<()> {
+#[inline]
+pub(crate) fn header(source: SocketAddr, payload: &[u8]) -> Option<Header> {
     let mut cursor = Cursor(payload);
-    let _version = cursor.u32()?;
-    let agent = match cursor.u32()? {
-        0 => None,
-        1 => Some(cursor.array::<4>()?.into()),
-        2 => Some(cursor.array::<16>()?.into()),
-        _ => return None,
-    };
-    let (domain, sequence, uptime_ms, samples) = (cursor.u32()?, cursor.u32()?, cursor.u32()?, cursor.u32()?);
-    let stream = StreamId { source, format: Format::Sflow, domain, agent };
-    out.begin(Header { stream, sequence, unix_ms: None, uptime_ms: Some(uptime_ms) });
+    let agent = agent(&mut cursor)?;
+    let (domain, sequence, uptime_ms, _samples) =
+        (cursor.u32()?, cursor.u32()?, cursor.u32()?, cursor.u32()?);
+    let stream = StreamId { source, format: Format::Sflow, domain, agent, sender: 0 };
+    Some(Header { stream, sequence, unix_ms: None, uptime_ms: Some(uptime_ms) })
+}
 
-    for _ in 0..samples {
+/// Reads the version, and the agent's address if it gives one.
+#[inline]
+fn agent(cursor: &mut Cursor) -> Option<Option<IpAddr>> {
+    let _version = cursor.u32()?;
+    match cursor.u32()? {
+        0 => Some(None),
+        1 => Some(Some(cursor.array::<4>()?.into())),
+        2 => Some(Some(cursor.array::<16>()?.into())),
+        _ => None,
+    }
+}
+
+pub(crate) fn decode(payload: &[u8], out: &mut Datagram) {
+    let mut cursor = Cursor(payload);
+    let samples = agent(&mut cursor).and_then(|_| cursor.take(12)).and_then(|_| cursor.u32());
+    for _ in 0..samples.unwrap_or(0) {
         let Some((kind, body)) = tagged(&mut cursor) else {
             out.skips.add(Skip::Malformed, 1);
             break;
@@ -46,7 +59,6 @@ pub(crate) fn decode(source: SocketAddr, payload: &[u8], out: &mut Datagram) -> 
             out.skips.add(reason, 1);
         }
     }
-    Some(())
 }
 
 /// A kind (enterprise and format in one word), then a body with its length.
@@ -86,11 +98,12 @@ fn flow_sample(
     sources: &mut Vec<SampleSource>,
     record: &mut Record,
 ) -> Option<Result<(), Skip>> {
-    let _sequence = cursor.u32()?;
+    let sequence = cursor.u32()?;
     let (source_type, source_index) = typed(&mut cursor, expanded, 24)?;
-    let (rate, _pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
+    let (rate, pool, drops) = (cursor.u32()?, cursor.u32()?, cursor.u32()?);
     let (input, output) = (interface(&mut cursor, expanded)?, interface(&mut cursor, expanded)?);
-    sources.push(SampleSource { id: u64::from(source_type) << 32 | u64::from(source_index), drops });
+    let id = u64::from(source_type) << 32 | u64::from(source_index);
+    sources.push(SampleSource { id, drops, sequence, pool, rate });
 
     let source_is = |interface| source_type == 0 && source_index != 0 && source_index == interface;
     record.direction = match (source_is(input), source_is(output)) {
@@ -103,36 +116,54 @@ fn flow_sample(
     sampled_packet(cursor, record)
 }
 
-/// The one packet that a sample's records describe. A raw header is preferred to the agent's reading of it.
+/// The one packet that a sample's records describe. A raw header is preferred to the agent's reading of it, which
+/// supplies what the header lacks.
 #[inline]
 fn sampled_packet(mut cursor: Cursor, record: &mut Record) -> Option<Result<(), Skip>> {
-    let mut packet = Err(Skip::NotIp);
-    let mut frame_len = None;
+    let (mut header, mut reading, mut frame_len) = (Err(Skip::Unreadable), None, None);
+    // Zero stands for unknown.
+    let known = |len: u32| (len > 0).then_some(u64::from(len));
     for _ in 0..cursor.u32()? {
         let (kind, mut body) = tagged(&mut cursor)?;
         match kind {
-            SAMPLED_HEADER => {
+            SAMPLED_HEADER if header.is_err() => {
                 let (protocol, len, _stripped) = (body.u32()?, body.u32()?, body.u32()?);
-                // Zero stands for unknown.
-                frame_len = Some(len).filter(|len| *len > 0).or(frame_len);
-                let header = opaque(&mut body)?;
-                match link(protocol).and_then(|link| Packet::parse(link, header)) {
-                    Ok(parsed) => {
-                        parsed.describe(record);
-                        record.bytes = frame_len.map_or(record.bytes, u64::from);
-                        return Some(Ok(()));
-                    }
-                    Err(reason) => packet = packet.or(Err(reason)),
+                frame_len = known(len).or(frame_len);
+                let bytes = opaque(&mut body)?;
+                header = link(protocol).and_then(|link| sampled::describe(link, bytes, frame_len, record));
+                if header == Ok(Transport::Whole) && !record.is_suspect {
+                    return Some(Ok(()));
                 }
             }
-            SAMPLED_ETHERNET => frame_len = frame_len.or(body.u32().filter(|len| *len > 0)),
-            SAMPLED_IPV4 if packet.is_err() => packet = Ok(sampled_ip::<4>(body, record)?),
-            SAMPLED_IPV6 if packet.is_err() => packet = Ok(sampled_ip::<16>(body, record)?),
+            SAMPLED_ETHERNET => {
+                frame_len = frame_len.or(body.u32().and_then(known));
+                // Its two addresses come before the type.
+                let ether_type =
+                    body.take(16).and_then(|_| body.u32()).filter(|_| header == Err(Skip::Unreadable));
+                header = ether_type.map_or(header, |ether_type| Err(not_ip(ether_type as u16)));
+            }
+            SAMPLED_IPV4 if reading.is_none() => reading = Some(sampled_ip::<4>(body, record)?),
+            SAMPLED_IPV6 if reading.is_none() => reading = Some(sampled_ip::<16>(body, record)?),
             _ => {}
         }
     }
-    record.bytes = frame_len.map_or(record.bytes, u64::from);
-    Some(packet)
+    match (header, reading) {
+        (Ok(transport), Some(reading)) if (reading.src, reading.dst) == (record.src, record.dst) => {
+            if transport == Transport::Cut {
+                sampled::take_transport(&reading, record);
+            }
+            // Two lengths against one show that the frame's is the wrong one.
+            record.is_suspect &= record.bytes.abs_diff(reading.bytes) > sampled::LINK_BYTES;
+        }
+        (Ok(_), _) => {}
+        (Err(_), Some(reading)) => {
+            let bytes = frame_len.unwrap_or(reading.bytes);
+            let is_suspect = bytes + sampled::LINK_BYTES < reading.bytes;
+            *record = Record { bytes: if is_suspect { reading.bytes } else { bytes }, is_suspect, ..reading };
+        }
+        (Err(reason), None) => return Some(Err(reason)),
+    }
+    Some(Ok(()))
 }
 
 fn link(header_protocol: u32) -> Result<Link, Skip> {
@@ -141,15 +172,15 @@ fn link(header_protocol: u32) -> Result<Link, Skip> {
         7 | 14 => Ok(Link::Ppp),
         10..=12 => Ok(Link::Ip),
         13 => Ok(Link::Mpls),
-        _ => Err(Skip::NotIp),
+        _ => Err(Skip::Unreadable),
     }
 }
 
-fn sampled_ip<const ADDRESS_LEN: usize>(mut cursor: Cursor, record: &mut Record) -> Option<()>
+fn sampled_ip<const ADDRESS_LEN: usize>(mut cursor: Cursor, record: &Record) -> Option<Record>
 where
     IpAddr: From<[u8; ADDRESS_LEN]>,
 {
-    *record = Record {
+    Some(Record {
         bytes: cursor.u32()?.into(),
         protocol: cursor.u32()? as u8,
         src: cursor.array::<ADDRESS_LEN>()?.into(),
@@ -158,6 +189,5 @@ where
         dst_port: cursor.u32()? as u16,
         tcp_flags: cursor.u32()? as u8,
         ..*record
-    };
-    Some(())
+    })
 }

@@ -305,7 +305,9 @@ async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_
 #[tokio::test(start_paused = true)]
 async fn a_slow_routers_lag_is_still_waited_for_after_a_restart() {
     let mut rig = Rig::warm().await;
-    rig.send_record(rig.world.now().plus_ms(-20_000));
+    for _ in 0..2 {
+        rig.send_record(rig.world.now().plus_ms(-20_000));
+    }
     rig.play(1).await;
     rig.restart();
     sleep_ms(1000).await;

@@ -49,7 +49,9 @@ impl Batch<'_> {
         let (mut counted, mut untimed, mut late) = (0, 0, 0);
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        let are_alike = |a: &Record, b: &Record| a.times == b.times && a.sampling_rate == b.sampling_rate;
+        let are_alike = |a: &Record, b: &Record| {
+            (a.times, a.sampling_rate, a.is_suspect) == (b.times, b.sampling_rate, b.is_suspect)
+        };
         for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
             let Some(mut rate) = records[0].sampling_rate else { continue };
             let Placed { place: Place { span, kept }, is_timed, is_evidence } = place(&records[0]);
@@ -58,6 +60,7 @@ impl Batch<'_> {
                 rate = lowest;
             }
             let (start, end, first) = (Time(span.from + shift), Time(span.to + shift), counted == 0);
+            let is_evidence = is_evidence && !records[0].is_suspect;
             let (rate, count) = (rate.get(), records.len() as u64);
             let flows =
                 Flows { stream, sending, first, records, start, end, rate, is_evidence, is_rest: false };

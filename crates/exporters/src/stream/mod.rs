@@ -7,7 +7,7 @@ mod waits;
 
 use std::collections::VecDeque;
 
-use floodwall_flow::{Datagram, Format, Skip, StreamId};
+use floodwall_flow::{Datagram, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,10 +17,11 @@ use crate::backlog::Backlog;
 use crate::chart::Thinner;
 use crate::gaps::{Marks, Reason};
 use crate::lags::{LONGEST_LAG, Lags};
+use crate::numbering::Numbers;
 use crate::pace::Pace;
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
-use crate::sequence::{Numbers, Order, Sequence};
+use crate::sequence::{Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Tenure;
 use crate::timeline::Timeline;
@@ -102,14 +103,7 @@ impl Stream {
     }
 
     pub(crate) fn numbers(&self, datagram: &Datagram) -> Numbers {
-        let counts_records = matches!(datagram.header.stream.format, Format::NetflowV5 | Format::Ipfix);
-        Numbers {
-            sequence: datagram.header.sequence,
-            step: datagram.sequence_step(),
-            own_records: counts_records.then_some(datagram.flow_records),
-            templates: datagram.template_records,
-            overtaken: (1..GONE).contains(&self.timeline.age(&datagram.header)),
-        }
+        Numbers::of(datagram, (1..GONE).contains(&self.timeline.age(&datagram.header)))
     }
 
     /// Whether this is a copy of a datagram too old for its bytes to be remembered.

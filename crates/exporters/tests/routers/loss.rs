@@ -178,31 +178,116 @@ fn processes_behind_one_address_keep_their_own_sequences_and_clocks() {
 }
 
 #[test]
-fn a_stream_that_breaks_the_sequence_rule_is_not_partial_for_ever() {
-    type Renumber = fn() -> Box<dyn FnMut(u32, u32) -> u32>;
-    let always_zero: Renumber = || Box::new(|_, _| 0);
-    let steps_of_1_to_3: Renumber = || {
-        let mut extra = 0;
-        Box::new(move |sequence, _| {
-            extra += noise(sequence.into(), 3) as u32;
-            sequence + extra
+fn a_way_of_counting_that_predicts_every_number_is_learned() {
+    type Renumber = Box<dyn FnMut(u32, u32) -> u32>;
+    let counting = |each: fn(u32) -> u32| -> Renumber {
+        let mut total = 0;
+        Box::new(move |_, records| {
+            total += each(records);
+            total
         })
     };
-    let counts_messages: Renumber = || {
-        let mut messages = 0;
-        Box::new(move |_, _| {
-            messages += 1;
-            messages
-        })
-    };
-    for (format, renumber) in
-        [(Format::Ipfix, always_zero), (Format::NetflowV9, steps_of_1_to_3), (Format::Ipfix, counts_messages)]
-    {
-        let mut rig = Rig::with(format, |router| router.renumber = renumber());
+    for (format, renumber, loss_known) in [
+        (Format::Ipfix, counting(|_| 0), false),
+        (Format::NetflowV9, counting(|_| 0), false),
+        (Format::Ipfix, counting(|_| 1), true),
+        (Format::NetflowV9, counting(|records| records), true),
+    ] {
+        let mut rig = Rig::with(format, |router| (router.renumber, router.period) = (renumber, 18));
         rig.network(|_| vec![1, 300]).run_to(30_000).assert_sound();
         rig.assert_undisturbed(5..27);
         let health = rig.health();
-        assert_eq!((health.loss_known, health.counters.lost), (false, 0));
+        assert_eq!((health.loss_known, health.counters.lost, health.faults.len()), (loss_known, 0, 0));
+    }
+}
+
+#[test]
+fn numbers_that_fit_no_way_make_windows_partial_until_the_operator_disowns_them() {
+    type Renumber = fn(u32, &mut u32) -> u32;
+    let steps_of_1_to_3: Renumber = |sequence, extra| {
+        *extra += noise(sequence.into(), 3) as u32;
+        sequence + *extra
+    };
+    let random: Renumber = |sequence, _| noise(sequence.into(), 1_000) as u32;
+    for (format, renumber) in [(Format::NetflowV9, steps_of_1_to_3), (Format::Ipfix, random)] {
+        let mut extra = 0;
+        let mut rig = Rig::with(format, |router| {
+            router.renumber = Box::new(move |sequence, _| renumber(sequence, &mut extra))
+        });
+        rig.run_to(30_000).assert_partial(5..26, "sequence");
+        assert!(rig.health().faults[0].contains("no_sequence"));
+        rig.configure(|router| router.no_sequence = true);
+        rig.run_to(50_000).assert_sound();
+        rig.assert_undisturbed(32..47);
+        assert_eq!((rig.health().loss_known, rig.health().faults.len()), (false, 0));
+    }
+}
+
+#[test]
+fn heavy_loss_from_the_first_datagram_is_never_learned_as_a_habit() {
+    for format in FORMATS {
+        for kept in [|sent| noise(sent, 10) < 4, |sent| sent / 20 % 2 == 0, |sent| sent / 20 % 4 == 0] {
+            let mut rig = Rig::with(format, |_| ());
+            rig.network(move |sent| if kept(sent) { vec![1] } else { vec![] });
+            rig.run_to(60_000).assert_partial(1..56, "sequence gap");
+            assert!(rig.health().faults[0].contains("being lost"));
+        }
+    }
+}
+
+#[test]
+fn samples_that_only_their_numbers_or_their_pool_show_to_be_lost_make_windows_partial() {
+    for (numbers, pool) in [(4, 0), (0, 4_000), (0, 40_000)] {
+        let mut rig = Rig::with(Format::Sflow, |router| router.head.samples = Some((0, 0)));
+        for now in (8_000..20_000).step_by(20) {
+            let samples = rig.run_to(now).router().head.samples.as_mut().unwrap();
+            *samples = (samples.0 + numbers, samples.1 + pool);
+        }
+        assert!(rig.health().faults[0].contains("loses samples"));
+        rig.run_to(40_000).assert_partial(8..20, "dropped samples");
+        rig.assert_undisturbed(5..7);
+        rig.assert_undisturbed(22..37);
+    }
+}
+
+#[test]
+fn a_pool_that_grows_at_random_or_in_rare_leaps_is_no_loss() {
+    for every in [1, 100] {
+        let mut rig =
+            Rig::with(Format::Sflow, |router| (router.head.samples, router.period) = (Some((0, 0)), 5));
+        let (mut pool, mut shown) = (0, 0);
+        for sample in 0..20_000 {
+            pool += (-1000.0 * ((1 + noise(sample, 1 << 20)) as f64 / f64::from(1 << 20)).ln()) as u32;
+            shown = if sample % every == 0 { pool } else { shown };
+            rig.run_to(435 + 5 * sample).router().head.samples.as_mut().unwrap().1 = shown;
+        }
+        rig.assert_undisturbed(5..96);
+    }
+}
+
+#[test]
+fn an_open_window_already_lacks_a_silent_router_but_not_one_that_is_merely_behind() {
+    let mut rig = Rig::with(Format::Ipfix, |router| router.lag = 700);
+    assert!(rig.run_to(10_100).exporters.outlook().iter().all(|verdict| verdict.gaps.is_empty()));
+    rig.router().sending = false;
+    let newest = rig.run_to(12_100).exporters.outlook().pop().unwrap();
+    assert_eq!((newest.epoch % 100, &*newest.gaps[0].reason), (11, "silent"));
+}
+
+#[test]
+fn a_silent_router_stays_named_after_its_collector_restarts() {
+    for (silence, state) in [(20_000, ExporterState::Silent), (700_000, ExporterState::Gone)] {
+        let mut before = Rig::with(Format::NetflowV5, |_| ());
+        let router = before.run_to(10_000).router();
+        (router.sampling, router.sending) = (false, false);
+        let now = before.run_to(10_000 + silence).now;
+        let mut rig =
+            Rig::with(Format::NetflowV5, |router| (router.sampling, router.sending) = (false, false));
+        rig.run_to(now).exporters.inherit(&before.exporters.roster());
+        let (health, window) = (rig.run_to(now + 10_000).health(), now / 1000 + 5);
+        assert_eq!((health.state, health.last_heard_ms_ago / 2_000), (state, (silence + 10_500) / 2_000));
+        assert_eq!(rig.reasons(window).len(), usize::from(state == ExporterState::Silent));
+        rig.resume_afresh().run_to(now + 25_000).assert_undisturbed(window + 11..window + 16);
     }
 }
 

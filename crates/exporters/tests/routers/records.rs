@@ -183,3 +183,25 @@ fn a_set_that_does_not_fit_its_template_is_not_counted() {
         assert_eq!(rig.counted.len(), before, "{format:?}");
     }
 }
+
+#[test]
+fn counters_that_no_packets_can_have_are_left_out_and_make_windows_partial() {
+    for size in [0, 19, 70_000] {
+        let mut rig = Rig::with(Format::NetflowV9, |_| ());
+        rig.run_to(8_000).router().head.size = Some(size);
+        let before = rig.counted.len();
+        rig.run_to(14_000).assert_partial(8..11, "no network can carry");
+        assert_eq!((rig.counted.len(), rig.health().faults.len()), (before, 1));
+    }
+}
+
+#[test]
+fn a_v5_rate_that_can_be_read_in_two_ways_takes_the_lower_until_the_operator_says() {
+    let mut rig = Rig::with(Format::NetflowV5, |router| router.head.rate = 30_000);
+    rig.run_to(10_000).assert_partial(5..7, "two ways");
+    assert!(rig.health().faults[0].contains("1 in 13616 or 1 in 30000"));
+    assert_eq!(rig.counted[0].rate, 13_616);
+    rig.configure(|router| router.sampling_rate = NonZeroU32::new(30_000));
+    rig.run_to(20_000).assert_undisturbed(11..17);
+    assert!(rig.health().faults.is_empty());
+}

@@ -14,10 +14,15 @@ pub(crate) struct Head {
     pub(crate) template: bool,
     pub(crate) options: Option<(u32, u16)>,
     pub(crate) agent_drops: u32,
+    /// sFlow: added to the usual agent address; and the number and pool before the first sample, if it keeps them.
+    pub(crate) agent: u32,
+    pub(crate) samples: Option<(u32, u32)>,
     /// Start and end elements, with their width, in place of the format's usual ones.
     pub(crate) times: Option<(u64, u64, u64)>,
     /// v9 and IPFIX: the packets in each record, if not one.
     pub(crate) packets: Option<u64>,
+    /// v9 and IPFIX: the bytes in each packet, if not 100.
+    pub(crate) size: Option<u64>,
     /// sFlow: added to the usual destination.
     pub(crate) victim: u64,
 }
@@ -105,7 +110,7 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
             (VICTIM + item.host, 4),
             (17, 1),
             (packets, 4),
-            (100 * packets, 4),
+            (head.size.unwrap_or(100) * packets, 4),
         ]);
         data.each(time as usize, &[item.start as u64, item.end as u64]);
         data.put(&[(item.input.into(), 2), (item.egress.into(), 1), (head.rate.into(), 4)]);
@@ -126,11 +131,38 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
 fn sflow(head: &Head, items: &[Item]) -> Bytes {
     let mut out = Bytes::default();
     let (sequence, uptime) = (head.sequence.into(), head.uptime_ms.into());
-    out.each(4, &[5, 1, 0x7f00_0002, head.domain.into(), sequence, uptime, items.len() as u64]);
-    for item in items {
+    out.each(
+        4,
+        &[
+            5,
+            1,
+            0x7f00_0002 + u64::from(head.agent),
+            head.domain.into(),
+            sequence,
+            uptime,
+            items.len() as u64,
+        ],
+    );
+    for (nth, item) in (1..).zip(items) {
+        let (sample, pool) =
+            head.samples.map_or((0, 0), |(sample, pool)| (sample + nth, pool + nth * head.rate));
         let (number, input) = (item.number.into(), item.input.into());
         let source = if item.egress { 2 } else { input };
-        out.each(4, &[1, 72, number, source, head.rate.into(), 0, head.agent_drops.into(), input, 2, 1]);
+        out.each(
+            4,
+            &[
+                1,
+                72,
+                sample.into(),
+                source,
+                head.rate.into(),
+                pool.into(),
+                head.agent_drops.into(),
+                input,
+                2,
+                1,
+            ],
+        );
         out.each(4, &[3, 32, 100, 17, number, VICTIM + head.victim + item.host, 4000, 80, 0, 0]);
     }
     out

@@ -126,9 +126,11 @@ fn describe(reason: Skip) -> &'static str {
         Skip::UnknownTemplate => "sets with an unknown template",
         Skip::Malformed => "malformed sets or samples",
         Skip::RefusedTemplate => "templates that cannot describe a record",
-        Skip::NotIp => "records with no IP destination",
+        Skip::NotIp => "records that are not of routed IP traffic",
         Skip::TotalsOnly => "the counters of records that have only running totals (printed as 0)",
-        Skip::NoCounters => "the counters of records that have no packet or byte delta (printed as 0)",
+        Skip::NoCounters => "the packet or byte count of records that lack it (printed as 0)",
+        Skip::Event => "the counters of NAT and firewall events, which have none (printed as 0)",
+        Skip::Unreadable => "records or samples whose IP destination cannot be found",
         Skip::NotAFlowSample => "sFlow counter samples, and others that are not flow samples",
     }
 }

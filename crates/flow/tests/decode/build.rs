@@ -25,9 +25,9 @@ pub(crate) fn ip(text: &str) -> IpAddr {
     text.parse().unwrap()
 }
 
-/// Three packets to 10.0.0.1, with more fields after them.
+/// Three packets to 10.0.0.1, with more fields between their count and their bytes.
 pub(crate) fn flow(more: &[Field]) -> Vec<Field> {
-    [&[address(12, "10.0.0.1"), number(2, 4, 3)], more].concat()
+    [&[address(12, "10.0.0.1"), number(2, 4, 3)], more, &[number(1, 4, 300)]].concat()
 }
 
 pub(crate) fn shorts(values: &[u16]) -> Vec<u8> {

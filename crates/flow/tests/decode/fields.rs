@@ -35,7 +35,7 @@ fn fields_after_ones_of_variable_length_are_found_in_both_formats() {
         let overrun = [200, 1, 1, 1, 1, 1, 1, 1].to_vec();
         let datagram = Link::new(version).send(&[template, set(256, &[short, long, overrun].concat())]);
         assert_eq!((packets(&datagram), datagram.records[1].dst), (vec![5, 6], ip("10.0.0.2")));
-        assert_eq!(skips(&datagram), [(Skip::Malformed, 1)]);
+        assert_eq!(skips(&datagram), [(Skip::Malformed, 1), (Skip::NoCounters, 2)]);
     }
 }
 
@@ -57,16 +57,51 @@ fn of_two_address_pairs_the_first_that_is_not_zero_counts() {
 }
 
 #[test]
-fn totals_and_out_counters_are_never_counted() {
+fn totals_are_never_counted_and_out_counters_only_where_they_are_the_only_ones() {
     let others = [number(86, 8, 500), number(85, 8, 500), number(24, 4, 500), number(23, 4, 500)];
     let both = record(Ipfix, &[&others[..], &flow(&[number(1, 4, 90)])].concat());
     assert_eq!((both.packets, both.bytes), (3, 90));
 
-    for (counters, reason) in [(&others[..2], Skip::TotalsOnly), (&others[2..], Skip::NoCounters)] {
+    for (counters, expected) in
+        [(&others[..2], (vec![0], vec![(Skip::TotalsOnly, 1)])), (&others[2..], (vec![500], vec![]))]
+    {
         let fields = [&[address(12, "10.0.0.1")], counters].concat();
         let datagram = Link::new(Ipfix).send(&[Ipfix.described(256, &fields)]);
-        assert_eq!((packets(&datagram), skips(&datagram)), (vec![0], vec![(reason, 1)]));
+        assert_eq!((packets(&datagram), skips(&datagram)), expected);
     }
+}
+
+#[test]
+fn a_record_whose_traffic_cannot_all_be_read_hides_traffic_unless_it_is_an_event_or_not_routed() {
+    let (dst, packets, bytes) = (address(12, "10.0.0.1"), number(2, 4, 3), number(1, 4, 300));
+    for (fields, expected) in [
+        (vec![dst.clone(), number(19, 4, 3)], Skip::NoCounters),
+        (vec![dst.clone(), packets.clone()], Skip::NoCounters),
+        (vec![dst.clone(), bytes.clone()], Skip::NoCounters),
+        (vec![dst.clone(), number(2, 4, 0), number(1, 4, 0), number(24, 4, 3)], Skip::NoCounters),
+        (vec![address(45, "10.0.0.0"), packets.clone(), bytes.clone()], Skip::Unreadable),
+        (vec![number(80, 6, 1), packets, bytes], Skip::NotIp),
+        (vec![dst, number(230, 1, 1)], Skip::Event),
+    ] {
+        assert_eq!(skips(&Link::new(Ipfix).send(&[Ipfix.described(256, &fields)])), [(expected, 1)]);
+        assert_eq!(expected.hides_traffic(), !matches!(expected, Skip::NotIp | Skip::Event));
+    }
+}
+
+#[test]
+fn a_flow_with_no_protocol_says_so() {
+    for (protocol, is_unknown) in
+        [(vec![], true), (vec![number(4, 1, 0)], true), (vec![number(4, 1, 132)], false)]
+    {
+        assert_eq!(record(V9, &flow(&protocol)).protocol_unknown, is_unknown);
+    }
+}
+
+#[test]
+fn a_packet_report_that_is_cut_before_its_flags_takes_them_from_its_fields() {
+    let section = (313, ipv4(6, 0, &tcp_syn()[..4]));
+    let record = record(Ipfix, &[number(6, 1, 2), section]);
+    assert_eq!((record.dst_port, record.tcp_flags), (80, 2));
 }
 
 #[test]
@@ -178,7 +213,7 @@ fn a_flows_length_is_kept_wherever_the_record_gives_it() {
 
 #[test]
 fn layer_2_bytes_serve_where_there_are_no_ip_bytes() {
-    assert_eq!(record(Ipfix, &flow(&[number(352, 8, 354)])).bytes, 354);
+    assert_eq!(record(Ipfix, &[address(12, "10.0.0.1"), number(2, 4, 3), number(352, 8, 354)]).bytes, 354);
     assert_eq!(record(Ipfix, &flow(&[number(352, 8, 354), number(1, 4, 300)])).bytes, 300);
 }
 

@@ -70,3 +70,20 @@ fn a_cut_header_counts_as_long_as_it_has_its_addresses() {
     assert_eq!(transport(&packet[..20]), (6, 0, 0, false));
     assert_eq!(sampled(11, &packet[..19]), Err(Skip::Malformed));
 }
+
+#[test]
+fn a_pseudowire_with_no_control_word_is_not_read_as_ip_whatever_its_mac_address() {
+    for first in 0..=255 {
+        let mut inner = ethernet(&[0x0800], &[ipv4(6, 0, &tcp_syn()), vec![0; 60]].concat());
+        (inner[0], inner[2], inner[4]) = (first, first % 3, first % 3);
+        assert_eq!(sampled(1, &ethernet(&[0x8847, 2, 0x0140], &inner)), Err(Skip::NotIp), "{first:x}");
+    }
+}
+
+#[test]
+fn a_labelled_packet_whose_source_looks_like_an_ether_type_is_still_ip() {
+    let mut packet = ipv4(6, 0, &tcp_syn());
+    packet.splice(2..4, 1496u16.to_be_bytes());
+    packet.splice(12..16, [8, 0, 0x45, 0]);
+    assert_eq!(sampled(1, &ethernet(&[0x8847, 2, 0x0140], &packet)).unwrap().dst, ip("10.0.0.1"));
+}

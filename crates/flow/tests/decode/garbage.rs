@@ -22,7 +22,7 @@ fn seeds() -> Vec<Vec<u8>> {
             ]),
             version.described(256, &flow(&times)),
             version.template_set(&shorts(&[257, 2, 315, VARIABLE, 312, 2])),
-            set(257, &[&[frame.len() as u8], &frame[..], &[0, 99]].concat()),
+            set(257, &[&[frame.len() as u8], &frame[..], &[1, 6]].concat()),
         ]
     };
     let sample = flow_sample([1, 1, 2], &[sampled_header(1, &frame)]);

@@ -5,7 +5,6 @@ mod fields;
 mod frames;
 mod garbage;
 mod netflow_v5;
-mod numbering;
 mod oracles;
 mod rates;
 mod sflow;

@@ -27,6 +27,8 @@ fn a_record_and_its_header_are_read_whole() {
         input: 3,
         output: 4,
         is_reverse: false,
+        is_suspect: false,
+        protocol_unknown: false,
     };
     assert_eq!(datagram.records[1], expected);
 }
@@ -47,4 +49,22 @@ fn an_ipv4_source_on_an_ipv6_socket_is_the_same_exporter() {
     let mut link = Link::new(Version::V9);
     link.source = "[::ffff:192.0.2.1]:4000".parse().unwrap();
     assert_eq!(link.send_raw(&v5(1, 1)).unwrap().header.stream.source.ip(), ip("192.0.2.1"));
+}
+
+#[test]
+fn a_sampling_field_that_may_be_all_rate_gives_both_readings() {
+    for (field, rate, higher) in [
+        (16_000, 16_000, None),
+        (0x4000 | 1000, 1000, None),
+        (0x8000 | 4096, 4096, None),
+        (20_000, 3616, Some(20_000)),
+        (32_768, 0, Some(32_768)),
+        (65_535, 16_383, Some(65_535)),
+    ] {
+        let datagram = decode(&v5(1, field)).unwrap();
+        assert_eq!(
+            (datagram.records[0].sampling_rate.map_or(0, u32::from), datagram.higher_rate),
+            (rate, higher)
+        );
+    }
 }

@@ -116,7 +116,7 @@ fn a_held_datagram_read_again_gets_the_new_rate_and_undoes_nothing() {
     let held = V9.datagram(1, &[V9.system_options(&[number(34, 4, 0)]), V9.described(256, &flow(&[]))]);
     let mut datagram = link.send_raw(&held).unwrap();
     link.send(&[V9.system_options(&[number(34, 4, 100)])]);
-    link.decoder.decode_again(link.source, &held, &mut datagram).unwrap();
+    link.decoder.decode_again(datagram.header, &held, &mut datagram);
     assert_eq!(datagram.records[0].sampling_rate.map(u32::from), Some(100));
 }
 
@@ -173,4 +173,37 @@ fn a_rate_that_is_far_from_a_whole_number_is_unknown() {
     assert_eq!(announced(&[number(311, 8, 0.6f64.to_bits())]), None);
     assert_eq!(announced(&[number(309, 4, 3), number(310, 4, 1000)]), Some(333));
     assert_eq!(announced(&[number(311, 4, 0.333f32.to_bits().into())]), Some(3));
+}
+
+#[test]
+fn the_selectors_of_a_selection_sequence_multiply_and_no_other_speaks_for_it() {
+    let mut link = Link::new(Ipfix);
+    let selector = |id, fields: &[Field]| Ipfix.options(number(302, 4, id), fields);
+    let one_in =
+        |id, rate: u64| selector(id, &[number(304, 2, 1), number(305, 4, 1), number(306, 4, rate - 1)]);
+    let sequence = |id, selectors: &[u64]| {
+        Ipfix.options(number(301, 4, id), &selectors.iter().map(|id| number(302, 4, *id)).collect::<Vec<_>>())
+    };
+    link.send(&[one_in(1, 1000), selector(3, &[number(304, 2, 5)])]);
+    assert_eq!(rate(&mut link, 256, &[number(301, 4, 7)]), None);
+
+    link.send(&[sequence(7, &[3]), sequence(8, &[3, 1]), sequence(9, &[1, 2])]);
+    let rates = |link: &mut Link| [7, 8, 9].map(|id| rate(link, 256, &[number(301, 4, id)]));
+    assert_eq!(rates(&mut link), [Some(1), Some(1000), None]);
+    link.send(&[one_in(2, 10), sequence(7, &[2, 2])]);
+    link.decoder = postcard::from_bytes(&postcard::to_stdvec(&link.decoder).unwrap()).unwrap();
+    assert_eq!(rates(&mut link), [Some(100), Some(1000), Some(10_000)]);
+    assert_eq!(rate(&mut link, 257, &[]), None, "the sequences disagree");
+}
+
+#[test]
+fn a_v9_router_that_booted_at_another_time_lends_nothing() {
+    for domain in [1, 2] {
+        let mut link = Link::new(V9);
+        let mut other = V9.datagram(domain, &[V9.system_options(&[number(34, 4, 4000)])]);
+        other.splice(4..8, words(&[900_000_000]));
+        link.send_raw(&other).unwrap();
+        link.source.set_port(4001);
+        assert_eq!(rate(&mut link, 256, &[]), None);
+    }
 }

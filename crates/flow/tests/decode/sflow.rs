@@ -20,7 +20,7 @@ fn a_sample_is_one_packet_with_its_own_rate_and_counters() {
     );
     assert_eq!((record.packets, record.bytes, record.times), (1, 1518, FlowTimes::AtExport));
     assert_eq!((record.sampling_rate.map(u32::from), record.input, record.output), (Some(512), 7, 8));
-    assert_eq!(datagram.sample_sources, [SampleSource { id: 7, drops: 4 }]);
+    assert_eq!(datagram.sample_sources, [SampleSource { id: 7, drops: 4, sequence: 9, pool: 0, rate: 512 }]);
 }
 
 #[test]
@@ -72,4 +72,48 @@ fn a_frame_length_that_is_unknown_is_taken_from_the_ip_header() {
     let header = tagged(1, &[words(&[1, 0, 4, frame.len() as u32]), frame].concat());
     let record = decode(&sflow(&[flow_sample([1, 1, 2], &[header])])).unwrap().records[0];
     assert_eq!(record.bytes, 14 + 100);
+}
+
+#[test]
+fn a_header_that_is_cut_takes_its_ports_and_flags_from_the_agents_reading_of_the_same_packet() {
+    let reading = |dst| tagged(3, &words(&[100, 6, 0x0a09_0909, dst, 1234, 80, 2, 0]));
+    for kept in [20, 24, 33] {
+        let cut = sampled_header(11, &ipv4(6, 0, &tcp_syn())[..kept]);
+        let seen =
+            |records: &[Vec<u8>]| decode(&sflow(&[flow_sample([1, 1, 2], records)])).unwrap().records[0];
+        for record in [seen(&[cut.clone(), reading(0x0a00_0001)]), seen(&[reading(0x0a00_0001), cut.clone()])]
+        {
+            assert_eq!((record.dst_port, record.tcp_flags, record.bytes), (80, 2, 1518));
+        }
+        assert_eq!(seen(&[cut, reading(0x0a00_0002)]).tcp_flags, 0, "that is a tunnel's inner packet");
+    }
+}
+
+#[test]
+fn a_frame_shorter_than_its_packet_is_suspect_unless_the_sample_shows_which_length_is_wrong() {
+    let seen = |frame_len, more: &[Vec<u8>]| {
+        let header = tagged(
+            1,
+            &[words(&[1, frame_len]), tagged(4, &ethernet(&[0x0800], &ipv4(6, 0, &tcp_syn())))].concat(),
+        );
+        let record =
+            decode(&sflow(&[flow_sample([1, 1, 2], &[&[header], more].concat())])).unwrap().records[0];
+        (record.bytes, record.is_suspect)
+    };
+    assert_eq!(seen(100, &[]), (100, false));
+    assert_eq!(seen(64, &[]), (114, true));
+    assert_eq!(seen(18, &[]), (114, false));
+    assert_eq!(
+        seen(64, &[tagged(3, &words(&[100, 6, 0x0a09_0909, 0x0a00_0001, 1234, 80, 2, 0]))]),
+        (114, false)
+    );
+}
+
+#[test]
+fn a_sample_that_may_be_of_ip_and_cannot_be_read_hides_traffic() {
+    let unknown_type = sampled_header(1, &ethernet(&[0x1234], &ipv4(6, 0, &tcp_syn())));
+    let lldp = sampled_header(1, &ethernet(&[0x88cc], &[0; 20]));
+    let samples = [unknown_type, sampled_header(99, &[0; 40]), tagged(1001, &[0; 16]), lldp];
+    let datagram = decode(&sflow(&samples.map(|record| flow_sample([1, 1, 2], &[record])))).unwrap();
+    assert_eq!(skips(&datagram), [(Skip::NotIp, 1), (Skip::Unreadable, 3)]);
 }

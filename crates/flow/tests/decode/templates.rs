@@ -72,14 +72,14 @@ fn the_ipfix_count_has_options_and_skipped_records_but_no_templates() {
     ];
     let datagram = Link::new(Ipfix).send(&sets);
     assert_eq!((datagram.sequence_step(), datagram.template_records), (Some(3), 3));
-    assert_eq!(skips(&datagram), [(Skip::NotIp, 1)]);
+    assert_eq!(skips(&datagram), [(Skip::Unreadable, 1)]);
 }
 
 #[test]
 fn padding_and_zero_tails_make_no_record_and_no_fault() {
     for version in Version::BOTH {
         let padded = |zeros| set(256, &[values(&flow(&[])), vec![0; zeros]].concat());
-        let template = version.template_set(&shorts(&[256, 2, 12, 4, 2, 4, 0, 0, 0]));
+        let template = version.template_set(&shorts(&[256, 3, 12, 4, 2, 4, 1, 4, 0, 0, 0]));
         let datagram = Link::new(version).send(&[template, padded(3), padded(40), vec![0; 100]]);
         assert_eq!((packets(&datagram), skips(&datagram)), (vec![3, 3], vec![]));
     }

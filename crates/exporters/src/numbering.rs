@@ -1,0 +1,171 @@
+//! The ways in which exporters count their sequence numbers, and learning which one a stream keeps.
+//!
+//! Only a way that predicts every number exactly can be learned. Loss makes numbers jump at random, so it never
+//! becomes a habit.
+
+use floodwall_flow::{Datagram, Format};
+
+use crate::span::Ms;
+
+/// After this many steps that fit the stream's way and not another, a step that fits only the other is a loss.
+const REFUTED: u8 = 4;
+/// How many steps in a row must fit only another way before it is adopted.
+const WINS: u8 = 2;
+/// The same where losing a few datagrams gives such a step: from counting datagrams to counting records.
+const WINS_OVER_LOSS: u8 = 8;
+
+/// A datagram's numbers.
+#[derive(Clone, Copy)]
+pub(crate) struct Numbers {
+    pub(crate) sequence: u32,
+    /// What the next number should be above this one by the format's rule, or `None` if some records could not be
+    /// counted.
+    pub(crate) step: Option<u32>,
+    /// Its header is older than the newest, by no more than a network could explain.
+    pub(crate) overtaken: bool,
+    format: Format,
+    /// Its flow, options and template records, if all could be counted.
+    records: Option<[u32; 3]>,
+}
+
+impl Numbers {
+    #[inline]
+    pub(crate) fn of(datagram: &Datagram, overtaken: bool) -> Self {
+        let records = [datagram.flow_records, datagram.options_records, datagram.template_records];
+        let (sequence, format) = (datagram.header.sequence, datagram.header.stream.format);
+        Self {
+            sequence,
+            step: datagram.sequence_step(),
+            overtaken,
+            format,
+            records: datagram.is_counted().then_some(records),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Way {
+    #[default]
+    Standard,
+    /// Flow records sent before this datagram, and no options.
+    Flows,
+    /// Flow records sent up to and including this datagram.
+    OwnFlows,
+    /// The same with options.
+    OwnRecords,
+    /// Records of every kind sent before this datagram, templates too.
+    WithTemplates,
+    Datagrams,
+    /// The number never changes, and says nothing.
+    Constant,
+}
+
+const WAYS: [Way; 7] = [
+    Way::Standard,
+    Way::Flows,
+    Way::OwnFlows,
+    Way::OwnRecords,
+    Way::WithTemplates,
+    Way::Datagrams,
+    Way::Constant,
+];
+
+impl Way {
+    /// The first number that a datagram takes up, and how many.
+    #[inline]
+    fn range(self, numbers: &Numbers) -> (u32, Option<u32>) {
+        let kinds = |kinds: usize| numbers.records.map(|records| records[..kinds].iter().sum::<u32>());
+        let own = |len: Option<u32>| (numbers.sequence.wrapping_sub(len.unwrap_or(0)), len);
+        match self {
+            Self::Standard => (numbers.sequence, numbers.step),
+            Self::Flows => (numbers.sequence, kinds(1)),
+            Self::OwnFlows => own(kinds(1)),
+            Self::OwnRecords => own(kinds(2)),
+            Self::WithTemplates => (numbers.sequence, kinds(3)),
+            Self::Datagrams => (numbers.sequence, Some(1)),
+            Self::Constant => (numbers.sequence, Some(0)),
+        }
+    }
+
+    /// Whether one datagram directly follows another. `None` if their records could not be counted.
+    #[inline]
+    fn fits(self, last: &Numbers, numbers: &Numbers) -> Option<bool> {
+        let ((before, len), (first, own)) = (self.range(last), self.range(numbers));
+        let is_known = own.is_some() || !matches!(self, Self::OwnFlows | Self::OwnRecords);
+        // A message with only templates shares its number with the next, and may be overtaken by it.
+        let is_moot = self == Self::Constant && numbers.step == Some(0);
+        len.filter(|_| is_known && !is_moot).map(|len| before.wrapping_add(len) == first)
+    }
+}
+
+/// The case for one way against the stream's.
+#[derive(Clone, Copy, Default)]
+struct Case {
+    /// Steps that fitted only this way, since one last did not fit it; when the first was sent; and its size.
+    wins: u8,
+    since: Ms,
+    first_step: u32,
+    has_varied: bool,
+    losses: u8,
+}
+
+#[derive(Default)]
+pub(crate) struct Numbering {
+    way: Way,
+    cases: [Case; WAYS.len()],
+}
+
+impl Numbering {
+    #[inline]
+    pub(crate) fn range(&self, numbers: &Numbers) -> (u32, Option<u32>) {
+        self.way.range(numbers)
+    }
+
+    pub(crate) fn is_constant(&self) -> bool {
+        self.way == Way::Constant
+    }
+
+    /// Whether a way that is still in question explains a step.
+    pub(crate) fn may_explain(&self, last: &Numbers, numbers: &Numbers) -> bool {
+        WAYS.iter()
+            .zip(&self.cases)
+            .any(|(way, case)| case.losses < REFUTED && way.fits(last, numbers) == Some(true))
+    }
+
+    /// Weighs the step from one datagram to the next. If that proves another way, returns since when it has held.
+    #[inline]
+    pub(crate) fn observe(&mut self, last: &Numbers, numbers: &Numbers, sent: Ms) -> Option<Ms> {
+        let holds = self.way.fits(last, numbers)?;
+        let step = numbers.sequence.wrapping_sub(last.sequence);
+        for (way, case) in WAYS.into_iter().zip(&mut self.cases).filter(|(_, case)| case.losses < REFUTED) {
+            match way.fits(last, numbers) {
+                Some(false) => *case = Case { losses: case.losses + u8::from(holds), ..Case::default() },
+                Some(true) if !holds => {
+                    if case.wins == 0 {
+                        (case.since, case.first_step) = (sent, step);
+                    }
+                    (case.wins, case.has_varied) =
+                        (case.wins.saturating_add(1), case.has_varied || step != case.first_step);
+                    let mimics_loss =
+                        matches!(numbers.format, Format::NetflowV9 | Format::Sflow) && way != Way::Constant;
+                    if if mimics_loss {
+                        case.wins >= WINS_OVER_LOSS && case.has_varied
+                    } else {
+                        case.wins >= WINS
+                    } {
+                        let since = case.since;
+                        *self = Self { way, ..Self::default() };
+                        return Some(since);
+                    }
+                }
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// A router that restarts may run other software.
+    pub(crate) fn handle_restart(&mut self) {
+        self.cases.iter_mut().for_each(|case| case.losses = 0);
+    }
+}

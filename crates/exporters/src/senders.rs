@@ -1,0 +1,260 @@
+//! Decides which of an exporter's streams a datagram belongs to, before it is decoded.
+//!
+//! A source is only a hint. NAT moves a router to another port, and a replicator sends many routers' datagrams from
+//! one socket. What a router keeps is its sequence and its boot time, so each stream has a *track* of those, and a
+//! datagram goes to the track that it fits. One that fits none begins a stream, with no templates and no rates.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+
+use floodwall_flow::{Format, Header, StreamId};
+
+use crate::span::{LONG_AGO, Ms, SECOND};
+
+/// Routers that are told apart behind one socket, in one domain. Any more join the nearest.
+const MAX_SENDERS: usize = 128;
+/// Whole-second headers make a boot time wander by a second, and a clock may step by a little unnoticed.
+const SAME_CLOCK: Ms = 3 * SECOND;
+/// How long after a move or a step the datagrams from before it can still arrive.
+const STRAGGLING: Ms = 10 * SECOND;
+const LANDMARKS: Ms = 2 * SECOND;
+const REMEMBERED_STEPS: usize = 4;
+/// A stream is followed to another source only if it was heard for this long, and this lately. Routers that were
+/// started together have like numbers, and by then all of them have been heard.
+const FOLLOWED: [Ms; 2] = [2 * SECOND, 60 * SECOND];
+
+/// The streams that could be mistaken for one another: those of one format, domain and sFlow agent.
+type Kind = (Format, u32, Option<IpAddr>);
+
+fn kind(id: &StreamId) -> Kind {
+    (id.format, id.domain, id.agent)
+}
+
+/// The boot time until a clock stepped, and the first number and the last uptime that can belong after and before it.
+struct Step {
+    boot: u32,
+    sequence: u32,
+    uptime_limit: u32,
+}
+
+struct Track {
+    id: StreamId,
+    source: SocketAddr,
+    /// Where it came from before, and when it moved.
+    former: Option<(SocketAddr, Ms)>,
+    /// The header with the highest number so far, and when that arrived.
+    newest: Header,
+    heard: Ms,
+    /// The number that should follow, if the records of the newest datagram could be counted.
+    next: Option<u32>,
+    /// The last two datagrams had the same number.
+    is_stuck: bool,
+    began: Ms,
+    /// Numbers used since it began.
+    used: i64,
+    steps: VecDeque<Step>,
+    /// Datagrams in a row that had the number that was due.
+    in_turn: u8,
+    /// Two headers that came in their turn, the older first, and when the newer arrived.
+    landmarks: ([Header; 2], Ms),
+}
+
+fn ahead(one: u32, other: u32) -> i64 {
+    one.wrapping_sub(other).cast_signed().into()
+}
+
+fn is_same_boot(one: Option<u32>, other: Option<u32>) -> bool {
+    one.zip(other).is_none_or(|(one, other)| ahead(one, other).abs() <= SAME_CLOCK)
+}
+
+/// How far one header's clock is ahead of another's.
+fn later(one: &Header, other: &Header) -> Ms {
+    match (one.uptime_ms, other.uptime_ms) {
+        (Some(one), Some(other)) => ahead(one, other),
+        _ => one.unix_ms.unwrap_or(0) - other.unix_ms.unwrap_or(0),
+    }
+}
+
+impl Track {
+    /// How many numbers these many datagrams take, together with this long at the stream's mean speed.
+    fn numbers(&self, datagrams: i64, time: Ms) -> i64 {
+        let each = if matches!(self.id.format, Format::NetflowV5 | Format::Ipfix) { 16 } else { 1 };
+        datagrams * each + time.max(0).saturating_mul(self.used) / (self.heard - self.began).max(SECOND)
+    }
+
+    /// Whether a datagram's number comes soon after the newest.
+    fn is_followed_by(&self, header: &Header, arrived: Ms) -> bool {
+        let gap = ahead(header.sequence, self.newest.sequence);
+        Some(header.sequence) == self.next
+            || (i64::from(!self.is_stuck)..=self.numbers(16, SECOND + 2 * (arrived - self.heard)))
+                .contains(&gap)
+    }
+
+    /// Whether loss, reordering or a step of the clock would explain a datagram from this track's source.
+    #[inline]
+    fn fits(&self, header: &Header, arrived: Ms) -> bool {
+        if is_same_boot(header.boot(), self.newest.boot()) {
+            let gap = ahead(header.sequence, self.newest.sequence);
+            let time = if gap >= 0 { arrived - self.heard } else { later(&self.newest, header) };
+            return Some(header.sequence) == self.next
+                || (gap.abs() <= self.numbers(4_096, 16 * time) && !self.is_out_of_turn(header));
+        }
+        let is_from_before = |step: &Step| {
+            is_same_boot(header.boot(), Some(step.boot))
+                && ahead(header.sequence, step.sequence) <= 0
+                && header.uptime_ms.is_some_and(|uptime| ahead(uptime, step.uptime_limit) <= 0)
+        };
+        self.is_followed_by(header, arrived) || self.steps.iter().any(is_from_before)
+    }
+
+    /// Whether it was sent seconds after a datagram with a higher number, which no reordering explains.
+    fn is_out_of_turn(&self, header: &Header) -> bool {
+        let ([older, _], since) = &self.landmarks;
+        ahead(header.sequence, older.sequence) < 0
+            && self.heard - since < 2 * LANDMARKS
+            && later(header, older) >= LANDMARKS
+            && later(header, &self.newest).abs() <= SECOND
+    }
+
+    fn comes_from(&self, header: &Header, arrived: Ms) -> bool {
+        let is_straggler = |(source, moved): (SocketAddr, Ms)| {
+            source == header.stream.source
+                && arrived - moved < STRAGGLING
+                && ahead(header.sequence, self.newest.sequence) < 0
+        };
+        self.source == header.stream.source || self.former.is_some_and(is_straggler)
+    }
+
+    /// Whether a datagram from another source is the very next.
+    fn expects(&self, header: &Header) -> bool {
+        self.used > 0 && Some(header.sequence) == self.next && is_same_boot(header.boot(), self.newest.boot())
+    }
+
+    /// Orders the tracks that a datagram could belong to.
+    fn distance(&self, header: &Header) -> (bool, i64) {
+        let gap = ahead(header.sequence, self.next.unwrap_or(self.newest.sequence));
+        (!is_same_boot(header.boot(), self.newest.boot()), gap.abs())
+    }
+
+    #[inline]
+    fn advance(&mut self, header: &Header, step: Option<u32>, arrived: Ms) {
+        let gap = ahead(header.sequence, self.newest.sequence);
+        // A counter that has restarted near its old value would otherwise never catch up.
+        if gap < 0 && arrived - self.heard < STRAGGLING {
+            return;
+        }
+        if let Some(((old, new), uptime)) = self.newest.boot().zip(header.boot()).zip(self.newest.uptime_ms)
+            && ahead(new, old).abs() > SECOND
+        {
+            self.steps.truncate(REMEMBERED_STEPS - 1);
+            let uptime_limit = uptime.wrapping_add((arrived - self.heard + STRAGGLING) as u32);
+            self.steps.push_front(Step { boot: old, sequence: header.sequence, uptime_limit });
+        }
+        self.in_turn = if self.next == Some(header.sequence) { self.in_turn.saturating_add(1) } else { 0 };
+        if arrived - self.landmarks.1 >= LANDMARKS && self.in_turn >= 3 {
+            self.landmarks = ([self.landmarks.0[1], *header], arrived);
+        }
+        self.is_stuck = gap == 0 && self.next != Some(header.sequence) && self.heard != self.began;
+        (self.newest, self.heard, self.used) = (*header, arrived, self.used + gap.max(0));
+        self.next = step.map(|step| header.sequence.wrapping_add(step));
+    }
+}
+
+/// What a datagram's header shows of its stream.
+pub(crate) enum Identity {
+    Known(StreamId),
+    /// The stream now comes from this datagram's source.
+    Moved(StreamId),
+    New(StreamId),
+}
+
+#[derive(Default)]
+pub(crate) struct Senders(BTreeMap<Kind, Vec<Track>>);
+
+impl Senders {
+    /// If `by_source_alone`, the numbers are not believed and only the source counts.
+    #[inline]
+    pub(crate) fn identify(&mut self, header: &Header, arrived: Ms, by_source_alone: bool) -> Identity {
+        let Some(tracks) = self.0.get_mut(&kind(&header.stream)) else { return Identity::New(header.stream) };
+        let fitting = tracks.iter().filter(|track| {
+            track.comes_from(header, arrived) && (by_source_alone || track.fits(header, arrived))
+        });
+        if let Some(track) = fitting
+            .min_by_key(|track| if by_source_alone { (false, -track.began) } else { track.distance(header) })
+        {
+            return Identity::Known(track.id);
+        }
+        let source = header.stream.source;
+        if let Some(track) = tracks.iter_mut().find(|track| !by_source_alone && track.expects(header)) {
+            track.former = Some((std::mem::replace(&mut track.source, source), arrived));
+            return Identity::Moved(track.id);
+        }
+        let neighbours = || tracks.iter().filter(|track| track.id.source == source);
+        let free = (0..MAX_SENDERS as u8).find(|sender| neighbours().all(|track| track.id.sender != *sender));
+        match (free, neighbours().min_by_key(|track| track.distance(header))) {
+            (None, Some(nearest)) => Identity::Known(nearest.id),
+            _ => Identity::New(StreamId { sender: free.unwrap_or(0), ..header.stream }),
+        }
+    }
+
+    /// Takes in a header that names its stream, and by how much its datagram should raise the next number.
+    #[inline]
+    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) {
+        let tracks = self.0.entry(kind(&header.stream)).or_default();
+        match tracks.iter_mut().find(|track| track.id == header.stream) {
+            Some(track) => track.advance(header, step, arrived),
+            None => tracks.push(Track {
+                id: header.stream,
+                source: header.stream.source,
+                former: None,
+                newest: *header,
+                heard: arrived,
+                next: step.map(|step| header.sequence.wrapping_add(step)),
+                is_stuck: false,
+                began: arrived,
+                used: 0,
+                steps: VecDeque::new(),
+                landmarks: ([*header; 2], LONG_AGO),
+                in_turn: 0,
+            }),
+        }
+    }
+
+    /// The streams whose numbers and clock a new stream's first header carries on.
+    pub(crate) fn carried_on_by(&self, header: &Header, arrived: Ms) -> impl Iterator<Item = StreamId> {
+        let tracks = self.0.get(&kind(&header.stream)).into_iter().flatten();
+        let carried_on = move |track: &&Track| {
+            let pause = arrived - track.heard;
+            track.heard - track.began >= FOLLOWED[0]
+                && pause <= FOLLOWED[1]
+                && (later(header, &track.newest) - pause).abs() <= SAME_CLOCK
+                && track.used > 0
+                && track.is_followed_by(header, arrived)
+        };
+        tracks.filter(carried_on).map(|track| track.id)
+    }
+
+    /// Whether `new`, from the same socket as `old`, is that router after a restart of itself or of its export.
+    pub(crate) fn is_restart(&self, old: &StreamId, new: &StreamId) -> bool {
+        let track = |id: &StreamId| self.0.get(&kind(id))?.iter().find(|track| track.id == *id);
+        track(old).zip(track(new)).is_some_and(|(old, new)| {
+            let first = new.newest.sequence.wrapping_sub(new.used as u32);
+            let has_booted = |uptime: u32| Ms::from(uptime) < new.heard - old.heard + STRAGGLING;
+            let is_one_machine = new.newest.uptime_ms.is_none_or(|uptime| {
+                has_booted(uptime)
+                    || (later(&new.newest, &old.newest) - (new.heard - old.heard)).abs() <= SAME_CLOCK
+            });
+            old.source == new.source
+                && old.heard <= new.began + SECOND
+                && i64::from(first) <= new.numbers(64, 0)
+                && is_one_machine
+        })
+    }
+
+    pub(crate) fn retain(&mut self, keep: impl Fn(&StreamId) -> bool) {
+        self.0.retain(|_, tracks| {
+            tracks.retain(|track| keep(&track.id));
+            !tracks.is_empty()
+        });
+    }
+}

@@ -1,0 +1,158 @@
+//! Routers behind NAT and replicators, and routers that move.
+
+use std::net::IpAddr;
+
+use floodwall_exporters::{Router as RouterSettings, Settings};
+use floodwall_flow::Format;
+
+use crate::rig::{FLOW_FORMATS, FORMATS, Rig, Router};
+
+const TEMPLATED: [Format; 2] = [Format::NetflowV9, Format::Ipfix];
+
+/// A second router at the first one's address.
+fn neighbour(format: Format, port: u16, sequence: u32) -> Router {
+    let mut other = Router::new(format);
+    other.source.set_port(port);
+    (other.head.sequence, other.uptime, other.input) = (sequence, 800_000_000, 2);
+    other
+}
+
+fn announce(router: &mut Router, rate: Option<u32>) {
+    (router.head.rate, router.head.options) = (0, rate.map(|rate| (rate, 0)));
+}
+
+fn names(rig: &Rig) -> Vec<String> {
+    rig.exporters.health().iter().map(|health| health.address.to_string()).collect()
+}
+
+#[test]
+fn a_router_never_borrows_the_rate_of_another_at_its_address_or_its_socket() {
+    for format in TEMPLATED {
+        for port in [4000, 4001] {
+            let mut rig = Rig::with(format, |router| announce(router, Some(4000)));
+            let mut other = neighbour(format, port, 55_000_000);
+            announce(&mut other, None);
+            rig.run_to(3_000).routers.push(other);
+            announce(&mut rig.run_to(9_000).routers[1], Some(100));
+            rig.run_to(20_000).assert_sound();
+            rig.assert_complete(9..17);
+            let is_others = |number| rig.routers[1].exported.iter().any(|(own, _)| *own as usize == number);
+            assert!(
+                rig.counted
+                    .iter()
+                    .all(|counted| counted.rate == if is_others(counted.number) { 100 } else { 4000 })
+            );
+        }
+    }
+}
+
+#[test]
+fn routers_behind_one_socket_are_told_apart_by_their_sequences_or_their_uptimes() {
+    let far = FORMATS.map(|format| (format, 55_000_000));
+    for (format, sequence) in far.into_iter().chain([
+        (Format::NetflowV5, 1000),
+        (Format::NetflowV9, 1000),
+        (Format::NetflowV9, 1003),
+    ]) {
+        let mut rig = Rig::new([Router::new(format), neighbour(format, 4000, sequence)]);
+        rig.run_to(20_000).assert_sound();
+        rig.assert_undisturbed(6..17);
+        assert!(rig.counted.iter().all(|counted| counted.is_evidence || counted.at < 2_000), "{format:?}");
+    }
+}
+
+#[test]
+fn two_sequences_that_lie_close_are_told_apart_within_seconds() {
+    let mut rig = Rig::new([Router::new(Format::Ipfix), neighbour(Format::Ipfix, 4000, 5_000)]);
+    rig.run_to(30_000).assert_sound();
+    rig.assert_undisturbed(10..27);
+}
+
+#[test]
+fn routers_that_cannot_be_told_apart_get_the_lower_rate_and_a_fault() {
+    let mut rig = Rig::new([Router::new(Format::Ipfix), neighbour(Format::Ipfix, 4000, 1_100)]);
+    announce(&mut rig.routers[0], Some(4000));
+    announce(&mut rig.routers[1], Some(100));
+    rig.run_to(20_000).assert_partial(5..16, "sampling rate changed");
+    assert!(rig.counted.iter().all(|counted| counted.rate == 100 || counted.at < 500));
+    assert!(rig.health().faults[0].contains("two routers"));
+}
+
+#[test]
+fn a_router_that_moves_keeps_its_templates_rates_and_settings_and_is_not_awaited_where_it_was() {
+    for format in FORMATS {
+        for (source, outage) in
+            [("127.0.0.2:5000", 0), ("127.0.0.2:5000", 300), ("127.0.0.9:4000", 0), ("127.0.0.9:1", 3_000)]
+        {
+            let mut rig =
+                Rig::with(format, |router| (router.head.options, router.head.agent) = (Some((1000, 0)), 100));
+            rig.configure(|router| router.sampling_rate = 7.try_into().ok());
+            rig.network(move |sent| if (10_000..10_000 + outage).contains(&sent) { vec![] } else { vec![1] });
+            let router = rig.run_to(10_000).router();
+            (router.source, router.head.template, router.head.options) =
+                (source.parse().unwrap(), false, None);
+            rig.run_to(30_000).assert_sound();
+            rig.assert_undisturbed(19..27);
+            assert_eq!(names(&rig), [source.split(':').next().unwrap()], "{format:?}");
+            assert_eq!(rig.counted.last().unwrap().rate, 7);
+            assert!(rig.counted.len() + outage as usize / 5 + 10 >= rig.truth.len(), "{format:?} {source}");
+        }
+    }
+}
+
+#[test]
+fn a_router_that_only_has_another_ones_numbers_has_not_moved() {
+    for format in TEMPLATED {
+        let mut rig = Rig::with(format, |router| announce(router, Some(4000)));
+        let mut twin = Router::new(format);
+        (twin.source, twin.head.sequence) =
+            ("127.0.0.9:4000".parse().unwrap(), rig.run_to(10_000).router().head.sequence + 8);
+        announce(&mut twin, None);
+        rig.routers.push(twin);
+        rig.run_to(20_000).assert_partial(11..16, "unknown sampling rate");
+        assert_eq!(names(&rig).len(), 2);
+    }
+}
+
+#[test]
+fn a_router_that_restarts_keeps_its_rate_until_it_announces_one() {
+    for format in TEMPLATED {
+        let mut rig = Rig::with(format, |router| {
+            announce(router, Some(4000));
+            router.head.sequence = 9_000_000;
+        });
+        let router = rig.run_to(10_500).router();
+        router.forget_cache();
+        (router.head.sequence, router.uptime, router.head.options) = (0, -10_000, None);
+        rig.run_to(25_000).assert_undisturbed(16..22);
+        assert_eq!((rig.counted.last().unwrap().rate, rig.health().counters.restarts), (4000, 1));
+    }
+}
+
+#[test]
+fn a_step_of_the_uptime_among_reordered_datagrams_makes_no_second_router() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |_| ());
+        rig.network(|sent| vec![if sent / 20 % 3 == 0 { 400 } else { 1 }]);
+        rig.run_to(10_500).router().uptime += 60_000;
+        rig.run_to(30_000).assert_complete(20..27);
+    }
+}
+
+#[test]
+fn sflow_agents_behind_one_socket_go_by_their_own_addresses_and_settings() {
+    let mut rig = Rig::new([Router::new(Format::Sflow), neighbour(Format::Sflow, 4000, 1000)]);
+    (rig.routers[0].head.agent, rig.routers[1].head.agent) = (19, 20);
+    rig.run_to(10_000).assert_undisturbed(5..7);
+    assert_eq!(names(&rig), ["127.0.0.21", "127.0.0.22"]);
+
+    let second = IpAddr::from([127, 0, 0, 22]);
+    let routers = vec![RouterSettings { sampling_rate: 7.try_into().ok(), ..RouterSettings::new(second) }];
+    rig.exporters.set_settings(Settings { routers, ..Settings::default() });
+    let health = rig.run_to(80_000).exporters.health();
+    assert_eq!([&health[0].sampling_rates[..], &health[1].sampling_rates[..]], [[1000], [7]]);
+
+    rig.routers[1].sending = false;
+    rig.run_to(90_000).assert_partial(81..86, "silent");
+    assert_eq!(rig.verdicts[&85][0].1[0].exporter, Some(second));
+}

@@ -1,0 +1,86 @@
+//! Makes a record of a sampled packet, for sFlow and IPFIX's packet reports alike.
+
+use std::hint::select_unpredictable;
+
+use crate::cursor::Cursor;
+use crate::packet::{Link, Packet};
+use crate::{Record, Skip};
+
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+const SCTP: u8 = 132;
+/// The most that link headers, padding and a checksum are taken to add to a packet.
+pub(crate) const LINK_BYTES: u64 = 64;
+
+/// Whether the sampled bytes reach the protocol, and its ports and flags if it has them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Transport {
+    Whole,
+    Cut,
+}
+
+/// Fills in what the start of a frame tells of its packet. `frame_len` is the exporter's word for its length.
+#[inline(always)]
+pub(crate) fn describe(
+    link: Link,
+    frame: &[u8],
+    frame_len: Option<u64>,
+    record: &mut Record,
+) -> Result<Transport, Skip> {
+    let packet = Packet::parse(link, frame)?;
+    if packet.is_labelled && is_pseudowire(&packet, &frame[packet.link_len..], frame_len) {
+        return Err(Skip::NotIp);
+    }
+    let by_header = (packet.link_len + packet.len) as u64;
+    record.bytes = frame_len.unwrap_or(by_header);
+    if record.bytes < packet.len as u64 {
+        // Either length may be the wrong one, unless more was sampled than the frame is said to have.
+        record.is_suspect = record.bytes >= frame.len() as u64;
+        record.bytes = by_header;
+    }
+    (record.src, record.dst, record.protocol) = (packet.src, packet.dst, packet.protocol);
+    record.protocol_unknown = packet.dst.is_ipv6() && matches!(packet.protocol, 0 | 43 | 44 | 60);
+    record.later_fragment = packet.fragment.is_some_and(|fragment| fragment.offset > 0);
+    // Protocols come in no order, so a branch on them would often be mispredicted.
+    let is = |protocol| (packet.protocol == protocol) & !record.later_fragment;
+    let (is_tcp, has_ports) = (is(TCP), is(TCP) | is(UDP) | is(SCTP));
+    let mut ports = Cursor(packet.payload);
+    record.src_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
+    record.dst_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
+    record.tcp_flags = select_unpredictable(is_tcp, packet.payload.get(13).copied().unwrap_or(0), 0);
+    let needed = usize::from(has_ports) * 4 + usize::from(is_tcp) * 10;
+    Ok(if record.protocol_unknown | (packet.payload.len() < needed) {
+        Transport::Cut
+    } else {
+        Transport::Whole
+    })
+}
+
+/// Completes a record whose sampled header was cut, from what the exporter says of the same packet.
+pub(crate) fn take_transport(stated: &Record, record: &mut Record) {
+    if record.protocol_unknown && stated.protocol != 0 {
+        (record.protocol, record.protocol_unknown) = (stated.protocol, false);
+    }
+    if stated.src_port != 0 || stated.dst_port != 0 {
+        (record.src_port, record.dst_port) = (stated.src_port, stated.dst_port);
+    }
+    if record.protocol == TCP {
+        record.tcp_flags = stated.tcp_flags;
+    }
+}
+
+/// An Ethernet pseudowire with no control word starts with a MAC address, whose first byte may be an IP header's.
+/// A true IP header has a length that fills the frame, or in IPv4 a checksum that holds.
+#[inline(never)]
+fn is_pseudowire(packet: &Packet, payload: &[u8], frame_len: Option<u64>) -> bool {
+    let words = payload.as_chunks().0.iter().map(|word| u32::from(u16::from_be_bytes(*word)));
+    let sum: u32 = words.clone().take(usize::from(payload[0] & 0xf) * 2).sum();
+    let spare = frame_len.map(|len| len.checked_sub(packet.len as u64));
+    let fills = spare.flatten().is_some_and(|spare| spare <= packet.link_len as u64 + LINK_BYTES);
+    if fills || (packet.dst.is_ipv4() && sum.is_multiple_of(0xffff)) {
+        return false;
+    }
+    let has_ether_type =
+        matches!(words.clone().nth(6), Some(0x0800 | 0x0806 | 0x8100 | 0x86dd | 0x8847 | 0x8864 | 0x88a8));
+    has_ether_type || spare == Some(None) || packet.len < 20
+}
