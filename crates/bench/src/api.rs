@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::Agent;
 
-use crate::run::joined;
+use crate::deadline::joined;
 
 const ANSWER_MAX: u64 = 256 << 20;
 const NODES_AN_ASKER: usize = 12;
@@ -26,6 +26,7 @@ pub struct Node {
     pub role: Role,
     pub http: String,
     flows: Option<String>,
+    pub(crate) shard: Option<u32>,
 }
 
 /// Runs a subcommand to its end and returns what it printed.

@@ -7,7 +7,7 @@ use floodwall_model::{Epoch, Role, Time};
 use floodwall_traffic::wall_clock;
 use serde::Deserialize;
 
-use crate::run::Deadline;
+use crate::deadline::Deadline;
 use crate::{Api, Node};
 
 const BREAKDOWNS: [&str; 3] = ["customer", "prefix", "subnet"];

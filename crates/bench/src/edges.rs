@@ -31,6 +31,17 @@ pub(crate) struct Filter {
     pub(crate) installed_at: Time,
 }
 
+impl Filter {
+    pub(crate) fn classes(&self) -> ClassSet {
+        let matches = |class: &Class| {
+            let is_narrowed =
+                self.signatures.iter().any(|signature| signature.protocol() == class.protocol());
+            self.protocols.contains(&class.protocol()) && (!is_narrowed || self.signatures.contains(class))
+        };
+        Class::ALL.into_iter().filter(matches).collect()
+    }
+}
+
 pub(crate) fn filters(api: &Api, enforcer: &Node) -> Result<Vec<Filter>> {
     #[derive(Deserialize)]
     struct Answer {
@@ -44,8 +55,8 @@ pub(crate) fn filters(api: &Api, enforcer: &Node) -> Result<Vec<Filter>> {
 pub struct Sighting {
     pub rule_id: String,
     pub target: IpNet,
-    /// Every protocol that it has matched.
-    pub protocols: Vec<Protocol>,
+    /// What it has matched: first from `installed_at`, and then from the end of each poll that showed a change.
+    pub matched: Vec<(Time, ClassSet)>,
     /// By the edge's own account.
     pub installed_at: Time,
     /// It appeared after this poll began, and before that one ended.
@@ -95,6 +106,10 @@ impl<'a> Traffic<'a> {
     /// or went. While the edge does not answer, the routers keep its last filters.
     pub fn step(&mut self) -> Vec<Sighting> {
         std::thread::sleep(POLL_EVERY);
+        self.exchange()
+    }
+
+    pub(crate) fn exchange(&mut self) -> Vec<Sighting> {
         let Some(enforcer) = self.enforcer else { return Vec::new() };
         let began = wall_clock();
         if began.ms_since(self.reported_at) >= REPORT_EVERY_MS {
@@ -135,23 +150,23 @@ impl<'a> Traffic<'a> {
             filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
         for sighting in self.sightings.values_mut() {
             match listed.remove(&*sighting.rule_id) {
-                Some(filter) => {
-                    sighting.protocols.extend(&filter.protocols);
-                    sighting.protocols.sort();
-                    sighting.protocols.dedup();
+                Some(filter)
+                    if sighting.matched.last().is_some_and(|(_, last)| *last != filter.classes()) =>
+                {
+                    sighting.matched.push((appeared.end, filter.classes()));
                 }
                 None if sighting.removed_at.is_none() => {
                     sighting.removed_at = Some(appeared.end);
                     changed.push(sighting.clone());
                 }
-                None => {}
+                _ => {}
             }
         }
         for filter in listed.into_values() {
             let sighting = Sighting {
                 rule_id: filter.rule_id.clone(),
                 target: filter.target,
-                protocols: filter.protocols.clone(),
+                matched: vec![(filter.installed_at, filter.classes())],
                 installed_at: filter.installed_at,
                 appeared: appeared.clone(),
                 removed_at: None,
@@ -164,10 +179,6 @@ impl<'a> Traffic<'a> {
 }
 
 fn block(filter: &Filter) -> Block {
-    let matches = |class: &Class| {
-        let is_narrowed = filter.signatures.iter().any(|signature| signature.protocol() == class.protocol());
-        filter.protocols.contains(&class.protocol()) && (!is_narrowed || filter.signatures.contains(class))
-    };
-    let classes: ClassSet = Class::ALL.into_iter().filter(matches).collect();
-    Block { target: filter.target, classes, except: filter.except.clone(), installed_at: filter.installed_at }
+    let Filter { target, installed_at, .. } = *filter;
+    Block { target, classes: filter.classes(), except: filter.except.clone(), installed_at }
 }

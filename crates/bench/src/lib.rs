@@ -7,8 +7,11 @@
 //! Its errors are only ever shown to a person, so they are `anyhow`'s.
 
 mod api;
+mod breakdowns;
 mod dashboards;
+mod deadline;
 mod edges;
+mod hold;
 mod judge;
 mod launch;
 mod outage;

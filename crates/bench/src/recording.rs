@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_model::Time;
+use floodwall_model::{ClassSet, Time};
 use floodwall_traffic::{Pace, Scenario, Truth};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::usage::Usage;
 use crate::windows::Answer;
 
 /// Opens the file, and ends in the format's version.
-const MAGIC: &[u8] = b"floodwall recording 2\n";
+const MAGIC: &[u8] = b"floodwall recording 3\n";
 
 /// One rule, as the controllers and every edge gave it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,12 +27,15 @@ pub(crate) struct Rule {
     pub(crate) detected_at: Option<Time>,
     /// By the enforcer's position among those that were never faulted.
     pub(crate) installed_at: BTreeMap<u32, Time>,
+    /// What each of those enforcers last listed it as matching.
+    pub(crate) classes: BTreeMap<u32, ClassSet>,
 }
 
 /// What the cluster said.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Observations {
     pub(crate) collectors: usize,
+    pub(crate) shards: usize,
     /// Those that were never faulted.
     pub(crate) enforcers: Vec<String>,
     pub(crate) rules: BTreeMap<String, Rule>,
@@ -42,9 +46,13 @@ pub(crate) struct Observations {
     pub(crate) dashboard_ms: Vec<f64>,
     pub(crate) dashboard_failures: u64,
     pub(crate) usage: Usage,
+    /// How long each breakdown of a random window took, if it came.
+    pub(crate) random_breakdown_ms: Vec<Option<f64>>,
+    /// What one replica of each shard was sent over the whole run, for counting and for detecting.
     pub(crate) delta_bytes: Option<f64>,
-    /// What was done to which node, and when.
-    pub(crate) fault: Option<(String, Time)>,
+    pub(crate) alarm_bytes: Option<f64>,
+    /// What was done to which node, and when the floods began that count as near it.
+    pub(crate) fault: Option<(String, Range<Time>)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,8 +8,8 @@ use floodwall_traffic::{Pace, Scenario};
 use ipnet::IpNet;
 use serde::Serialize;
 
-const EXAMPLES_MAX: usize = 3;
-const EXAMPLE_CHARACTERS_MAX: usize = 160;
+const EXAMPLES_MAX: usize = 2;
+const EXAMPLE_CHARACTERS_MAX: usize = 120;
 
 /// Percentiles by nearest rank.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -32,11 +32,25 @@ impl Spread {
 
 impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms (of {})",
-            self.p50, self.p99, self.max, self.count
-        )
+        write!(f, "{:.0} / {:.0} / {:.0} ({})", self.p50, self.p99, self.max, self.count)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum FloodKind {
+    Host,
+    Subnet,
+    /// Several protocols at once, on any target.
+    Mix,
+    Carpet,
+}
+
+impl FloodKind {
+    pub(crate) const ALL: [Self; 4] = [Self::Host, Self::Subnet, Self::Mix, Self::Carpet];
+
+    fn label(self) -> &'static str {
+        ["hosts", "/24s", "mixed protocols", "carpets"][self as usize]
     }
 }
 
@@ -44,11 +58,14 @@ impl Display for Spread {
 #[derive(Debug, Serialize)]
 pub(crate) struct FloodOutcome {
     pub(crate) target: IpNet,
+    pub(crate) kind: FloodKind,
     pub(crate) times_limit: f64,
+    pub(crate) worth: f64,
     pub(crate) onset: Time,
-    /// When its exported records crossed the limit.
-    pub(crate) crossing_ms: Option<i64>,
+    /// When an ideal detector would have proved it.
+    pub(crate) ideal_ms: Option<i64>,
     pub(crate) detect_ms: Option<i64>,
+    /// When the last edge's filter stopped it.
     pub(crate) block_ms: Option<i64>,
 }
 
@@ -72,7 +89,7 @@ pub(crate) struct CountScore {
     pub(crate) windows: u64,
     /// Those of them that were complete four seconds after their end.
     pub(crate) complete_windows: u64,
-    /// Those that were not, but were complete 45 s later.
+    /// Those that were not, but were complete when asked about again.
     pub(crate) completed_later: u64,
     /// What each incomplete window lacked first.
     pub(crate) incomplete: Vec<String>,
@@ -108,21 +125,28 @@ pub(crate) struct Cost {
 pub struct Report {
     pub(crate) scenario: Scenario,
     pub(crate) collectors: usize,
+    pub(crate) shards: usize,
     pub(crate) enforcers: usize,
     pub(crate) records: u64,
     pub(crate) pace: Pace,
     pub(crate) fault: Option<String>,
     pub(crate) detect_ms: Option<Spread>,
     pub(crate) block_ms: Option<Spread>,
-    pub(crate) block_after_crossing_ms: Option<Spread>,
+    pub(crate) block_by_kind_ms: BTreeMap<FloodKind, Option<Spread>>,
+    pub(crate) ideal_ms: Option<Spread>,
+    /// How long after the ideal detector each flood was stopped.
+    pub(crate) lag_ms: Option<Spread>,
     pub(crate) block_near_fault_ms: Option<Spread>,
     pub(crate) block_in_outages_ms: Vec<(String, Option<Spread>)>,
     pub(crate) dashboard_ms: Option<Spread>,
     pub(crate) dashboard_failures: u64,
     pub(crate) breakdown_ms: Option<Spread>,
+    pub(crate) random_breakdown_ms: Option<Spread>,
+    pub(crate) random_breakdown_failures: usize,
     pub(crate) counts_ms: Option<Spread>,
     pub(crate) cost: Option<Cost>,
     pub(crate) delta_bytes_a_record: Option<f64>,
+    pub(crate) alarm_bytes_a_record: Option<f64>,
     pub(crate) blocks: BlockScore,
     pub(crate) counts: CountScore,
     pub(crate) floods: Vec<FloodOutcome>,
@@ -136,25 +160,32 @@ impl Report {
     }
 
     fn write_load(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { scenario, collectors, enforcers, pace, .. } = self;
+        let Self { scenario, collectors, shards, enforcers, pace, .. } = self;
         let (seconds, routers) = (scenario.seconds, scenario.routers.count);
         let rate = self.records as f64 / f64::from(seconds) / 1e6;
         write!(f, "load: {rate:.2} M records/s for {seconds} s; ")?;
-        writeln!(f, "{routers} routers, {collectors} collectors, {enforcers} enforcers")?;
+        writeln!(f, "{routers} routers, {collectors} collectors, {shards} shards, {enforcers} enforcers")?;
         writeln!(f, "generator: {pace}")?;
         self.fault.iter().try_for_each(|fault| writeln!(f, "fault: {fault}"))
     }
 
     fn write_answers(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        for (name, spread) in [
+        writeln!(f, "milliseconds, p50 / p99 / longest (of how many):")?;
+        let kinds =
+            self.block_by_kind_ms.iter().map(|(kind, spread)| (format!("  {}", kind.label()), *spread));
+        let others = [
+            ("  near the fault", self.block_near_fault_ms),
             ("time to detect", self.detect_ms),
-            ("time to block", self.block_ms),
-            ("block after the truth crossed", self.block_after_crossing_ms),
-            ("block within 1 s of the fault", self.block_near_fault_ms),
+            ("ideal detector", self.ideal_ms),
+            ("lag behind ideal", self.lag_ms),
             ("dashboard data age", self.dashboard_ms),
-            ("whole breakdown", self.breakdown_ms),
+            ("random breakdown", self.random_breakdown_ms),
             ("counts request", self.counts_ms),
-        ] {
+        ];
+        let others = others.map(|(name, spread)| (name.to_owned(), spread));
+        for (name, spread) in
+            [("time to block".to_owned(), self.block_ms)].into_iter().chain(kinds).chain(others)
+        {
             spread.iter().try_for_each(|spread| writeln!(f, "{name}: {spread}"))?;
         }
         for (what, spread) in &self.block_in_outages_ms {
@@ -162,6 +193,9 @@ impl Report {
         }
         if self.dashboard_failures > 0 {
             writeln!(f, "dashboard connections lost: {}", self.dashboard_failures)?;
+        }
+        if self.random_breakdown_failures > 0 {
+            writeln!(f, "random breakdowns unanswered: {}", self.random_breakdown_failures)?;
         }
         let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
@@ -180,11 +214,7 @@ impl Report {
             "counts: {checked} checked, {violations} out of bound, {} requests unanswered",
             unanswered.len()
         )?;
-        let share = *complete_windows as f64 * 100.0 / (*windows).max(1) as f64;
-        writeln!(f, "complete windows: {complete_windows} of {windows} ({share:.1}%)")?;
-        if *completed_later > 0 {
-            writeln!(f, "completed later: {completed_later}")?;
-        }
+        writeln!(f, "complete windows: {complete_windows} of {windows}, and {completed_later} more later")?;
         incomplete.first().into_iter().chain(unanswered.first()).try_for_each(|note| write_example(f, note))
     }
 
@@ -222,9 +252,10 @@ impl Report {
                 (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
             writeln!(f, "cluster: {cores:.2} cores, {efficiency:.2} M records/CPU-s, peak {peak:.0} MiB")?;
         }
-        self.delta_bytes_a_record
-            .iter()
-            .try_for_each(|bytes| writeln!(f, "deltas: {bytes:.2} bytes a record a replica"))
+        let lanes = [("counting", self.delta_bytes_a_record), ("alarms", self.alarm_bytes_a_record)];
+        let lanes = lanes
+            .map(|(lane, bytes)| bytes.map_or(format!("no {lane}"), |bytes| format!("{lane} {bytes:.2}")));
+        writeln!(f, "bytes a record to each replica: {}", lanes.join(", "))
     }
 }
 

@@ -1,70 +1,63 @@
 //! One benchmark run: plays the routers, and records the cluster's answers on threads beside them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, ScopedJoinHandle};
-use std::time::Duration;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_model::{Role, Time};
 use floodwall_traffic::{World, wall_clock};
 use ipnet::IpNet;
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use serde::Deserialize;
 
 use crate::api::{ask_each, metric};
+use crate::deadline::{Deadline, joined};
 use crate::recording::{Observations, Rule};
 use crate::usage::{Reading, Usage};
 use crate::windows::{self, WARM_UP_SECONDS};
-use crate::{Api, LocalCluster, Node, Recording, Traffic, dashboards, edges};
+use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards, edges, hold};
 
 /// A rule lives a minute at least, so listing them this often misses none.
-const SWEEP_EVERY_MS: i64 = 30_000;
+const SWEEP_EVERY_MS: i64 = 55_000;
+/// How often one edge is asked for its filters. An edge does not say when a filter widened.
+const POLL_EVERY_MS: i64 = 25;
+/// Floods that start this near the death or pause of a node are reported apart as well.
+const NEAR_FAULT_MS: i64 = 1000;
 /// How long after the routers stop a block may still come.
 const LINGER_MS: i64 = 3000;
 /// How often the nodes of a cluster that is not ours are asked what they use.
 const SCRAPE_EVERY_MS: i64 = 10_000;
-const DELTA_BYTES_METRIC: &str = "floodwall_collector_delta_bytes_total";
+const DELTA_BYTES_METRIC: &str = "floodwall_aggregator_delta_bytes_total";
+const ALARM_BYTES_METRIC: &str = "floodwall_aggregator_alarm_bytes_total";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A node is given by its name, by a role for its first node, or as `leader`.
+#[derive(Clone, Debug)]
 pub enum FaultKind {
-    Kill,
-    Pause,
+    Kill(String),
+    Pause(String),
+    /// Every aggregator gets only this part of the CPU that it was using.
+    HoldAggregators(f64),
 }
 
-/// A node that fails in mid-run, and comes back.
+/// Something that fails in mid-run, and comes back.
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub kind: FaultKind,
-    /// A node's name, a role for its first node, or `leader`.
-    pub node: String,
     /// In milliseconds from the start.
     pub during: Range<i64>,
 }
 
-/// Lets watchers sleep, yet stop soon after the run is given up.
-pub(crate) struct Deadline<'a> {
-    interrupted: &'a AtomicBool,
-    failed: AtomicBool,
-}
-
-impl<'a> Deadline<'a> {
-    pub(crate) fn new(interrupted: &'a AtomicBool) -> Self {
-        Self { interrupted, failed: AtomicBool::new(false) }
-    }
-
-    /// False if the run has been given up.
-    pub(crate) fn sleep_until(&self, moment: Time) -> bool {
-        while !self.interrupted.load(Ordering::Relaxed) && !self.failed.load(Ordering::Relaxed) {
-            match moment.ms_since(wall_clock()) {
-                ..=0 => return true,
-                ms => thread::sleep(Duration::from_millis(ms.min(250) as u64)),
-            }
+impl Fault {
+    fn node(&self) -> Option<&str> {
+        match &self.kind {
+            FaultKind::Kill(node) | FaultKind::Pause(node) => Some(node),
+            FaultKind::HoldAggregators(_) => None,
         }
-        false
     }
 }
 
@@ -85,7 +78,7 @@ impl Run<'_> {
     /// Plays the whole scenario. Faults need a `cluster` of our own.
     pub fn record(&self, cluster: Option<&mut LocalCluster>) -> Result<Recording> {
         let (api, start) = (self.api, self.start);
-        let faulted = self.fault.as_ref().and_then(|fault| self.find(&fault.node));
+        let faulted = self.fault.as_ref().and_then(|fault| self.find(fault.node()?));
         let is_spared = |node: &&Node| faulted.is_none_or(|faulted| faulted.name != node.name);
         let enforcers: Vec<&Node> = api.with_role(Role::Enforcer).filter(is_spared).collect();
         let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
@@ -95,34 +88,45 @@ impl Run<'_> {
         let steady = start.plus_ms(WARM_UP_SECONDS * 1000);
         let mut seen = Observations {
             collectors: api.collectors()?.len(),
+            shards: api.nodes().iter().filter_map(|node| node.shard).collect::<BTreeSet<_>>().len(),
             enforcers: enforcers.iter().map(|node| node.name.clone()).collect(),
             ..Default::default()
         };
         thread::scope(|scope| {
             let windows = scope.spawn(|| windows::watch(api, self.world, start, deadline));
+            let breakdowns = scope.spawn(|| breakdowns::watch(api, self.world, start, deadline));
             let rules = scope.spawn(|| self.watch_rules(&enforcers, deadline));
             let dashboard = |n| {
                 scope.spawn(move || dashboards::watch(api, n, self.dashboards, steady, self.end(), deadline))
             };
             let dashboards: Vec<_> = (0..self.dashboards).map(dashboard).collect();
             let edge = scope.spawn(|| {
-                while deadline.sleep_until(start)
-                    && !(traffic.is_finished() && wall_clock() > self.last_block())
-                {
-                    traffic.step();
+                let mut due = start;
+                while deadline.sleep_until(due) && !(traffic.is_finished() && due > self.last_block()) {
+                    due = wall_clock().plus_ms(POLL_EVERY_MS);
+                    traffic.exchange();
                 }
             });
             let supervised = match cluster {
-                Some(cluster) => self.supervise(cluster, deadline, &mut seen),
+                Some(cluster) => {
+                    let pids = api.with_role(Role::Aggregator).filter_map(|node| cluster.pid(&node.name));
+                    let pids: Vec<Pid> = pids.map(|pid| Pid::from_raw(pid as i32)).collect();
+                    let held = scope.spawn(move || self.hold(&pids, deadline));
+                    let supervised = self.supervise(cluster, deadline, &mut seen);
+                    supervised.and_then(|()| joined(held)).map(|held| seen.fault = seen.fault.take().or(held))
+                }
                 None => {
                     seen.usage = self.scrape(steady, deadline);
                     Ok(())
                 }
             };
-            deadline.failed.store(supervised.is_err(), Ordering::Relaxed);
+            if supervised.is_err() {
+                deadline.give_up();
+            }
             joined(edge);
             (seen.answers, seen.unanswered) = joined(windows);
             seen.rules = joined(rules);
+            seen.random_breakdown_ms = joined(breakdowns);
             for timing in dashboards.into_iter().flat_map(joined) {
                 seen.dashboard_ms.extend(timing);
                 seen.dashboard_failures += u64::from(timing.is_none());
@@ -130,9 +134,7 @@ impl Run<'_> {
             supervised
         })?;
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        let collectors: Vec<&Node> = api.with_role(Role::Collector).collect();
-        seen.delta_bytes =
-            ask_each(&collectors, |node| metric(&api.metrics(node)?, DELTA_BYTES_METRIC)).into_iter().sum();
+        [seen.delta_bytes, seen.alarm_bytes] = self.bytes_to_one_replica();
         let (truth, pace, sightings) = traffic.finish();
         seen.sightings = sightings;
         Ok(Recording {
@@ -149,11 +151,36 @@ impl Run<'_> {
     }
 
     fn last_block(&self) -> Time {
-        self.end().plus_ms(LINGER_MS + i64::from(self.world.scenario().routers.export_lag_ms))
+        self.end().plus_ms(LINGER_MS + self.world.scenario().routers.longest_lag_ms())
     }
 
     fn find(&self, wanted: &str) -> Option<&Node> {
         self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
+    }
+
+    /// Of each shard it takes the replica that got most, since one that was restarted counts from zero.
+    fn bytes_to_one_replica(&self) -> [Option<f64>; 2] {
+        let replicas: Vec<&Node> = self.api.with_role(Role::Aggregator).collect();
+        let texts = ask_each(&replicas, |node| self.api.metrics(node).unwrap_or_default());
+        [DELTA_BYTES_METRIC, ALARM_BYTES_METRIC].map(|name| {
+            let mut shards = BTreeMap::<_, f64>::new();
+            for (node, bytes) in
+                replicas.iter().zip(&texts).filter_map(|(node, text)| Some((node, metric(text, name)?)))
+            {
+                shards.entry(node.shard).and_modify(|most| *most = most.max(bytes)).or_insert(bytes);
+            }
+            shards.into_values().reduce(|sum, bytes| sum + bytes)
+        })
+    }
+
+    /// Holds the aggregators back, if that is the run's fault, and returns what was done and when.
+    fn hold(&self, aggregators: &[Pid], deadline: &Deadline) -> Result<Option<(String, Range<Time>)>> {
+        let Some(Fault { kind: FaultKind::HoldAggregators(part), during }) = &self.fault else {
+            return Ok(None);
+        };
+        let during = self.start.plus_ms(during.start)..self.start.plus_ms(during.end);
+        hold::hold(aggregators, *part, during.clone(), deadline)?;
+        Ok(Some((format!("aggregators held to {part} of their CPU"), during)))
     }
 
     /// Asks the nodes what they use, from `due` to the end.
@@ -196,7 +223,11 @@ impl Run<'_> {
                     nodes.filter_map(|node| Some((&*node.name, node.role, read(node)?))),
                 );
             }
-            let Some(Fault { kind, node, during }) = &self.fault else { continue };
+            let Some((fault, node)) = self.fault.as_ref().and_then(|fault| Some((fault, fault.node()?)))
+            else {
+                continue;
+            };
+            let (during, is_kill) = (&fault.during, matches!(fault.kind, FaultKind::Kill(_)));
             if (ms..ms + 1000).contains(&during.start) {
                 victim = match self.find(node) {
                     Some(node) => node.name.clone(),
@@ -204,16 +235,17 @@ impl Run<'_> {
                     None => anyhow::bail!("the cluster has no node {node}"),
                 };
                 deadline.sleep_until(self.start.plus_ms(during.start));
-                let done = match kind {
-                    FaultKind::Kill => cluster.kill(&victim).map(|()| "killed"),
-                    FaultKind::Pause => cluster.signal(&victim, Signal::SIGSTOP).map(|()| "paused"),
+                let done = match is_kill {
+                    true => cluster.kill(&victim).map(|()| "killed"),
+                    false => cluster.signal(&victim, Signal::SIGSTOP).map(|()| "paused"),
                 };
-                seen.fault = Some((format!("{victim} {}", done?), wall_clock()));
+                let near = wall_clock().plus_ms(-NEAR_FAULT_MS)..wall_clock().plus_ms(NEAR_FAULT_MS);
+                seen.fault = Some((format!("{victim} {}", done?), near));
             }
             if (ms..ms + 1000).contains(&during.end) {
-                match kind {
-                    FaultKind::Kill => cluster.spawn(&victim)?,
-                    FaultKind::Pause => cluster.signal(&victim, Signal::SIGCONT)?,
+                match is_kill {
+                    true => cluster.spawn(&victim)?,
+                    false => cluster.signal(&victim, Signal::SIGCONT)?,
                 }
             }
         }
@@ -234,8 +266,13 @@ impl Run<'_> {
         struct Listing {
             rules: Vec<Listed>,
         }
-        let fresh =
-            |target| Rule { target, acknowledged_at: None, detected_at: None, installed_at: BTreeMap::new() };
+        let fresh = |target| Rule {
+            target,
+            acknowledged_at: None,
+            detected_at: None,
+            installed_at: BTreeMap::new(),
+            classes: BTreeMap::new(),
+        };
         let mut rules = BTreeMap::new();
         let mut due = self.start;
         while due < self.last_block() {
@@ -247,7 +284,9 @@ impl Run<'_> {
                 ask_each(enforcers, |enforcer| edges::filters(self.api, enforcer).unwrap_or_default());
             for (position, filters) in (0..).zip(listings) {
                 for filter in filters {
+                    let classes = filter.classes();
                     let rule = rules.entry(filter.rule_id).or_insert_with(|| fresh(filter.target));
+                    rule.classes.insert(position, classes);
                     rule.installed_at.entry(position).or_insert(filter.installed_at);
                 }
             }
@@ -260,8 +299,4 @@ impl Run<'_> {
         }
         rules
     }
-}
-
-pub(crate) fn joined<T>(thread: ScopedJoinHandle<'_, T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

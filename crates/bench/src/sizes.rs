@@ -9,7 +9,7 @@ use floodwall_traffic::World;
 const SAMPLE_RECORDS: u32 = 10_000;
 /// What an IPv6 entry costs, in those of IPv4.
 const IPV6_COST: f64 = 2.0;
-/// The entries a second that a shard is given. The carrier's load then has three shards.
+/// The entries a second that a shard is given. The tidy load then has three shards.
 const ENTRIES_A_SHARD: f64 = 2_700_000.0;
 /// Beyond this many customer rows an entry costs more, since less of their tables stays in the cache.
 const CACHED_ROWS: f64 = 32_000.0;
@@ -22,16 +22,20 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// Three collectors to twenty routers, as the carrier has, and shards enough for the traffic.
+    /// Three collectors to twenty routers, as the carrier has, and the scenario's shards or else enough.
     pub fn fitting(world: &World) -> Self {
-        let routers = &world.scenario().routers;
+        let (routers, cluster) = (&world.scenario().routers, &world.scenario().cluster);
         let hosts = world.sample_hosts(SAMPLE_RECORDS);
         let entries: f64 = hosts.iter().map(|host| if host.is_ipv6() { IPV6_COST } else { 1.0 }).sum();
-        let entries_a_second = entries / f64::from(SAMPLE_RECORDS) * routers.records_per_second as f64;
+        let entries_a_second = entries / f64::from(SAMPLE_RECORDS) * world.background_rate() as f64;
         // Ten times the carrier has six times the rows, and an entry there cost 1.7 times as much.
         let crowding = (world.customers().rows().len() as f64 / CACHED_ROWS).max(1.0).powf(0.25);
         let shards = (entries_a_second * crowding / ENTRIES_A_SHARD).ceil().max(1.0) as u32;
-        Self { collectors: (routers.count * 3).div_ceil(20).max(2), shards, enforcers: 2 }
+        Self {
+            collectors: (routers.count * 3).div_ceil(20).max(2),
+            shards: cluster.shards.unwrap_or(shards),
+            enforcers: cluster.enforcers,
+        }
     }
 }
 
@@ -42,7 +46,7 @@ mod tests {
     use super::*;
 
     fn shards(change: impl FnOnce(&mut NetworkSpec)) -> u32 {
-        let mut scenario = Scenario::parse(include_str!("../../../scenarios/carrier.toml")).unwrap();
+        let mut scenario = Scenario::parse(include_str!("../../../scenarios/tidy.toml")).unwrap();
         change(&mut scenario.network);
         Sizes::fitting(&World::new(scenario).unwrap()).shards
     }

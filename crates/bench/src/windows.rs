@@ -14,13 +14,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::Api;
-use crate::run::Deadline;
+use crate::deadline::Deadline;
 
 /// A window settles within this long of its end, beyond its exporters' lag.
 const SETTLE_MS: i64 = 4000;
 /// The most windows that are audited in one run, however long.
 const AUDITS_MAX: i64 = 24;
-/// An incomplete window is asked about again this much later, by when spooled deltas should have come.
+/// An incomplete window is asked about again this much later, or at the end of the run if that is sooner.
 const AGAIN_AFTER_SECONDS: i64 = 45;
 /// Questions that have not been put this long after the last window settled count as unanswered.
 const OVERTIME_MS: i64 = 10_000;
@@ -102,6 +102,12 @@ pub(crate) fn steady_windows(start: Time, scenario: &Scenario) -> Range<Epoch> {
     start.epoch() + WARM_UP_SECONDS..start.epoch() + last
 }
 
+/// When a window should have settled.
+pub(crate) fn settled(epoch: Epoch, scenario: &Scenario) -> Time {
+    let lag_ms = scenario.routers.longest_lag_ms() + i64::from(scenario.longest_flow()) * 1000;
+    Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms)
+}
+
 /// Returns the answers, and the errors of the questions that got none.
 ///
 /// Each window has a thread of its own, so slow answers about one do not give the next more time to settle.
@@ -124,8 +130,7 @@ fn watch_with(
 ) -> (Vec<Answer>, Vec<(Time, String)>) {
     let scenario = world.scenario();
     let steady = &steady_windows(start, scenario);
-    let lag_ms = i64::from(scenario.routers.export_lag_ms) + i64::from(scenario.longest_flow()) * 1000;
-    let settled = |epoch: Epoch| Time::start_of(epoch + 1).plus_ms(SETTLE_MS + lag_ms);
+    let settled = |epoch| settled(epoch, scenario);
     let audited: Vec<Epoch> = steady.clone().filter(|epoch| world.is_audited(*epoch)).collect();
     let audited: Vec<Epoch> =
         audited.iter().copied().step_by(audited.len() / (AUDITS_MAX as usize + 1) + 1).collect();
@@ -147,12 +152,8 @@ fn watch_with(
         if audited.contains(&epoch) {
             AUDIT.into_iter().for_each(|question| _ = note(epoch, question));
         }
-        let later = epoch + AGAIN_AFTER_SECONDS;
-        if !is_complete
-            && steady.contains(&epoch)
-            && later < steady.end
-            && deadline.sleep_until(settled(later))
-        {
+        let later = steady.end.min(epoch + AGAIN_AFTER_SECONDS);
+        if !is_complete && steady.contains(&epoch) && deadline.sleep_until(settled(later)) {
             note(epoch, Question::Again);
         }
     };

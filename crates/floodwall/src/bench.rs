@@ -14,28 +14,31 @@ use crate::load::{self, Load, Part};
 /// How long a killed or paused node stays away.
 const FAULT_MS: i64 = 5000;
 /// The floods that are added around a fault, as a share of the customers, and at most.
-const FAULT_FLOODS: (u32, u32) = (5, 200);
+const FAULT_FLOODS: (u32, u32) = (10, 200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// How many collectors [default: three to twenty routers]
     #[arg(long, value_name = "N")]
     collectors: Option<u32>,
-    /// How many shards [default: enough for the traffic; the carrier gets three]
+    /// How many shards [default: the scenario's, or enough for the traffic]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
-    /// How many enforcers [default: 2]
+    /// How many enforcers [default: the scenario's, or 2]
     #[arg(long, value_name = "N")]
     enforcers: Option<u32>,
-    /// How many dashboards are open
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1000))]
-    dashboards: u32,
+    /// How many dashboards are open [default: the scenario's, or none]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1000))]
+    dashboards: Option<u32>,
     /// Kill a node half way, among extra floods, and restart it 5 s later: a name, a role, or `leader`
     #[arg(long, value_name = "NODE")]
     kill: Option<String>,
     /// The same, but pause the node and continue it
     #[arg(long, value_name = "NODE", conflicts_with = "kill")]
     pause: Option<String>,
+    /// For the middle third of the run, hold each aggregator to this part of the CPU that it was using
+    #[arg(long, value_name = "PART", conflicts_with_all = ["kill", "pause"])]
+    hold_aggregators: Option<f64>,
     /// Run the cluster from another build of floodwall
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -50,7 +53,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     part: Part,
     /// Measure the cluster that is running from this folder, with the scenario's customer file
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "binary", "keep"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "hold_aggregators", "binary", "keep"])]
     attach: Option<PathBuf>,
     /// Play nothing: join the files that `--save` wrote on each machine, and judge them
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
@@ -77,9 +80,14 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
 
 fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     let mut scenario = args.load.scenario()?;
-    let fault =
-        args.kill.map(|node| (FaultKind::Kill, node)).or(args.pause.map(|node| (FaultKind::Pause, node)));
-    let fault = fault.map(|(kind, node)| plan_fault(&mut scenario, kind, node));
+    ensure!(
+        args.hold_aggregators.is_none_or(|part| (0.01..=1.0).contains(&part)),
+        "--hold-aggregators must be 0.01 to 1"
+    );
+    let fault = args.kill.map(FaultKind::Kill).or(args.pause.map(FaultKind::Pause));
+    let fault = fault.or(args.hold_aggregators.map(FaultKind::HoldAggregators));
+    let fault = fault.map(|kind| plan_fault(&mut scenario, kind));
+    let dashboards = args.dashboards.unwrap_or(scenario.cluster.dashboards);
     let world = Arc::new(World::new(scenario)?);
     let interrupted = &*load::interruption()?;
 
@@ -107,7 +115,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         api
     };
     eprintln!("Playing {} floods over {} s.", world.floods().len(), world.scenario().seconds);
-    let (start, collectors, dashboards) = (args.part.start(), args.part.collectors(), args.dashboards);
+    let (start, collectors) = (args.part.start(), args.part.collectors());
     let run = Run {
         api: &api,
         world: &world,
@@ -122,14 +130,18 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     Ok((world, recording))
 }
 
-/// Puts the fault half way through, with more floods like the first that start within a second of it.
-fn plan_fault(scenario: &mut Scenario, kind: FaultKind, node: String) -> Fault {
+/// Puts a node's fault half way through, with more floods like the first that start within a second of it.
+fn plan_fault(scenario: &mut Scenario, kind: FaultKind) -> Fault {
+    if let FaultKind::HoldAggregators(_) = kind {
+        let third_ms = i64::from(scenario.seconds) * 1000 / 3;
+        return Fault { kind, during: third_ms..2 * third_ms };
+    }
     let at_ms = i64::from(scenario.seconds) * 500;
     let like = scenario.floods.first().cloned().unwrap_or_default();
     let count = (scenario.network.customers / FAULT_FLOODS.0).min(FAULT_FLOODS.1);
     let start = (at_ms as f64 / 1000.0 - 1.0).max(0.0);
     scenario.floods.push(FloodSpec { count, target: None, start, start_within: 2.0, ..like });
-    Fault { kind, node, during: at_ms..at_ms + FAULT_MS }
+    Fault { kind, during: at_ms..at_ms + FAULT_MS }
 }
 
 fn conclude(world: &World, recording: &Recording, outages: &[Outage], json: Option<&Path>) -> Result<()> {

@@ -19,13 +19,32 @@ use crate::client;
 
 /// Floods start this long before the end at the latest, so that they play out.
 const LAST_FLOOD_SECONDS: f64 = 6.0;
+const STORM_SECONDS: f64 = 25.0;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Preset {
     /// 16 routers and 100,000 records a second in all four formats, for 25 s
     Small,
-    /// 400 routers, 12 million IPFIX records a second, 2 million addresses and 1,000 floods, for 120 s
+    /// 400 routers and 12 million untidy records a second, with 1,000 floods and 400 enforcers, for 60 s
     Carrier,
+    /// The carrier with flow caches: a fifth of the flow records last up to 60 s; for 100 s
+    Caches,
+    /// The carrier's size in IPFIX at one sampling rate, with evenly paced floods, for 60 s
+    Tidy,
+}
+
+impl Preset {
+    fn scenario(self) -> Result<Scenario> {
+        let mut scenario = Scenario::parse(match self {
+            Self::Small => include_str!("../../../scenarios/small.toml"),
+            Self::Carrier | Self::Caches => include_str!("../../../scenarios/carrier.toml"),
+            Self::Tidy => include_str!("../../../scenarios/tidy.toml"),
+        })?;
+        if let Self::Caches = self {
+            (scenario.seconds, scenario.routers.flow_ms, scenario.routers.long_share) = (100, 60_000, 0.2);
+        }
+        Ok(scenario)
+    }
 }
 
 /// A scenario, and changes to it. The flood options change its first group of floods.
@@ -38,6 +57,9 @@ pub(crate) struct Load {
     /// A scenario file, in place of a preset
     #[arg(long, value_name = "FILE", conflicts_with = "preset")]
     scenario: Option<PathBuf>,
+    /// Multiply the routers, records, customers and addresses by this; under 1, also the floods and enforcers
+    #[arg(long, value_name = "FACTOR", value_parser = parse_scale)]
+    scale: Option<f64>,
     /// How long the routers export; the floods are spread over that time
     #[arg(long, value_name = "N")]
     seconds: Option<u32>,
@@ -47,7 +69,7 @@ pub(crate) struct Load {
     /// How many routers
     #[arg(long, value_name = "N")]
     routers: Option<u32>,
-    /// Background records a second, over all routers
+    /// Records a second, over all routers
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
     /// The routers' formats, from v5, v9, ipfix and sflow
@@ -59,7 +81,7 @@ pub(crate) struct Load {
     /// How far each router's clock is ahead or behind
     #[arg(long, value_name = "MS")]
     clock_error_ms: Option<u32>,
-    /// Half of the background's flows last for a random time up to this
+    /// Long flows last for a random time up to this
     #[arg(long, value_name = "MS")]
     flow_ms: Option<u32>,
     /// How many customers
@@ -74,6 +96,9 @@ pub(crate) struct Load {
     /// The share of the traffic that is IPv6
     #[arg(long, value_name = "SHARE")]
     ipv6_share: Option<f64>,
+    /// The share of all records that goes to one customer's /11
+    #[arg(long, value_name = "SHARE")]
+    broadband_share: Option<f64>,
     /// Put the customers' prefixes far apart
     #[arg(long)]
     scattered: bool,
@@ -89,13 +114,28 @@ pub(crate) struct Load {
     /// They all start within this long
     #[arg(long, value_name = "SECONDS")]
     floods_within: Option<f64>,
-    /// They are sampled at random, not evenly paced
+    /// They are sampled at random, which is the default outside the tidy preset
     #[arg(long)]
     random_sampling: bool,
+    /// They are evenly paced
+    #[arg(long, conflicts_with = "random_sampling")]
+    even_pacing: bool,
+    /// Add a storm: this many more host floods, which start within a second and last 25 s
+    #[arg(long, value_name = "N")]
+    storm: Option<u32>,
+    /// When the storm starts [default: half way]
+    #[arg(long, value_name = "SECONDS", requires = "storm")]
+    storm_at: Option<f64>,
 }
 
 fn parse_format(name: &str) -> Result<Format, serde::de::value::Error> {
     Format::deserialize(name.into_deserializer())
+}
+
+fn parse_scale(text: &str) -> Result<f64> {
+    let factor = text.parse()?;
+    ensure!((0.001..=20.0).contains(&factor), "it must be 0.001 to 20");
+    Ok(factor)
 }
 
 fn set<T>(setting: &mut T, given: Option<T>) {
@@ -111,9 +151,9 @@ impl Load {
                 let read = || anyhow::Ok(Scenario::parse(&std::fs::read_to_string(path)?)?);
                 read().with_context(|| path.display().to_string())?
             }
-            (None, Preset::Small) => Scenario::parse(include_str!("../../../scenarios/small.toml"))?,
-            (None, Preset::Carrier) => Scenario::parse(include_str!("../../../scenarios/carrier.toml"))?,
+            (None, preset) => preset.scenario()?,
         };
+        scenario.scale(self.scale.unwrap_or(1.0));
         set(&mut scenario.seconds, self.seconds);
         set(&mut scenario.seed, self.seed);
         let (routers, network) = (&mut scenario.routers, &mut scenario.network);
@@ -128,17 +168,29 @@ impl Load {
         set(&mut network.zipf, self.zipf);
         set(&mut network.ipv6_share, self.ipv6_share);
         set(&mut network.limit_records, self.limit_records);
+        set(&mut network.host_pps, self.limit_records.map(|_| Vec::new()));
+        set(&mut network.broadband_share, self.broadband_share);
         network.scattered |= self.scattered;
         if scenario.floods.is_empty() && self.floods.is_some() {
             scenario.floods.push(FloodSpec::default());
         }
+        for (position, floods) in scenario.floods.iter_mut().enumerate() {
+            let room = |seconds| (f64::from(seconds) - floods.start - LAST_FLOOD_SECONDS).max(0.0);
+            let room = self.seconds.filter(|_| position == 0 || floods.start_within > 0.0).map(room);
+            set(&mut floods.start_within, room);
+        }
         if let Some(floods) = scenario.floods.first_mut() {
-            let room =
-                self.seconds.map(|seconds| (f64::from(seconds) - floods.start - LAST_FLOOD_SECONDS).max(0.0));
-            set(&mut floods.start_within, self.floods_within.or(room));
+            set(&mut floods.start_within, self.floods_within);
             set(&mut floods.count, self.floods);
             set(&mut floods.times_limit, self.times_limit);
             set(&mut floods.pacing, self.random_sampling.then_some(Pacing::Random));
+            set(&mut floods.pacing, self.even_pacing.then_some(Pacing::Even));
+        }
+        if let Some(count) = self.storm {
+            let start = self.storm_at.unwrap_or(f64::from(scenario.seconds) / 2.0);
+            let storm =
+                FloodSpec { count, start, start_within: 1.0, seconds: STORM_SECONDS, ..FloodSpec::default() };
+            scenario.floods.push(storm);
         }
         Ok(scenario)
     }

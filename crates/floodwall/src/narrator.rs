@@ -24,7 +24,9 @@ impl<'a> Narrator<'a> {
         while let Some(flood) = floods.get(self.floods_told).filter(|flood| flood.start_ms <= now_ms) {
             let vectors: Vec<String> =
                 flood.vectors.iter().map(|class| format!("{class:?}").to_lowercase()).collect();
-            let (target, times, vectors) = (flood.target, flood.times_limit, vectors.join(", then "));
+            let vectors = vectors.join(if flood.is_mix { ", " } else { ", then " });
+            let vectors = if vectors.is_empty() { "ordinary traffic" } else { &vectors };
+            let (target, times) = (flood.target, (flood.times_limit * 100.0).round() / 100.0);
             writeln!(
                 out,
                 "{}  flood    {target} at {times} times its limit ({vectors})",
@@ -32,7 +34,7 @@ impl<'a> Narrator<'a> {
             )?;
             self.floods_told += 1;
         }
-        for Sighting { target, protocols, installed_at, removed_at, .. } in changes {
+        for Sighting { target, matched, installed_at, removed_at, .. } in changes {
             let at_ms = removed_at.unwrap_or(*installed_at).ms_since(self.start);
             if removed_at.is_some() {
                 writeln!(out, "{}  lifted   {target}", stamp(at_ms))?;
@@ -41,7 +43,7 @@ impl<'a> Narrator<'a> {
             let flood = floods[..self.floods_told].iter().rfind(|flood| flood.target == *target);
             let delay = flood.filter(|flood| flood.start_ms <= at_ms).map(|flood| at_ms - flood.start_ms);
             let delay = delay.map_or(String::new(), |ms| format!(", {ms} ms after the flood began"));
-            let protocols: Vec<&str> = protocols.iter().map(|protocol| protocol.name()).collect();
+            let protocols: Vec<&str> = matched[0].1.protocols().map(|protocol| protocol.name()).collect();
             writeln!(out, "{}  blocked  {target} ({}){delay}", stamp(at_ms), protocols.join(", "))?;
         }
         Ok(())

@@ -77,7 +77,7 @@ fn fit(scenario: Scenario, dir: &Path) -> Result<World> {
         return Ok(own);
     }
     let world = World::with_customers(scenario, customers)?;
-    let rate = world.scenario().routers.records_per_second;
+    let rate = world.background_rate();
     writeln!(stdout(), "Aiming at the cluster's own customers, with {rate} background records a second.")?;
     Ok(world)
 }

@@ -181,6 +181,7 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
         seed: rng.random(),
         seconds: EXPORT_SECONDS,
         audit_every: pick(rng, &[1, 5]),
+        cluster: Default::default(),
         network: NetworkSpec { customers: 12, addresses: 600, ..NetworkSpec::default() },
         routers,
         floods,

@@ -7,10 +7,11 @@ use floodwall_model::{Customers, Level, Row};
 use ipnet::IpNet;
 
 use crate::flood::address_in;
-use crate::network::{Background, Hosts, Sizing};
+use crate::network::{Background, Hosts};
 use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
 use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
+use crate::sizing::Sizing;
 
 fn random_row(customers: &Customers, dice: Dice) -> &Row {
     &customers.rows()[dice.below(0, customers.rows().len() as u64) as usize]
@@ -35,7 +36,8 @@ pub(crate) fn background(customers: &Customers, spec: &NetworkSpec, dice: Dice) 
     // A family that no customer has gets traffic only from v5 routers, and it is nobody's.
     v4.extend(v4.is_empty().then_some(Ipv4Addr::UNSPECIFIED));
     v6.extend(v6.is_empty().then_some(Ipv6Addr::UNSPECIFIED));
-    (Background { v4: Hosts::new(v4, spec.zipf, dice), v6: Hosts::new(v6, spec.zipf, dice) }, ipv6_share)
+    let (v4, v6) = (Hosts::new(v4, spec.zipf, dice), Hosts::new(v6, spec.zipf, dice));
+    (Background { v4, v6, broadband: None }, ipv6_share)
 }
 
 /// The most records a second, up to `wanted`, at which the background keeps under every limit.
@@ -43,18 +45,18 @@ pub(crate) fn innocent_rate(
     customers: &Customers,
     background: &Background,
     ipv6_share: f64,
-    sizing: Sizing,
+    sizing: &Sizing,
     wanted: u64,
 ) -> u64 {
-    // Each target's limit in records, and its share of the background.
+    // Each target's limit in packets, and its share of the background.
     let mut targets = BTreeMap::<(Level, IpNet), (f64, f64)>::new();
     for (host, share) in background.v4.rates(1.0 - ipv6_share).chain(background.v6.rates(ipv6_share)) {
         let Some(row) = customers.owner(host).map(|row| customers.row(row)) else { continue };
         for level in [Level::Host, Level::Subnet, Level::Prefix] {
             let target = row.target(level, host);
             let limit = row.limit(target);
-            let records = limit.pps.min(limit.bps / MAX_FRAME_BITS) as f64 / sizing.mean_sampling;
-            targets.entry((level, target)).or_insert((records, 0.0)).1 += share;
+            let pps = limit.pps.min(limit.bps / MAX_FRAME_BITS) as f64;
+            targets.entry((level, target)).or_insert((pps, 0.0)).1 += share;
         }
     }
     let fits = |rate: &u64| targets.values().all(|(limit, share)| sizing.fit(share * *rate as f64) <= *limit);

@@ -1,31 +1,49 @@
-//! One flood: when its records are due, which routers carry them, and what they hold.
+//! One flood: which routers carry it, what its packets are, and when an evenly paced one's records are due.
 //!
-//! A flood's records are numbered, and routers take them in turn. Every generator follows the whole
-//! schedule and keeps its own routers' part, so separate processes play one flood without talking.
+//! An evenly paced flood's records are numbered, and routers take them in turn. Every generator follows the
+//! whole schedule and keeps its own routers' part, so separate processes play one flood without talking.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::Class;
+use floodwall_model::{Class, ClassSet, Time};
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
-use crate::packet::Packet;
+use crate::World;
+use crate::packet::{Packet, ordinary_share};
 use crate::random::Dice;
-use crate::scenario::Pacing;
+use crate::sampler::{Origin, Sample};
+use crate::scenario::{Pacing, Shape};
+
+/// A randomly sampled flood is followed until it has had this many limits' worth of packets...
+const FOLLOWED_LIMITS: f64 = 4.0;
+/// ...and this many samples.
+const FOLLOWED_SAMPLES: f64 = 2000.0;
+/// Of traffic that may never be blocked, only the onset matters.
+const FOLLOWED_SAMPLES_IF_INNOCENT: f64 = 30.0;
 
 #[derive(Clone, Debug)]
 pub struct Flood {
     /// What the right rule blocks.
     pub target: IpNet,
+    pub shape: Shape,
     /// The packets a second on the wire at which it reaches the target's limit.
     pub limit_pps: u64,
     pub times_limit: f64,
+    /// The target's ordinary traffic, as a multiple of its limit.
+    pub own: f64,
+    /// The samples a second that the limit stands for.
+    pub worth: f64,
     /// When it is due to start, in milliseconds from the scenario's start.
     pub start_ms: i64,
     pub duration_ms: i64,
     pub pacing: Pacing,
+    /// With none, it is ordinary traffic.
     pub vectors: Vec<Class>,
+    /// It has all its vectors at once, and not in turn.
+    pub is_mix: bool,
     /// The length of each flow record; zero for a record that is one sample.
     pub flow_ms: i64,
     /// Sampled packets a millisecond, over all its routers.
@@ -48,60 +66,131 @@ impl Flood {
         &self.routers
     }
 
+    pub fn is_sampled_at_random(&self) -> bool {
+        self.pacing == Pacing::Random && self.flow_ms == 0
+    }
+
+    /// Whether it is steady traffic that floodwall promises not to block, while its routers are steady.
+    pub fn is_innocent(&self) -> bool {
+        let load = self.times_limit + self.own;
+        let is_smooth = !self.is_sampled_at_random() && self.own == 0.0;
+        load <= 0.75 || (is_smooth && load < 0.9) || (self.worth >= 150.0 && load <= 0.9)
+    }
+
+    /// Whether a filter on these classes leaves less than the limit, `age_ms` into the flood.
+    pub fn is_stopped_by(&self, classes: ClassSet, age_ms: i64) -> bool {
+        let passing = ClassSet::ALL.without(classes);
+        let share = match self.vectors.len() {
+            0 => ordinary_share(passing),
+            all if self.is_mix => {
+                self.vectors.iter().filter(|class| passing.contains(**class)).count() as f64 / all as f64
+            }
+            _ => f64::from(passing.contains(self.vector_at(age_ms as f64 / self.duration_ms as f64))),
+        };
+        self.times_limit * share + self.own * ordinary_share(passing) < 1.0
+    }
+
+    /// For how long from its start the truth keeps each of its records.
+    pub fn followed_ms(&self) -> i64 {
+        match (self.is_sampled_at_random(), self.is_innocent()) {
+            (false, _) => self.duration_ms + 1000,
+            (true, true) => (FOLLOWED_SAMPLES_IF_INNOCENT / self.samples_per_ms) as i64 + 10,
+            (true, false) => {
+                (FOLLOWED_LIMITS * 1000.0 / self.times_limit).max(FOLLOWED_SAMPLES / self.samples_per_ms)
+                    as i64
+                    + 10
+            }
+        }
+    }
+
     /// The sampled packets in each record.
-    pub(crate) fn samples_per_record(&self) -> u32 {
+    fn samples_per_record(&self) -> u32 {
         (self.samples_per_ms * self.flow_ms as f64 / self.routers.len() as f64).round().max(1.0) as u32
     }
 
-    /// The router that exports a record.
+    /// The router that exports an evenly paced record.
     pub(crate) fn router_of(&self, record: u64) -> u32 {
         let routers = self.routers.len() as u64;
         self.routers[((record + self.dice.below(0, routers)) % routers) as usize]
     }
 
-    #[inline]
-    pub(crate) fn packet(&self, record: u64) -> Packet {
+    /// The evenly paced records that are due by `age_ms`, from the `first` on.
+    pub(crate) fn due(&self, first: u64, age_ms: i64) -> Range<u64> {
+        let age_ms = age_ms.min(self.duration_ms);
+        if self.flow_ms > 0 {
+            return first..(age_ms / self.flow_ms) as u64 * self.routers.len() as u64;
+        }
+        let all = (self.duration_ms as f64 * self.samples_per_ms).round() as u64;
+        first..all.min((age_ms as f64 * self.samples_per_ms) as u64 + 1)
+    }
+
+    fn paced_packet(&self, record: u64) -> Packet {
         let noise = self.dice.bits(record + 1);
         // An odd stride visits every IPv4 address of the target in turn, changing subnet at each step.
-        let offset = match self.target {
-            IpNet::V4(_) => u128::from(record) * 0x9e37_79b1,
-            IpNet::V6(_) => u128::from(noise) * 0x9e37_79b9_7f4a_7c15,
+        let dst = match self.target {
+            IpNet::V4(_) => address_in(self.target, u128::from(record) * 0x9e37_79b1),
+            IpNet::V6(_) => self.random_address(noise),
         };
         let records = self.samples_per_ms * self.duration_ms as f64 / f64::from(self.samples_per_record());
-        let vector = (record as f64 / records * self.vectors.len() as f64) as usize;
-        Packet::attack(
-            address_in(self.target, offset),
-            self.vectors[vector.min(self.vectors.len() - 1)],
-            noise,
-        )
+        self.packet(dst, record as f64 / records, noise)
+    }
+
+    #[inline]
+    pub(crate) fn sampled_packet(&self, age_ms: i64, noise: u64) -> Packet {
+        self.packet(self.random_address(noise), age_ms as f64 / self.duration_ms as f64, noise)
+    }
+
+    #[inline]
+    pub(crate) fn ordinary_packet(&self, noise: u64) -> Packet {
+        Packet::ordinary(self.random_address(noise), noise)
+    }
+
+    #[inline]
+    fn random_address(&self, noise: u64) -> IpAddr {
+        address_in(self.target, (u128::from(noise) * 0x9e37_79b9_7f4a_7c15) >> 32)
+    }
+
+    /// `progress` is the share of the flood that has passed.
+    #[inline]
+    fn packet(&self, dst: IpAddr, progress: f64, noise: u64) -> Packet {
+        if self.vectors.is_empty() {
+            return Packet::ordinary(dst, noise);
+        }
+        let place = if self.is_mix { f64::from(noise as u16) / 65536.0 } else { progress };
+        Packet::attack(dst, self.vector_at(place), noise)
+    }
+
+    #[inline]
+    fn vector_at(&self, place: f64) -> Class {
+        self.vectors[((place * self.vectors.len() as f64) as usize).min(self.vectors.len() - 1)]
     }
 }
 
-/// How far a flood has got.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Progress {
-    next_record: u64,
-    /// When a randomly paced flood's next record is due, in milliseconds from its start.
-    next_due_ms: f64,
+/// Consecutive records of one evenly paced flood from one router, with the same flow times.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub(crate) flood: u32,
+    pub(crate) router: u32,
+    pub(crate) first: u64,
+    pub(crate) len: u32,
+    pub(crate) start: Time,
+    pub(crate) end: Time,
 }
 
-impl Progress {
-    /// The records, not yet returned, that are due by `elapsed_ms` after the flood's start.
-    pub(crate) fn advance(&mut self, flood: &Flood, elapsed_ms: i64) -> Range<u64> {
-        let first = self.next_record;
-        let elapsed_ms = elapsed_ms.min(flood.duration_ms);
-        if flood.flow_ms > 0 {
-            self.next_record = (elapsed_ms / flood.flow_ms) as u64 * flood.routers.len() as u64;
-        } else if flood.pacing == Pacing::Even {
-            let all = (flood.duration_ms as f64 * flood.samples_per_ms).round() as u64;
-            self.next_record = all.min((elapsed_ms as f64 * flood.samples_per_ms) as u64 + 1);
-        } else {
-            let gaps = flood.dice.fork(1);
-            while self.next_due_ms <= elapsed_ms as f64 {
-                self.next_due_ms -= (1.0 - gaps.unit(self.next_record)).ln() / flood.samples_per_ms;
-                self.next_record += 1;
-            }
-        }
-        first..self.next_record
+impl Run {
+    /// The number, in the flood, of its record at this position.
+    pub(crate) fn number_at(&self, world: &World, position: u32) -> u64 {
+        self.first + u64::from(position) * world.floods()[self.flood as usize].routers.len() as u64
+    }
+
+    pub(crate) fn samples(self, world: &World) -> impl Iterator<Item = Sample> {
+        let flood = &world.floods()[self.flood as usize];
+        (0..self.len).map(move |position| Sample {
+            origin: Origin::Flood(self.flood),
+            packet: flood.paced_packet(self.number_at(world, position)),
+            packets: flood.samples_per_record(),
+            start: self.start,
+            end: self.end,
+        })
     }
 }

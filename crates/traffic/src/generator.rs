@@ -7,9 +7,9 @@ use std::sync::Arc;
 use floodwall_model::{Time, Volume};
 use ipnet::IpNet;
 
-use crate::flood::Progress;
+use crate::flood::Run;
 use crate::router::{Batch, Ledger, Router};
-use crate::truth::{Run, Stream, Truth};
+use crate::truth::Truth;
 use crate::{Blocks, World};
 
 /// However late the driver is, flood records keep their own times to within this.
@@ -33,7 +33,8 @@ pub struct Generator {
     routers: Vec<Router>,
     sampled_through_ms: i64,
     next_flood: usize,
-    running: Vec<(usize, Progress)>,
+    /// The evenly paced floods that have begun and not ended, each with the number of its next record.
+    running: Vec<(usize, u64)>,
     blocks: Arc<Blocks>,
     ledger: Ledger,
     batch: Batch,
@@ -73,19 +74,20 @@ impl Generator {
 
     /// What each block dropped since the last call, on the wire.
     pub fn take_drops(&mut self) -> BTreeMap<IpNet, Volume> {
-        std::mem::take(&mut self.ledger.drops)
+        self.ledger.drops.drain().collect()
     }
 
     /// What was exported since the last call.
     pub fn take_truth(&mut self) -> Truth {
         let mut truth = std::mem::take(&mut self.ledger.truth);
-        truth.compact(&self.world);
+        truth.played.extend(self.routers.iter_mut().map(Router::take_played));
         truth
     }
 
     /// Whether the scenario's time is over, and everything sampled has been exported.
     pub fn is_finished(&self) -> bool {
-        self.sampled_through_ms >= self.last_ms() && self.routers.iter().all(Router::is_drained)
+        self.sampled_through_ms >= self.last_ms()
+            && self.routers.iter().all(|router| router.is_drained(&self.world))
     }
 
     /// Background records that were skipped because ticks came too far apart.
@@ -93,18 +95,12 @@ impl Generator {
         self.ledger.skipped
     }
 
-    /// The first half of a tick: fills the routers' caches.
+    /// The first half of a tick: puts the evenly paced floods' records in the routers' caches.
     pub(crate) fn sample(&mut self, now: Time) {
         let through_ms = now.ms_since(self.start).min(self.last_ms());
-        if through_ms <= self.sampled_through_ms {
-            return;
-        }
         while self.sampled_through_ms < through_ms {
             self.sampled_through_ms = through_ms.min(self.sampled_through_ms + FLOOD_STEP_MS);
             self.sample_floods(now);
-        }
-        for router in &mut self.routers {
-            router.sample_background(&self.world, now, &mut self.ledger);
         }
     }
 
@@ -124,21 +120,24 @@ impl Generator {
     fn sample_floods(&mut self, now: Time) {
         let (floods, through_ms) = (self.world.floods(), self.sampled_through_ms);
         while floods.get(self.next_flood).is_some_and(|flood| flood.start_ms <= through_ms) {
-            self.running.push((self.next_flood, Progress::default()));
+            if !floods[self.next_flood].is_sampled_at_random() {
+                self.running.push((self.next_flood, 0));
+            }
             self.next_flood += 1;
         }
         let end = self.start.plus_ms(through_ms);
-        self.running.retain_mut(|(number, progress)| {
+        self.running.retain_mut(|(number, next_record)| {
             let flood = &floods[*number];
-            let (stream, start) = (Stream::Flood(*number as u32), end.plus_ms(-flood.flow_ms));
-            let due = progress.advance(flood, through_ms - flood.start_ms);
+            let start = end.plus_ms(-flood.flow_ms);
+            let due = flood.due(*next_record, through_ms - flood.start_ms);
+            *next_record = due.end;
             for first in due.clone().take(flood.routers.len()) {
                 let router = flood.router_of(first);
                 if let Ok(position) = self.routers.binary_search_by_key(&router, |router| router.id) {
                     let len = (due.end - first).div_ceil(flood.routers.len() as u64) as u32;
                     self.routers[position].cache(
                         &self.world,
-                        Run { stream, router, first, len, start, end },
+                        Run { flood: *number as u32, router, first, len, start, end },
                         now,
                     );
                 }

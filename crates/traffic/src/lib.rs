@@ -6,6 +6,7 @@
 
 mod blocks;
 mod borrowed;
+mod course;
 mod export;
 mod flood;
 mod generator;
@@ -13,17 +14,21 @@ mod network;
 mod packet;
 mod random;
 mod router;
+mod sampler;
 mod scenario;
 mod sender;
+mod sizing;
 mod truth;
 mod world;
 mod zipf;
 
 pub use blocks::{Block, Blocks};
+pub use course::Course;
 pub use flood::Flood;
 pub use generator::{Datagram, Generator};
 pub use scenario::{
-    FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, ScenarioError, Shape, Stall,
+    ClusterSpec, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, ScenarioError, Shape, Stall,
+    VectorUse,
 };
 pub use sender::{Pace, Sender, wall_clock};
 pub use truth::{Bounds, Tally, Truth};

@@ -7,15 +7,20 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Action, Limit, Limits, Row, subnet_of};
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 
 use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
 use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
+use crate::sizing::Sizing;
 use crate::zipf::Zipf;
 
 const V4_BASE: u32 = 0x0a00_0000;
-/// Customers with background traffic end here, and those made for wide floods begin.
+/// The broadband customer's prefix, above those of the ordinary customers.
+const BROADBAND: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(80, 0, 0, 0), 11);
+/// Subscribers are more alike than other addresses are.
+const BROADBAND_ZIPF: f64 = 0.3;
+/// Where the customers made for wide floods begin.
 const V4_WIDE_BASE: u32 = 0x6000_0000;
 const V6_BASE: u128 = 0x3fff << 112;
 const V6_WIDE_BASE: u128 = 0x3fff_0800 << 96;
@@ -23,9 +28,9 @@ const V6_PREFIX_LEN: u8 = 44;
 /// When scattered, a prefix lies at random in a space this many times its size.
 const SCATTER: u64 = 16;
 /// Customers made for wide floods; each takes a /16 or an IPv6 /32.
-const WIDE_CUSTOMERS_MAX: usize = 2048;
-/// The offset, in each customer's prefix, of an address that has no background. Floods on it are exactly
-/// as large as they say, and their truth needs no other record.
+const WIDE_CUSTOMERS_MAX: usize = 8000;
+/// The offset, in each customer's prefix, of an address that has no background. A flood on it, with
+/// the traffic that it gives its victim, is all that the address gets, so its truth needs no other record.
 const VICTIM_OFFSET: u32 = 1;
 
 /// One address family's background destinations, the most popular first.
@@ -52,44 +57,28 @@ impl<A: Copy + Into<IpAddr>> Hosts<A> {
     }
 }
 
-/// Turns record rates into limits.
-#[derive(Clone, Copy)]
-pub(crate) struct Sizing {
-    /// An ordinary host's limit, in records a second.
-    pub(crate) host: f64,
-    pub(crate) mean_sampling: f64,
-    /// The highest sampling rate over the mean.
-    pub(crate) lumpiness: f64,
-}
-
-impl Sizing {
-    /// A limit of which traffic with this mean stays under nine tenths in every second: room for a sender
-    /// that catches up after a delay, and for five standard deviations and more.
-    pub(crate) fn fit(self, mean: f64) -> f64 {
-        (1.4 * mean + 5.0 * (mean * self.lumpiness).sqrt() + 8.0 * self.lumpiness) / 0.9
-    }
-
-    /// A row with limits given in records a second. Its packet limits bind before its bit limits can.
-    fn row(self, customer: String, prefix: IpNet, records: [f64; 3]) -> Row {
-        let [host, subnet, whole] = records.map(|records| {
-            let pps = (records.ceil() * self.mean_sampling).ceil() as u64;
-            Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
-        });
-        let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
-        Row {
-            customer,
-            prefix,
-            limits,
-            action: Action::Drop,
-            alert_only: false,
-            escalation: Default::default(),
-        }
-    }
+/// A row with these limits for a host, a subnet and the whole. Its packet limits bind before its bit limits.
+fn row(customer: String, prefix: IpNet, pps: [f64; 3]) -> Row {
+    let [host, subnet, whole] = pps.map(|pps| {
+        let pps = pps.ceil() as u64;
+        Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
+    });
+    let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
+    Row { customer, prefix, limits, action: Action::Drop, alert_only: false, escalation: Default::default() }
 }
 
 pub(crate) struct Background {
     pub(crate) v4: Hosts<Ipv4Addr>,
     pub(crate) v6: Hosts<Ipv6Addr>,
+    pub(crate) broadband: Option<Hosts<Ipv4Addr>>,
+}
+
+/// The background's records a second.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rates {
+    pub(crate) v4: f64,
+    pub(crate) v6: f64,
+    pub(crate) broadband: f64,
 }
 
 pub(crate) struct Network {
@@ -98,16 +87,27 @@ pub(crate) struct Network {
     v4_prefixes: Vec<IpNet>,
     v6_prefixes: Vec<IpNet>,
     sizing: Sizing,
+    /// The limits for a host, which customers take in turn.
+    host_pps: Vec<f64>,
+    nested_share: f64,
     /// Customers that no flood has had yet, in random order.
     unattacked: Vec<usize>,
     wide_rows: Vec<Row>,
 }
 
 impl Network {
-    pub(crate) fn new(spec: &NetworkSpec, sizing: Sizing, dice: Dice) -> Result<Self, ScenarioError> {
+    pub(crate) fn new(
+        spec: &NetworkSpec,
+        sizing: Sizing,
+        host_pps: Vec<f64>,
+        dice: Dice,
+    ) -> Result<Self, ScenarioError> {
         let customers = spec.customers;
         let v6_count = ((f64::from(spec.addresses) * spec.ipv6_share) as u32).clamp(1, spec.addresses - 1);
-        let v4_count = spec.addresses - v6_count;
+        let broadband_count = ((f64::from(spec.addresses - v6_count) * spec.broadband_share) as u32)
+            .min(spec.addresses - v6_count - 1)
+            .min(BROADBAND.hostmask().to_bits());
+        let v4_count = spec.addresses - v6_count - broadband_count;
         let first_host = VICTIM_OFFSET + 1;
         let v4_size = (v4_count.div_ceil(customers) + first_host).next_power_of_two();
         let scatter = if spec.scattered { SCATTER } else { 1 };
@@ -127,16 +127,24 @@ impl Network {
         });
         let v4_prefix = |c| IpNet::new_assert(Ipv4Addr::from(v4_start(c)).into(), 32 - v4_size.ilog2() as u8);
         let v6_prefix = |c| IpNet::new_assert(Ipv6Addr::from(v6_start(c)).into(), V6_PREFIX_LEN);
+        // An odd stride scatters the subscribers over the whole prefix.
+        let subscribers = (0..broadband_count).map(|n| {
+            BROADBAND.network() | (BROADBAND.hostmask() & Ipv4Addr::from(n.wrapping_mul(0x9e37_79b1)))
+        });
         let mut unattacked: Vec<usize> = (0..customers as usize).collect();
         dice.fork(2).shuffle(&mut unattacked);
         Ok(Self {
             background: Background {
                 v4: Hosts::new(v4.collect(), spec.zipf, dice.fork(3)),
                 v6: Hosts::new(v6.collect(), spec.zipf, dice.fork(4)),
+                broadband: (broadband_count > 0)
+                    .then(|| Hosts::new(subscribers.collect(), BROADBAND_ZIPF, dice.fork(5))),
             },
             v4_prefixes: (0..customers).map(v4_prefix).collect(),
             v6_prefixes: (0..customers).map(v6_prefix).collect(),
             sizing,
+            host_pps,
+            nested_share: spec.nested_share,
             unattacked,
             wide_rows: Vec::new(),
         })
@@ -149,14 +157,17 @@ impl Network {
         let (prefix, target_len) = match shape {
             Shape::Host => return self.pick_host(ipv6_host),
             Shape::Subnet => (IpNet::new_assert(v4, 16), 24),
-            Shape::Carpet => (IpNet::new_assert(v4, 16), 16),
+            Shape::Carpet | Shape::DenseCarpet => (IpNet::new_assert(v4, 16), 16),
             Shape::Spray => {
                 (IpNet::new_assert(Ipv6Addr::from(V6_WIDE_BASE + ((n as u128) << 96)).into(), 32), 32)
             }
         };
-        require(n < WIDE_CUSTOMERS_MAX, "there are more than 2,048 subnet floods, carpets and sprays")?;
-        let host = self.sizing.host;
-        self.wide_rows.push(self.sizing.row(format!("wide-{n}"), prefix, [host, 5.0 * host, 50.0 * host]));
+        require(n < WIDE_CUSTOMERS_MAX, "there are more than 8,000 subnet floods, carpets and sprays")?;
+        let (host, hosts) = match shape {
+            Shape::DenseCarpet => (self.host_pps[0], 250.0),
+            _ => (self.host_pps[n % self.host_pps.len()], 50.0),
+        };
+        self.wide_rows.push(row(format!("wide-{n}"), prefix, [host, 5.0 * host, hosts * host]));
         Ok(IpNet::new_assert(prefix.addr(), target_len))
     }
 
@@ -168,31 +179,60 @@ impl Network {
         Ok(crate::flood::address_in(prefixes[customer], VICTIM_OFFSET.into()).into())
     }
 
-    /// The customer file, given each family's background records a second.
-    pub(crate) fn rows(&self, v4_rate: f64, v6_rate: f64) -> Vec<Row> {
+    /// The customer file under which this much background is innocent.
+    pub(crate) fn rows(&self, rates: Rates) -> Vec<Row> {
+        let Background { v4, v6, broadband } = &self.background;
+        let ordinary = |n: usize| (format!("customer-{n:04}"), self.host_pps[n % self.host_pps.len()]);
         let mut rows = self.wide_rows.clone();
-        self.add_rows(&self.v4_prefixes, self.background.v4.rates(v4_rate), &mut rows);
-        self.add_rows(&self.v6_prefixes, self.background.v6.rates(v6_rate), &mut rows);
+        let v4_rows = self.add_rows(&self.v4_prefixes, ordinary, v4.rates(rates.v4), &mut rows);
+        let resold = self.resold(&rows[v4_rows..]);
+        rows.extend(resold);
+        self.add_rows(&self.v6_prefixes, ordinary, v6.rates(rates.v6), &mut rows);
+        if let Some(subscribers) = broadband {
+            let customer = |_| ("broadband".to_owned(), self.host_pps.iter().copied().fold(0.0, f64::max));
+            self.add_rows(&[BROADBAND.into()], customer, subscribers.rates(rates.broadband), &mut rows);
+        }
         rows
     }
 
-    fn add_rows(&self, prefixes: &[IpNet], rates: impl Iterator<Item = (IpAddr, f64)>, rows: &mut Vec<Row>) {
-        let sizing = self.sizing;
-        let name = |customer: usize| format!("customer-{customer:04}");
+    /// For some of these rows, the second eighth of the prefix as another customer's, under the same limits.
+    fn resold(&self, rows: &[Row]) -> Vec<Row> {
+        let nested = rows.iter().take((rows.len() as f64 * self.nested_share) as usize);
+        let resell = |row: &Row| {
+            let length = Some(row.prefix.prefix_len() + 3).filter(|length| *length < 32)?;
+            let prefix = row.prefix.subnets(length).ok()?.nth(1)?;
+            Some(Row { customer: format!("client-of-{}", row.customer), prefix, ..row.clone() })
+        };
+        nested.filter_map(resell).collect()
+    }
+
+    /// Adds the busy addresses' rows and then the prefixes' rows, and returns where the latter begin.
+    /// `customer` gives the name and the host limit that go with a prefix's position.
+    fn add_rows(
+        &self,
+        prefixes: &[IpNet],
+        customer: impl Fn(usize) -> (String, f64),
+        rates: impl Iterator<Item = (IpAddr, f64)>,
+        rows: &mut Vec<Row>,
+    ) -> usize {
+        let customers: Vec<_> = (0..prefixes.len()).map(customer).collect();
         let mut subnets = vec![BTreeMap::<IpNet, f64>::new(); prefixes.len()];
-        for (address, rate) in rates {
-            let customer = prefixes.partition_point(|prefix| prefix.addr() <= address) - 1;
-            if sizing.fit(rate) > sizing.host {
-                rows.push(sizing.row(name(customer), address.into(), [sizing.fit(rate); 3]));
+        for (address, rate) in rates.take_while(|(_, rate)| *rate > 0.0) {
+            let position = prefixes.partition_point(|prefix| prefix.addr() <= address) - 1;
+            let ((name, host), needed) = (&customers[position], self.sizing.fit(rate));
+            if needed > *host {
+                rows.push(row(name.clone(), address.into(), [needed; 3]));
             } else {
-                *subnets[customer].entry(subnet_of(address)).or_default() += rate;
+                *subnets[position].entry(subnet_of(address)).or_default() += rate;
             }
         }
-        for (customer, subnets) in subnets.iter().enumerate() {
+        let first = rows.len();
+        for (((name, host), subnets), prefix) in customers.into_iter().zip(subnets).zip(prefixes) {
             // A flood on one host counts towards the wider targets until it reaches that host's limit.
-            let subnet = sizing.fit(subnets.values().copied().fold(0.0, f64::max)) + 4.0 * sizing.host;
-            let whole = sizing.fit(subnets.values().sum()) + 2.0 * subnet;
-            rows.push(sizing.row(name(customer), prefixes[customer], [sizing.host, subnet, whole]));
+            let subnet = self.sizing.fit(subnets.values().copied().fold(0.0, f64::max)) + 4.0 * host;
+            let whole = self.sizing.fit(subnets.values().sum()) + 2.0 * subnet;
+            rows.push(row(name, *prefix, [host, subnet, whole]));
         }
+        first
     }
 }

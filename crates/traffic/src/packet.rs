@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::Class;
+use floodwall_model::{Class, ClassSet};
 
 /// Classes of ordinary traffic, in 256ths.
 const MIX: [(Class, usize); 10] = [
@@ -32,9 +32,14 @@ const CLASS_OF_BYTE: [Class; 256] = {
     table
 };
 
+/// The share of ordinary packets that is in these classes.
+pub(crate) fn ordinary_share(classes: ClassSet) -> f64 {
+    MIX.iter().filter(|(class, _)| classes.contains(*class)).map(|(_, share)| *share as f64 / 256.0).sum()
+}
+
 /// The smallest packet sent: IPv6 and TCP headers.
 const MIN_SIZE: u16 = 60;
-const MAX_SIZE: u16 = 1500;
+pub(crate) const MAX_SIZE: u16 = 1500;
 /// More than the bits of any packet with its Ethernet framing.
 pub(crate) const MAX_FRAME_BITS: u64 = 1600 * 8;
 

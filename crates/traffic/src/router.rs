@@ -1,15 +1,18 @@
 //! One router: its flow cache, its filters, its export and the faults on the way out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
-use floodwall_model::{Count, Time, Volume};
+use floodwall_model::{Time, Volume};
+use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 use crate::export::{Boot, Encoder, Record, encoder};
+use crate::flood::Run;
 use crate::random::Dice;
+use crate::sampler::{Origin, SLOT_MS, Sample, Sampler};
 use crate::scenario::{Format, RouterSpec};
-use crate::truth::{EDGE_MS, Run, Stream, Truth};
+use crate::truth::{Played, Truth};
 use crate::{Blocks, World};
 
 const ANNOUNCE_EVERY_MS: i64 = 5000;
@@ -17,14 +20,16 @@ const ANNOUNCE_EVERY_MS: i64 = 5000;
 const FILL_WAIT_MS: i64 = 10;
 /// After a stall, the cache drains this many times faster than it fills.
 const CATCH_UP: i64 = 4;
-/// Background that a late driver missed beyond this is skipped: made up at once, it would be a real flood.
-const BACKLOG_MAX_MS: i64 = 250;
+/// Slots that a late driver missed beyond this are skipped, so that it does not fall ever further behind.
+const BACKLOG_MAX_MS: i64 = 1000;
+/// A victim's own traffic is in the truth of its flood from this long before the flood.
+const OWN_FOLLOWED_MS: i64 = 1000;
 
 /// Where exported records are accounted for.
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub(crate) truth: Truth,
-    pub(crate) drops: BTreeMap<IpNet, Volume>,
+    pub(crate) drops: HashMap<IpNet, Volume, FixedState>,
     /// Background records skipped because the driver was late.
     pub(crate) skipped: u64,
 }
@@ -65,39 +70,92 @@ impl Link {
     }
 }
 
-pub(crate) struct Router {
-    pub(crate) id: u32,
+/// The stages that a record passes: the filters, the encoder and the link.
+struct Outlet {
+    router: u32,
     start: Time,
     encoder: Box<dyn Encoder>,
     link: Link,
-    /// Records not yet exported, with when they entered. It holds at most the export lag and one stall.
-    cache: VecDeque<(Time, Run)>,
-    /// Records that entered up to this moment have been exported.
-    exported_through: Time,
-    sampled_at: Time,
-    polled_at: Time,
-    next_background: u64,
-    announce_at: Time,
     /// When the datagram being built must leave, if it holds any record.
     flush_at: Option<Time>,
+}
+
+/// What a router works with during one call of [`Router::export`].
+struct Tick<'a> {
+    world: &'a World,
+    blocks: &'a Blocks,
+    now: Time,
+    ledger: &'a mut Ledger,
+    batch: &'a mut Batch,
+}
+
+impl Outlet {
+    /// Returns false if a filter kept the record out of the export.
+    #[inline]
+    fn pass(&mut self, sample: &Sample, tick: &mut Tick<'_>) -> bool {
+        let (spec, profile) = (&tick.world.scenario().routers, &tick.world.routers[self.router as usize]);
+        let count = profile.count(sample);
+        if let Some(target) = tick.blocks.dropping(&sample.packet, sample.start) {
+            *tick.ledger.drops.entry(target).or_default() += count.volume();
+            if !spec.export_dropped {
+                return false;
+            }
+        }
+        let [start, end] = [sample.start, sample.end].map(|at| at.plus_ms(profile.clock_error_ms));
+        let record = Record { packet: &sample.packet, samples: sample.packets, start, end };
+        while !self.encoder.try_add(&record) {
+            self.flush(tick);
+        }
+        let may_wait = sample.origin == Origin::Background && profile.format != Format::Sflow;
+        let deadline = tick.now.plus_ms(if may_wait { FILL_WAIT_MS } else { 0 });
+        self.flush_at = Some(self.flush_at.map_or(deadline, |at| at.min(deadline)));
+        tick.ledger.truth.exported += count;
+        if let Origin::Flood(number) | Origin::Victim(number) = sample.origin {
+            let age_ms = sample.end.ms_since(self.start) - tick.world.floods()[number as usize].start_ms;
+            if (-OWN_FOLLOWED_MS..=tick.world.followed_ms[number as usize]).contains(&age_ms) {
+                tick.ledger.truth.courses.entry(number).or_default().note(sample, profile.sampling, tick.now);
+            }
+        }
+        true
+    }
+
+    fn flush(&mut self, tick: &mut Tick<'_>) {
+        let router_now = tick.now.plus_ms(tick.world.routers[self.router as usize].clock_error_ms);
+        self.link
+            .send(&tick.world.scenario().routers, tick.batch, |out| self.encoder.finish(router_now, out));
+        self.flush_at = None;
+    }
+}
+
+pub(crate) struct Router {
+    pub(crate) id: u32,
+    sampler: Sampler,
+    outlet: Outlet,
+    /// Evenly paced records not yet exported, with when they entered. It holds at most the lag and one stall.
+    cache: VecDeque<(Time, Run)>,
+    /// The slots exported since the truth was last taken. The next slot to export is their end.
+    played: Played,
+    /// Records that entered up to this moment have been exported.
+    exported_through: Time,
+    polled_at: Time,
+    announce_at: Time,
 }
 
 impl Router {
     pub(crate) fn new(world: &World, id: u32, start: Time) -> Self {
         let profile = &world.routers[id as usize];
         let boot = Boot(start.plus_ms(-3_600_000 - profile.dice.fork(1).below(0, 1 << 32) as i64));
+        let encoder = encoder(profile, boot, world.scenario().longest_flow() as u16);
+        let link = Link { dice: profile.dice.fork(2), datagrams: 0 };
         Self {
             id,
-            start,
-            encoder: encoder(profile, boot, world.scenario().longest_flow() as u16),
-            link: Link { dice: profile.dice.fork(2), datagrams: 0 },
+            sampler: Sampler::new(id, start),
+            outlet: Outlet { router: id, start, encoder, link, flush_at: None },
             cache: VecDeque::new(),
+            played: Played { router: id, start, slots: 0..0, dropped: Vec::new() },
             exported_through: start,
-            sampled_at: start,
             polled_at: start,
-            next_background: 0,
             announce_at: start,
-            flush_at: None,
         }
     }
 
@@ -105,33 +163,6 @@ impl Router {
     pub(crate) fn cache(&mut self, world: &World, run: Run, now: Time) {
         let is_sflow = world.routers[self.id as usize].format == Format::Sflow;
         self.cache.push_back((now, if is_sflow { Run { start: now, end: now, ..run } } else { run }));
-    }
-
-    /// Samples the background traffic up to `now`.
-    pub(crate) fn sample_background(&mut self, world: &World, now: Time, ledger: &mut Ledger) {
-        let spec = &world.scenario().routers;
-        let records_in =
-            |ms: i64| ms.max(0) as u64 * spec.records_per_second / (u64::from(spec.count) * 1000);
-        let step_ms = now.ms_since(std::mem::replace(&mut self.sampled_at, now));
-        let due = records_in(now.ms_since(self.start)).saturating_sub(self.next_background);
-        let skipped = due.saturating_sub(records_in(BACKLOG_MAX_MS) + 1);
-        ledger.skipped += skipped;
-        self.next_background += skipped;
-
-        // Near an audited window's edge, flows end just before it, and packet samples wait until after it.
-        let at = match audited_edge_near(world, now) {
-            Some(_) if world.routers[self.id as usize].format == Format::Sflow => return,
-            Some(edge) => edge.plus_ms(-EDGE_MS - 1),
-            None => now,
-        };
-        let len = (due - skipped).min(records_in(2 * step_ms) + 1) as u32;
-        if len > 0 {
-            let (stream, first) = (Stream::Background, self.next_background);
-            let (dice, longest) = (world.routers[self.id as usize].dice.fork(3), u64::from(spec.flow_ms));
-            let start = at.plus_ms(-(dice.below(first, 2 * longest).saturating_sub(longest) as i64));
-            self.cache(world, Run { stream, router: self.id, first, len, start, end: at }, now);
-            self.next_background += u64::from(len);
-        }
     }
 
     /// Adds to `batch` the datagrams that leave at `now`.
@@ -145,78 +176,77 @@ impl Router {
     ) {
         let (spec, profile) = (&world.scenario().routers, &world.routers[self.id as usize]);
         let step_ms = now.ms_since(std::mem::replace(&mut self.polled_at, now)).max(1);
+        if step_ms > BACKLOG_MAX_MS {
+            let (first, skipped) = (self.played.slots.end, ((step_ms - BACKLOG_MAX_MS) / SLOT_MS) as u32);
+            ledger.truth.played.push(self.take_played());
+            self.played.slots = first + skipped..first + skipped;
+            ledger.skipped += world.background_by(skipped.into());
+        }
         if self.is_stalled(world, now) {
             return;
         }
-        let router_now = now.plus_ms(profile.clock_error_ms);
         if now >= self.announce_at {
             self.announce_at = now.plus_ms(ANNOUNCE_EVERY_MS);
-            self.link.send(spec, batch, |out| self.encoder.announce(router_now, out));
+            let Outlet { link, encoder, .. } = &mut self.outlet;
+            link.send(spec, batch, |out| encoder.announce(now.plus_ms(profile.clock_error_ms), out));
         }
-        let lag_ms = if profile.format == Format::Sflow { 0 } else { spec.export_lag_ms.into() };
-        self.exported_through = now.plus_ms(-lag_ms).min(self.exported_through.plus_ms(CATCH_UP * step_ms));
-        while let Some((_, run)) = self.cache.pop_front_if(|(entered, _)| *entered <= self.exported_through) {
-            self.export_run(world, blocks, run, now, ledger, batch);
+        let through = now.plus_ms(-profile.lag_ms).min(self.exported_through.plus_ms(CATCH_UP * step_ms));
+        self.exported_through = through;
+        let tick = &mut Tick { world, blocks, now, ledger, batch };
+        while let Some((entered, run)) = self.cache.pop_front_if(|(entered, _)| *entered <= through) {
+            self.export_slots(entered, tick);
+            self.export_run(run, tick);
         }
-        if self.flush_at.take_if(|at| *at <= now).is_some() {
-            self.link.send(spec, batch, |out| self.encoder.finish(router_now, out));
+        self.export_slots(through, tick);
+        if self.outlet.flush_at.is_some_and(|at| at <= now) {
+            self.outlet.flush(tick);
         }
     }
 
-    /// Whether everything sampled has been exported.
-    pub(crate) fn is_drained(&self) -> bool {
-        self.cache.is_empty() && self.flush_at.is_none()
+    /// The slots exported since the last call.
+    pub(crate) fn take_played(&mut self) -> Played {
+        let next = self.played.slots.end;
+        let rest = Played { slots: next..next, dropped: Vec::new(), ..self.played };
+        std::mem::replace(&mut self.played, rest)
     }
 
-    fn export_run(
-        &mut self,
-        world: &World,
-        blocks: &Blocks,
-        run: Run,
-        now: Time,
-        ledger: &mut Ledger,
-        batch: &mut Batch,
-    ) {
-        let (spec, profile) = (&world.scenario().routers, &world.routers[self.id as usize]);
-        let [start, end, router_now] = [run.start, run.end, now].map(|at| at.plus_ms(profile.clock_error_ms));
-        let may_wait = run.stream == Stream::Background && profile.format != Format::Sflow;
-        let deadline = now.plus_ms(if may_wait { FILL_WAIT_MS } else { 0 });
-        let stride = world.stride(run.stream);
-        let (mut passed, mut total) = (Run { len: 0, ..run }, Count::ZERO);
-        world.records(run.stream, run.router, run.first, run.len, |packet, samples| {
-            let count = profile.count(packet, samples);
-            if let Some(target) = blocks.dropping(packet, run.start) {
-                *ledger.drops.entry(target).or_default() += count.volume();
-                if !spec.export_dropped {
-                    ledger.truth.note(passed, std::mem::take(&mut total), now);
-                    passed =
-                        Run { first: passed.first + (u64::from(passed.len) + 1) * stride, len: 0, ..run };
-                    return;
+    /// Whether everything has been exported.
+    pub(crate) fn is_drained(&self, world: &World) -> bool {
+        self.played.slots.end >= world.slots() && self.cache.is_empty() && self.outlet.flush_at.is_none()
+    }
+
+    fn export_slots(&mut self, through: Time, tick: &mut Tick<'_>) {
+        let Played { slots, dropped, .. } = &mut self.played;
+        while slots.end < tick.world.slots() && self.sampler.time_of(slots.end) <= through {
+            let mut position = 0;
+            self.sampler.play(tick.world, slots.end, |sample| {
+                if !self.outlet.pass(sample, tick) {
+                    dropped.push((slots.end, position));
                 }
+                position += 1;
+            });
+            slots.end += 1;
+        }
+    }
+
+    fn export_run(&mut self, run: Run, tick: &mut Tick<'_>) {
+        let mut passed = Run { len: 0, ..run };
+        for (sample, position) in run.samples(tick.world).zip(0..) {
+            if self.outlet.pass(&sample, tick) {
+                passed.len += 1;
+            } else {
+                tick.ledger.truth.runs.extend((passed.len > 0).then_some(passed));
+                passed = Run { first: run.number_at(tick.world, position + 1), len: 0, ..run };
             }
-            let record = Record { packet, samples, start, end };
-            while !self.encoder.try_add(&record) {
-                self.link.send(spec, batch, |out| self.encoder.finish(router_now, out));
-                self.flush_at = None;
-            }
-            self.flush_at = Some(self.flush_at.map_or(deadline, |at| at.min(deadline)));
-            passed.len += 1;
-            total += count;
-        });
-        ledger.truth.note(passed, total, now);
+        }
+        tick.ledger.truth.runs.extend((passed.len > 0).then_some(passed));
     }
 
     fn is_stalled(&self, world: &World, now: Time) -> bool {
-        let seconds = now.ms_since(self.start) as f64 / 1000.0;
+        let seconds = now.ms_since(self.played.start) as f64 / 1000.0;
         let mut stalls = world.scenario().stalls.iter();
         stalls.any(|stall| {
             self.id < stall.routers && (stall.start..stall.start + stall.seconds).contains(&seconds)
         })
     }
-}
-
-/// The edge of an audited window that is so near `now` that a record could count on either side.
-fn audited_edge_near(world: &World, now: Time) -> Option<Time> {
-    let (before, after) = (now.plus_ms(-EDGE_MS).epoch(), now.plus_ms(EDGE_MS).epoch());
-    (before != after && (world.is_audited(before) || world.is_audited(after))).then(|| Time::start_of(after))
 }

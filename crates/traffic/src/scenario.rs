@@ -28,6 +28,7 @@ pub struct Scenario {
     /// Every so many seconds, the background keeps clear of one window's edges, where a record may count
     /// next door. The truth of that window is then a number and not a range.
     pub audit_every: u32,
+    pub cluster: ClusterSpec,
     pub network: NetworkSpec,
     pub routers: RouterSpec,
     #[serde(rename = "flood")]
@@ -42,11 +43,28 @@ impl Default for Scenario {
             seed: 1,
             seconds: 30,
             audit_every: 5,
+            cluster: ClusterSpec::default(),
             network: NetworkSpec::default(),
             routers: RouterSpec::default(),
             floods: Vec::new(),
             stalls: Vec::new(),
         }
+    }
+}
+
+/// The cluster that `floodwall bench` starts for the load, and who watches it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterSpec {
+    /// By default, enough for the background.
+    pub shards: Option<u32>,
+    pub enforcers: u32,
+    pub dashboards: u32,
+}
+
+impl Default for ClusterSpec {
+    fn default() -> Self {
+        Self { shards: None, enforcers: 2, dashboards: 0 }
     }
 }
 
@@ -63,6 +81,12 @@ pub struct NetworkSpec {
     pub zipf: f64,
     /// What an ordinary host's limit is worth, in sampled records a second.
     pub limit_records: u32,
+    /// Hosts' limits in packets a second, in place of `limit_records`. Customers take them in turn.
+    pub host_pps: Vec<u64>,
+    /// The share of customers with a part of their IPv4 prefix in another customer's row.
+    pub nested_share: f64,
+    /// The share of all records that goes to one broadband customer's /11.
+    pub broadband_share: f64,
     /// Customers' prefixes lie far apart, not side by side.
     pub scattered: bool,
 }
@@ -75,6 +99,9 @@ impl Default for NetworkSpec {
             ipv6_share: 0.1,
             zipf: 1.0,
             limit_records: 100,
+            host_pps: Vec::new(),
+            nested_share: 0.0,
+            broadband_share: 0.0,
             scattered: false,
         }
     }
@@ -96,18 +123,30 @@ pub struct RouterSpec {
     pub count: u32,
     /// Background records, over all routers.
     pub records_per_second: u64,
-    /// Routers take these in turn.
+    /// The rate includes the floods, on average over the run, and the background is what they leave.
+    pub floods_included: bool,
+    /// Routers have these in equal shares.
     pub formats: Vec<Format>,
-    /// Routers take these in turn; 1000 is one packet in a thousand.
+    /// Routers have these in equal shares; 1000 is one packet in a thousand.
     pub sampling: Vec<u32>,
     /// Routers send from consecutive addresses in here.
     pub sources: Ipv4Net,
     /// Each router's clock is this far ahead or behind.
     pub clock_error_ms: u32,
+    /// Each router's clock is off by a further random amount, up to this either way.
+    pub clock_spread_ms: u32,
     /// Flow records wait this long in the router. sFlow has no such cache.
     pub export_lag_ms: u32,
-    /// Half of the background's flows last for a random time up to this.
+    /// The share of routers whose flow records wait longer still.
+    pub late_share: f64,
+    /// The least and the most by which such a router is late.
+    pub late_ms: [u32; 2],
+    /// Long flows last for a random time up to this.
     pub flow_ms: u32,
+    /// The share of flow records that are long. Evenly paced floods have none.
+    pub long_share: f64,
+    /// A quarter of the background's flow records hold several packets, up to this many.
+    pub packets_most: u32,
     /// The share of datagrams that is sent twice.
     pub duplicate_share: f64,
     /// The share of datagrams that is never sent.
@@ -123,12 +162,18 @@ impl Default for RouterSpec {
         Self {
             count: 16,
             records_per_second: 100_000,
+            floods_included: false,
             formats: vec![Format::Ipfix, Format::V9, Format::Sflow, Format::V5],
             sampling: vec![1000],
             sources: Ipv4Net::new_assert([127, 1, 0, 0].into(), 16),
             clock_error_ms: 0,
+            clock_spread_ms: 0,
             export_lag_ms: 0,
+            late_share: 0.0,
+            late_ms: [100, 400],
             flow_ms: 0,
+            long_share: 0.5,
+            packets_most: 1,
             duplicate_share: 0.0,
             loss_share: 0.0,
             dual_export: false,
@@ -137,9 +182,16 @@ impl Default for RouterSpec {
     }
 }
 
+impl RouterSpec {
+    /// The longest that any router holds a flow record after its end, outside a stall.
+    pub fn longest_lag_ms(&self) -> i64 {
+        i64::from(self.export_lag_ms) + if self.late_share > 0.0 { self.late_ms[1].into() } else { 0 }
+    }
+}
+
 /// What a flood is aimed at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum Shape {
     /// One address, among a customer's busy ones.
     Host,
@@ -147,6 +199,8 @@ pub enum Shape {
     Subnet,
     /// Every address of a /16.
     Carpet,
+    /// The same, under a limit so high that at twice it each /24 is at 0.4 times its own.
+    DenseCarpet,
     /// Random addresses in an IPv6 /32.
     Spray,
 }
@@ -156,8 +210,20 @@ pub enum Shape {
 pub enum Pacing {
     /// Records at equal intervals.
     Even,
-    /// Records as random sampling yields them: a Poisson process.
+    /// Steady traffic on the wire, in equal shares at its routers, which each sample it at random.
     Random,
+}
+
+/// How a flood uses the vectors of its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VectorUse {
+    /// Its time is divided equally among them.
+    InTurn,
+    /// It is an equal mix of them throughout.
+    Together,
+    /// It has one of them, chosen at random.
+    One,
 }
 
 /// A group of like floods. Times are in seconds from the start.
@@ -170,13 +236,18 @@ pub struct FloodSpec {
     pub target: Option<IpNet>,
     /// The rate, as a multiple of the target's limit.
     pub times_limit: f64,
+    /// Its share of `routers.records_per_second`, in place of `times_limit`.
+    pub record_share: Option<f64>,
+    /// The target has ordinary traffic throughout, at a random share of its limit up to this.
+    pub own_most: f64,
     pub start: f64,
     /// Each flood starts at a random moment in this long after `start`.
     pub start_within: f64,
     pub seconds: f64,
     pub pacing: Pacing,
-    /// The flood's time is divided equally among these.
+    /// With none, it is ordinary traffic of all protocols and sizes.
     pub vectors: Vec<Class>,
+    pub vector_use: VectorUse,
     /// How many routers carry it; by default, all that can.
     pub routers: Option<u32>,
     /// Each router reports it as one flow record every so many seconds; zero is a record for each sample.
@@ -190,11 +261,14 @@ impl Default for FloodSpec {
             count: 1,
             target: None,
             times_limit: 2.0,
+            record_share: None,
+            own_most: 0.0,
             start: 8.0,
             start_within: 0.0,
             seconds: 5.0,
-            pacing: Pacing::Even,
+            pacing: Pacing::Random,
             vectors: vec![Class::Udp],
+            vector_use: VectorUse::InTurn,
             routers: None,
             flow_seconds: 0,
         }
@@ -221,14 +295,36 @@ impl Scenario {
         self.floods.iter().map(|flood| flood.flow_seconds).fold(self.routers.flow_ms.div_ceil(1000), u32::max)
     }
 
+    /// Makes the network `factor` times as large. Floods, enforcers and dashboards shrink with it, but do not
+    /// grow: the routers' room for rules is the same at any size.
+    pub fn scale(&mut self, factor: f64) {
+        let grow = |count: &mut u32| *count = (f64::from(*count) * factor).ceil() as u32;
+        let shrink = |count: &mut u32| *count = (f64::from(*count) * factor.min(1.0)).ceil() as u32;
+        let Self { cluster, network, routers, floods, stalls, .. } = self;
+        routers.records_per_second = (routers.records_per_second as f64 * factor) as u64;
+        [&mut routers.count, &mut network.customers, &mut network.addresses].into_iter().for_each(grow);
+        cluster.shards.iter_mut().chain(stalls.iter_mut().map(|stall| &mut stall.routers)).for_each(grow);
+        [&mut cluster.enforcers, &mut cluster.dashboards].into_iter().for_each(shrink);
+        floods.iter_mut().for_each(|flood| shrink(&mut flood.count));
+    }
+
     pub(crate) fn check(&self) -> Result<(), ScenarioError> {
         let (network, routers) = (&self.network, &self.routers);
         let share = |value: f64| (0.0..=1.0).contains(&value);
         let time = |value: f64| (0.0..=1e7).contains(&value);
         require(self.seconds > 0 && self.audit_every > 0, "seconds and audit_every must be above 0")?;
+        require(time(self.seconds.into()), "seconds must be at most 10 million")?;
+        require(self.cluster.dashboards <= 1000, "cluster.dashboards must be at most 1,000")?;
         require((1..=100_000).contains(&network.customers), "network.customers must be 1 to 100,000")?;
         require((2..=50_000_000).contains(&network.addresses), "network.addresses must be 2 to 50 million")?;
-        require(share(network.ipv6_share), "network.ipv6_share must be 0 to 1")?;
+        require(
+            [network.ipv6_share, network.nested_share, network.broadband_share].into_iter().all(share),
+            "network: ipv6_share, nested_share and broadband_share must be 0 to 1",
+        )?;
+        require(
+            network.host_pps.iter().all(|pps| (1..1 << 40).contains(pps)),
+            "network.host_pps needs limits from 1 to a trillion",
+        )?;
         require((0.0..=3.0).contains(&network.zipf), "network.zipf must be 0 to 3")?;
         require(network.limit_records >= 10, "network.limit_records must be at least 10")?;
         require((1..=65_000).contains(&routers.count), "routers.count must be 1 to 65,000")?;
@@ -243,9 +339,14 @@ impl Scenario {
             "routers.sampling needs rates from 1 to 16,383, the most that NetFlow v5 can state",
         )?;
         require(
-            share(routers.duplicate_share) && share(routers.loss_share),
-            "routers.duplicate_share and routers.loss_share must be 0 to 1",
+            [routers.duplicate_share, routers.loss_share, routers.late_share, routers.long_share]
+                .into_iter()
+                .all(share),
+            "routers: duplicate_share, loss_share, late_share and long_share must be 0 to 1",
         )?;
+        require(routers.late_ms[0] <= routers.late_ms[1], "routers.late_ms must give the least first")?;
+        require(routers.flow_ms <= 3_600_000, "routers.flow_ms must be at most an hour")?;
+        require((1..=100).contains(&routers.packets_most), "routers.packets_most must be 1 to 100")?;
         for flood in &self.floods {
             require(
                 [flood.start, flood.start_within, flood.seconds].into_iter().all(time),
@@ -256,7 +357,10 @@ impl Scenario {
                 "flood.times_limit must be 0.01 to a million",
             )?;
             require(flood.count <= 100_000, "flood.count must be at most 100,000")?;
-            require(!flood.vectors.is_empty(), "flood.vectors is empty")?;
+            require(
+                share(flood.own_most) && flood.record_share.is_none_or(|it| it > 0.0 && share(it)),
+                "flood: own_most must be 0 to 1, and record_share above 0 and at most 1",
+            )?;
             require(flood.target.is_none() || flood.count == 1, "a flood with a target must have count 1")?;
             require(flood.flow_seconds <= 120, "flood.flow_seconds must be at most 120")?;
         }

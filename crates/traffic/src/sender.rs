@@ -25,7 +25,6 @@ const TICK: Duration = Duration::from_millis(4);
 const LATE: Duration = Duration::from_millis(20);
 /// How often a thread takes the blocks and hands over its drops.
 const EXCHANGE_EVERY_TICKS: u64 = 5;
-const COMPACT_EVERY_TICKS: u64 = 250;
 const DATAGRAMS_A_CALL: usize = 64;
 /// About a tenth of a core. A thread that needs under its fair share keeps time beside busy processes, with no
 /// priority. One that needs half a core falls behind whenever it is put on the same core as two of them.
@@ -62,7 +61,7 @@ impl Pace {
     }
 
     /// Whether the load was lighter than asked, or so uneven as to show in a 99th percentile.
-    fn fell_behind(&self) -> bool {
+    pub fn fell_behind(&self) -> bool {
         self.skipped_records > 0 || self.refused_datagrams > 0 || self.late_ticks * 1000 > self.ticks
     }
 }
@@ -171,7 +170,7 @@ impl Drop for Sender {
 fn threads_for(world: &World, routers: &[u32]) -> usize {
     let spec = &world.scenario().routers;
     let heaviest_flood = world.floods().iter().map(|flood| flood.samples_per_ms * 1000.0).fold(0.0, f64::max);
-    let records = (spec.records_per_second as f64 + heaviest_flood) / f64::from(spec.count);
+    let records = (world.background_rate() as f64 + heaviest_flood) / f64::from(spec.count);
     let a_datagram =
         |router: &u32| if world.routers[*router as usize].format == Format::Sflow { 7.0 } else { 25.0 };
     let copies = if spec.dual_export { 2.0 } else { 1.0 };
@@ -201,7 +200,7 @@ fn play(
     phase: Duration,
     shared: &Shared,
 ) -> (Truth, Pace) {
-    let (mut truth, mut pace) = (Truth::default(), Pace::default());
+    let mut pace = Pace::default();
     let mut headers = MultiHeaders::preallocate(DATAGRAMS_A_CALL, None);
     let mut due = Instant::now() + phase;
     while !generator.is_finished() && !shared.stop.load(Ordering::Relaxed) {
@@ -229,13 +228,9 @@ fn play(
                 *edge.drops.entry(target).or_default() += dropped;
             }
         }
-        if pace.ticks % COMPACT_EVERY_TICKS == 0 {
-            truth.join(generator.take_truth());
-        }
     }
-    truth.join(generator.take_truth());
     pace.skipped_records = generator.skipped();
-    (truth, pace)
+    (generator.take_truth(), pace)
 }
 
 fn send(socket: &UdpSocket, batch: &Batch, headers: &mut MultiHeaders<()>, pace: &mut Pace) {

@@ -1,70 +1,27 @@
 //! Exactly what the routers exported.
 //!
 //! Counting 12 million records a second by address would cost as much as the system under test. But each
-//! record is a pure function of its stream, router and number. So the truth only notes runs of numbers,
-//! and replays them when a window is checked. Truths from separate threads or machines add by joining.
+//! record is a pure function of the seed. So the truth only notes which slots and runs were played, and
+//! replays them when a window is checked. Truths from separate threads or machines add by joining.
 //!
 //! A datagram that the scenario loses is in the truth: a window that lacks it must say so.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
+use std::thread;
 
 use floodwall_model::{Count, Epoch, Protocol, Time};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::World;
+use crate::course::Course;
+use crate::flood::Run;
+use crate::sampler::{SLOT_MS, Sample, Sampler};
 
 /// A record this near a window's edge may count next door.
 pub(crate) const EDGE_MS: i64 = 50;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Stream {
-    Background,
-    /// By its position among the world's floods.
-    Flood(u32),
-}
-
-/// Consecutive records of one stream from one router, with the same flow times.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Run {
-    pub(crate) stream: Stream,
-    pub(crate) router: u32,
-    pub(crate) first: u64,
-    pub(crate) len: u32,
-    pub(crate) start: Time,
-    pub(crate) end: Time,
-}
-
-impl Run {
-    /// The earliest and latest windows in which its records may count.
-    fn windows(&self) -> (Epoch, Epoch) {
-        (self.start.plus_ms(-EDGE_MS).epoch(), self.end.plus_ms(EDGE_MS).epoch())
-    }
-
-    /// What traffic with this run's times may add to a window.
-    #[inline]
-    fn bounds(&self, count: Count, epoch: Epoch) -> Bounds {
-        let ends_in = (self.end.plus_ms(-EDGE_MS).epoch(), self.end.plus_ms(EDGE_MS).epoch());
-        let (surely, perhaps) = (ends_in == (epoch, epoch), ends_in.0 == epoch || ends_in.1 == epoch);
-        let all_if = |holds: bool| if holds { count } else { Count::ZERO };
-        let (low, high) = (all_if(surely), all_if(perhaps));
-        let span = self.end.ms_since(self.start);
-        if span == 0 {
-            return Bounds { low, high };
-        }
-        let share = |margin: i64| {
-            let from = Time::start_of(epoch).plus_ms(-margin).max(self.start);
-            let to = Time::start_of(epoch + 1).plus_ms(margin).min(self.end);
-            count.map(|all| (u128::from(all) * to.ms_since(from).max(0) as u128 / span as u128) as u64)
-        };
-        // Spreading may round each record's share either way.
-        let least = share(-EDGE_MS).map(|amount| amount.saturating_sub(count.records));
-        let most = share(EDGE_MS).map(|amount| amount + count.records + 1);
-        Bounds { low: Count { records: low.records, ..least }, high: Count { records: high.records, ..most } }
-    }
-}
 
 /// The range in which a true count lies. The ends differ only by records near a window's edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,6 +38,35 @@ impl AddAssign for Bounds {
     }
 }
 
+impl Bounds {
+    /// What traffic that flowed from `start` to `end` may add to a window.
+    #[inline]
+    fn of(count: Count, start: Time, end: Time, epoch: Epoch) -> Self {
+        let ends_in = (end.plus_ms(-EDGE_MS).epoch(), end.plus_ms(EDGE_MS).epoch());
+        let (surely, perhaps) = (ends_in == (epoch, epoch), ends_in.0 == epoch || ends_in.1 == epoch);
+        let all_if = |holds: bool| if holds { count } else { Count::ZERO };
+        let (low, high) = (all_if(surely), all_if(perhaps));
+        let span = end.ms_since(start) as u64;
+        if span == 0 {
+            return Self { low, high };
+        }
+        let share = |margin: i64| {
+            let from = Time::start_of(epoch).plus_ms(-margin).max(start);
+            let to = Time::start_of(epoch + 1).plus_ms(margin).min(end);
+            count.map(|all| all * to.ms_since(from).max(0) as u64 / span)
+        };
+        // Spreading may round each record's share either way.
+        let least = share(-EDGE_MS).map(|amount| amount.saturating_sub(count.records));
+        let most = share(EDGE_MS).map(|amount| amount + count.records + 1);
+        Self { low: Count { records: low.records, ..least }, high: Count { records: high.records, ..most } }
+    }
+}
+
+/// The earliest and latest windows in which a record may count.
+fn windows_of(start: Time, end: Time) -> (Epoch, Epoch) {
+    (start.plus_ms(-EDGE_MS).epoch(), end.plus_ms(EDGE_MS).epoch())
+}
+
 /// One window's truth, address by address.
 #[derive(Debug, Default)]
 pub struct Tally {
@@ -88,77 +74,65 @@ pub struct Tally {
     pub protocols: BTreeMap<Protocol, Bounds>,
 }
 
-/// Some of a flood's packets leaving their routers.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Departure {
-    flow_end: Time,
-    sent_at: Time,
-    /// On the wire; for a long flow, one second's worth.
-    packets: u64,
+/// Consecutive slots that one router exported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Played {
+    pub(crate) router: u32,
+    /// The time of slot zero.
+    pub(crate) start: Time,
+    pub(crate) slots: Range<u32>,
+    /// The records that a filter kept out of the export, ascending by slot and position in it.
+    pub(crate) dropped: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Truth {
-    /// Each run with its total.
-    runs: Vec<(Run, Count)>,
-    departures: BTreeMap<u32, Vec<Departure>>,
+    pub(crate) played: Vec<Played>,
+    pub(crate) runs: Vec<Run>,
+    pub(crate) exported: Count,
+    pub(crate) courses: BTreeMap<u32, Course>,
 }
 
 impl Truth {
-    pub(crate) fn note(&mut self, run: Run, total: Count, sent_at: Time) {
-        if run.len == 0 {
-            return;
-        }
-        self.runs.push((run, total));
-        if let Stream::Flood(flood) = run.stream {
-            let packets = total.packets * 1000 / run.end.ms_since(run.start).max(1000) as u64;
-            let departures = self.departures.entry(flood).or_default();
-            match departures.last_mut() {
-                Some(last) if (last.flow_end, last.sent_at) == (run.end, sent_at) => last.packets += packets,
-                _ => departures.push(Departure { flow_end: run.end, sent_at, packets }),
-            }
-        }
-    }
-
-    /// Joins runs that continue each other and count in the same windows.
-    pub(crate) fn compact(&mut self, world: &World) {
-        self.runs.sort_unstable_by_key(|(run, _)| (run.stream, run.router, run.first));
-        self.runs.dedup_by(|(next, next_total), (run, total)| {
-            let continues = (run.stream, run.router, run.windows())
-                == (next.stream, next.router, next.windows())
-                && run.first + u64::from(run.len) * world.stride(run.stream) == next.first
-                && run.start == run.end;
-            if continues {
-                run.len += next.len;
-                *total += *next_total;
-            }
-            continues
-        });
-        self.runs.shrink_to_fit();
-    }
-
     /// Adds the truth of other routers, or of a later time.
     pub fn join(&mut self, other: Self) {
+        self.played.extend(other.played);
         self.runs.extend(other.runs);
-        for (flood, departures) in other.departures {
-            self.departures.entry(flood).or_default().extend(departures);
+        self.exported += other.exported;
+        for (flood, course) in other.courses {
+            self.courses.entry(flood).or_default().join(course);
         }
     }
 
     /// Everything exported.
     pub fn exported(&self) -> Count {
-        self.runs.iter().map(|(_, total)| *total).sum()
+        self.exported
     }
 
-    /// Every window's total over all protocols.
-    pub fn totals(&self) -> BTreeMap<Epoch, Bounds> {
+    /// How a flood's records left the routers, if any did. Floods are numbered as in [`World::floods`].
+    pub fn course(&self, flood: usize) -> Option<&Course> {
+        self.courses.get(&(flood as u32)).filter(|course| course.has_begun())
+    }
+
+    /// Every window's total over all protocols. It replays every record, on all cores if there are many.
+    pub fn totals(&self, world: &World) -> BTreeMap<Epoch, Bounds> {
+        const RECORDS_A_THREAD: u64 = 5_000_000;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let threads = cores.min((self.exported.records / RECORDS_A_THREAD) as usize + 1);
+        let sum_of = |part: usize| {
+            let mut totals = Totals::default();
+            let played = self.played.iter().skip(part).step_by(threads);
+            let runs = self.runs.iter().skip(part).step_by(threads);
+            replay(world, played, runs, Time(0)..Time(i64::MAX), |sample, count| totals.add(sample, count));
+            totals.finish()
+        };
         let mut totals = BTreeMap::<Epoch, Bounds>::new();
-        for (run, total) in &self.runs {
-            let (first, last) = run.windows();
-            for epoch in first..=last {
-                *totals.entry(epoch).or_default() += run.bounds(*total, epoch);
+        thread::scope(|scope| {
+            let parts: Vec<_> = (0..threads).map(|part| scope.spawn(move || sum_of(part))).collect();
+            for (epoch, total) in parts.into_iter().flat_map(|part| part.join().expect("no replay panics")) {
+                *totals.entry(epoch).or_default() += total;
             }
-        }
+        });
         totals
     }
 
@@ -166,50 +140,108 @@ impl Truth {
     pub fn tally(&self, world: &World, epoch: Epoch, only: Option<Protocol>) -> Tally {
         let mut tally = Tally::default();
         let mut protocols = [Bounds::default(); Protocol::ALL.len()];
-        for (run, _) in
-            self.runs.iter().filter(|(run, _)| (run.windows().0..=run.windows().1).contains(&epoch))
-        {
-            let profile = &world.routers[run.router as usize];
-            world.records(run.stream, run.router, run.first, run.len, |packet, samples| {
-                let protocol = packet.class.protocol();
-                if only.is_none_or(|only| only == protocol) {
-                    let bounds = run.bounds(profile.count(packet, samples), epoch);
-                    *tally.hosts.entry(packet.dst).or_default() += bounds;
-                    protocols[protocol as usize] += bounds;
-                }
-            });
-        }
+        // The end of a background flow may lie up to two margins before its slot.
+        let reach_ms = 3 * EDGE_MS + SLOT_MS + i64::from(world.scenario().routers.flow_ms);
+        let during = Time::start_of(epoch).plus_ms(-EDGE_MS)..Time::start_of(epoch + 1).plus_ms(reach_ms);
+        let touches = |(first, last): (Epoch, Epoch)| (first..=last).contains(&epoch);
+        let runs = self.runs.iter().filter(|run| touches(windows_of(run.start, run.end)));
+        replay(world, self.played.iter(), runs, during, |sample, count| {
+            let protocol = sample.packet.class.protocol();
+            if only.is_none_or(|only| only == protocol) && touches(windows_of(sample.start, sample.end)) {
+                let bounds = Bounds::of(count, sample.start, sample.end, epoch);
+                *tally.hosts.entry(sample.packet.dst).or_default() += bounds;
+                protocols[protocol as usize] += bounds;
+            }
+        });
         tally.protocols = Protocol::ALL.into_iter().zip(protocols).collect();
         tally
     }
+}
 
-    /// When a flood's first record left a router. Floods are numbered as in [`World::floods`].
-    pub fn onset(&self, flood: usize) -> Option<Time> {
-        self.departures.get(&(flood as u32))?.iter().map(|departure| departure.sent_at).min()
+/// Calls `each` with the exported records of `runs`, and of those slots of `played` that lie in `during`.
+fn replay<'a>(
+    world: &World,
+    played: impl Iterator<Item = &'a Played>,
+    runs: impl Iterator<Item = &'a Run>,
+    during: Range<Time>,
+    mut each: impl FnMut(&Sample, Count),
+) {
+    for Played { router, start, slots, dropped } in played {
+        let (profile, mut sampler) = (&world.routers[*router as usize], Sampler::new(*router, *start));
+        for slot in slots.clone() {
+            if !during.contains(&sampler.time_of(slot)) {
+                continue;
+            }
+            let mut position = 0;
+            sampler.play(world, slot, |sample| {
+                if dropped.binary_search(&(slot, position)).is_err() {
+                    each(sample, profile.count(sample));
+                }
+                position += 1;
+            });
+        }
     }
-
-    /// When the exported records of a flood first held more than `packets` in some one-second span.
-    pub fn exceeded(&self, flood: usize, packets: u64) -> Option<Time> {
-        let mut departures = self.departures.get(&(flood as u32))?.clone();
-        departures.sort_by_key(|departure| departure.flow_end);
-        let mut moments: Vec<Time> = departures.iter().map(|departure| departure.sent_at).collect();
-        moments.sort();
-        let peak_by =
-            |moment: Time| peak(departures.iter().filter(move |departure| departure.sent_at <= moment));
-        moments.get(moments.partition_point(|moment| peak_by(*moment) <= packets)).copied()
+    for run in runs {
+        let profile = &world.routers[run.router as usize];
+        run.samples(world).for_each(|sample| each(&sample, profile.count(&sample)));
     }
 }
 
-/// The most packets in any one-second span of departures that are sorted by their flows' ends.
-fn peak<'a>(departures: impl Iterator<Item = &'a Departure> + Clone) -> u64 {
-    let mut oldest = departures.clone().peekable();
-    let (mut in_span, mut peak) = (0, 0);
-    for newest in departures {
-        in_span += newest.packets;
-        while let Some(old) = oldest.next_if(|old| newest.flow_end.ms_since(old.flow_end) >= 1000) {
-            in_span -= old.packets;
+/// Adds records up by window, at a cost that does not grow with their length.
+#[derive(Default)]
+struct Totals {
+    /// Records with no length that have the same time, not yet added to `steps`.
+    instant: (Time, Count),
+    /// What starts to count in each window, and what counts there for the last time.
+    steps: HashMap<Epoch, [Bounds; 2], FixedState>,
+}
+
+impl Totals {
+    #[inline]
+    fn add(&mut self, sample: &Sample, count: Count) {
+        if sample.start < sample.end {
+            self.spread(count, sample.start, sample.end);
+        } else if sample.end == self.instant.0 {
+            self.instant.1 += count;
+        } else {
+            self.replace_instant((sample.end, count));
         }
-        peak = peak.max(in_span);
     }
-    peak
+
+    fn replace_instant(&mut self, next: (Time, Count)) {
+        let (at, count) = std::mem::replace(&mut self.instant, next);
+        if count.records > 0 {
+            self.spread(count, at, at);
+        }
+    }
+
+    fn spread(&mut self, count: Count, start: Time, end: Time) {
+        let (first, last) = windows_of(start, end);
+        let mut epoch = first;
+        while epoch <= last {
+            // All windows but the first two and the last two get the same share.
+            let through = if epoch == first + 2 { epoch.max(last - 2) } else { epoch };
+            let bounds = Bounds::of(count, start, end, epoch);
+            self.steps.entry(epoch).or_default()[0] += bounds;
+            self.steps.entry(through).or_default()[1] += bounds;
+            epoch = through + 1;
+        }
+    }
+
+    fn finish(mut self) -> Vec<(Epoch, Bounds)> {
+        self.replace_instant(Default::default());
+        let (Some(first), Some(last)) = (self.steps.keys().min(), self.steps.keys().max()) else {
+            return Vec::new();
+        };
+        let mut running = Bounds::default();
+        let total = |epoch| {
+            let [begins, ends] = self.steps.get(&epoch).copied().unwrap_or_default();
+            running += begins;
+            let total = running;
+            let less = |all: Count, part: Count| all.zip(part, |all, part| all - part);
+            running = Bounds { low: less(total.low, ends.low), high: less(total.high, ends.high) };
+            (epoch, total)
+        };
+        (*first..=*last).map(total).collect()
+    }
 }

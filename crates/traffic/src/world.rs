@@ -1,6 +1,6 @@
 //! A scenario, expanded. Every process that is given the same scenario builds the same world.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -11,14 +11,15 @@ use ipnet::IpNet;
 use crate::borrowed;
 use crate::export::FRAME_OVERHEAD;
 use crate::flood::Flood;
-use crate::network::{Background, Network, Sizing};
-use crate::packet::Packet;
+use crate::network::{Background, Network, Rates};
+use crate::packet::{MAX_SIZE, Packet};
 use crate::random::Dice;
-use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, Shape, require};
-use crate::truth::Stream;
+use crate::sampler::{SLOT_MS, Sample};
+use crate::scenario::{FloodSpec, Format, Pacing, Scenario, ScenarioError, Shape, VectorUse, require};
+use crate::sizing::Sizing;
 
-/// Most draws of an address miss the cache. Made in a loop of their own, they wait for memory together.
-const DRAWS_AT_ONCE: usize = 64;
+/// Where `floods_included` holds, the rate is the mean from this second on, when the routers are known.
+const STEADY_FROM_MS: i64 = 6000;
 
 /// What is fixed about one router.
 #[derive(Clone, Debug)]
@@ -27,15 +28,17 @@ pub(crate) struct Profile {
     pub(crate) format: Format,
     pub(crate) sampling: u32,
     pub(crate) clock_error_ms: i64,
+    /// How long its flow records wait after their end.
+    pub(crate) lag_ms: i64,
     pub(crate) dice: Dice,
 }
 
 impl Profile {
-    /// What a record of this many sampled packets adds to a window.
+    /// What a record adds to a window.
     #[inline]
-    pub(crate) fn count(&self, packet: &Packet, samples: u32) -> Count {
-        let size = packet.size + if self.format == Format::Sflow { FRAME_OVERHEAD } else { 0 };
-        let packets = u64::from(samples) * u64::from(self.sampling);
+    pub(crate) fn count(&self, sample: &Sample) -> Count {
+        let size = sample.packet.size + if self.format == Format::Sflow { FRAME_OVERHEAD } else { 0 };
+        let packets = u64::from(sample.packets) * u64::from(self.sampling);
         Count { records: 1, packets, bytes: packets * u64::from(size) }
     }
 }
@@ -45,56 +48,89 @@ pub struct World {
     background: Background,
     customers: Customers,
     floods: Vec<Flood>,
+    /// Each flood's [`Flood::followed_ms`].
+    pub(crate) followed_ms: Vec<i64>,
     pub(crate) routers: Vec<Profile>,
+    background_rate: u64,
     /// A background record of a router that can export IPv6 is IPv6 if 16 random bits are under this.
     ipv6_threshold: u32,
+    /// The same for an IPv4 record and the broadband customer.
+    broadband_threshold: u32,
 }
 
 impl World {
     /// A world with customers of its own, whose limits fit the scenario.
     pub fn new(scenario: Scenario) -> Result<Self, ScenarioError> {
         scenario.check()?;
-        let dice = Dice::new(scenario.seed);
+        let (dice, spec) = (Dice::new(scenario.seed), &scenario.network);
         let routers = profiles(&scenario, dice.fork(1));
-        let mut network = Network::new(&scenario.network, sizing(&scenario, &routers), dice.fork(2))?;
-        let ipv6_share = scenario.network.ipv6_share.min(ipv6_capable_share(&routers));
+        let host_pps = match &spec.host_pps[..] {
+            [] => vec![f64::from(spec.limit_records) * mean(routers.iter(), |sampling| sampling)],
+            given => given.iter().map(|pps| *pps as f64).collect(),
+        };
+        let mut network =
+            Network::new(spec, Sizing::new(&scenario.routers, &routers), host_pps, dice.fork(2))?;
+        let ipv6_share = spec.ipv6_share.min(ipv6_capable_share(&routers));
         let targets = aim(&scenario, |shape, dice| network.pick_target(shape, dice.unit(0) < ipv6_share))?;
-        let rate = scenario.routers.records_per_second as f64;
-        let customers = Customers::from(network.rows(rate * (1.0 - ipv6_share), rate * ipv6_share));
-        Self::assemble(scenario, network.background, ipv6_share, customers, routers, targets)
+        let all = scenario.routers.records_per_second as f64;
+        let mut rate = all;
+        if scenario.routers.floods_included {
+            let floods = floods(&scenario, &targets, &network.rows(Rates::default()).into(), &routers)?;
+            rate -= floods.iter().map(|flood| mean_records_per_second(flood, &scenario)).sum::<f64>();
+            require(rate >= 0.0, "the floods alone are more than routers.records_per_second")?;
+        }
+        let v6 = rate * ipv6_share;
+        let broadband = if network.background.broadband.is_some() { all * spec.broadband_share } else { 0.0 };
+        require(broadband <= rate - v6, "network.broadband_share is more than the IPv4 background")?;
+        let rates = Rates { v4: rate - v6 - broadband, v6, broadband };
+        let customers = Customers::from(network.rows(rates));
+        Self::assemble(scenario, network.background, rates, customers, routers, &targets)
     }
 
     /// A world over given customers. The scenario's background rate is lowered until it is innocent.
-    pub fn with_customers(mut scenario: Scenario, customers: Customers) -> Result<Self, ScenarioError> {
+    pub fn with_customers(scenario: Scenario, customers: Customers) -> Result<Self, ScenarioError> {
         scenario.check()?;
         require(!customers.rows().is_empty(), "the customer file has no rows")?;
         let dice = Dice::new(scenario.seed);
         let routers = profiles(&scenario, dice.fork(1));
         let (background, ipv6_share) = borrowed::background(&customers, &scenario.network, dice.fork(2));
         let ipv6_share = ipv6_share.min(ipv6_capable_share(&routers));
-        let (sizing, wanted) = (sizing(&scenario, &routers), scenario.routers.records_per_second);
-        scenario.routers.records_per_second =
-            borrowed::innocent_rate(&customers, &background, ipv6_share, sizing, wanted);
+        let (sizing, wanted) =
+            (Sizing::new(&scenario.routers, &routers), scenario.routers.records_per_second);
+        let rate = borrowed::innocent_rate(&customers, &background, ipv6_share, &sizing, wanted) as f64;
+        let rates = Rates { v4: rate * (1.0 - ipv6_share), v6: rate * ipv6_share, broadband: 0.0 };
         let targets = aim(&scenario, |shape, dice| borrowed::pick_target(&customers, shape, dice))?;
-        Self::assemble(scenario, background, ipv6_share, customers, routers, targets)
+        Self::assemble(scenario, background, rates, customers, routers, &targets)
     }
 
     fn assemble(
         scenario: Scenario,
         background: Background,
-        ipv6_share: f64,
+        Rates { v4, v6, broadband }: Rates,
         customers: Customers,
         routers: Vec<Profile>,
-        targets: Vec<IpNet>,
+        targets: &[IpNet],
     ) -> Result<Self, ScenarioError> {
-        // NetFlow v5 has no IPv6, so the other routers carry more of it.
-        let ipv6_threshold =
-            (ipv6_share / ipv6_capable_share(&routers).max(f64::MIN_POSITIVE) * 65536.0) as u32;
-        let floods = each_flood(&scenario).zip(targets);
-        let floods = floods.map(|((spec, dice), target)| flood(spec, target, &customers, &routers, dice));
-        let mut floods = floods.collect::<Result<Vec<_>, _>>()?;
-        floods.sort_by_key(|flood| flood.start_ms);
-        Ok(Self { scenario, background, customers, floods, routers, ipv6_threshold })
+        let floods = floods(&scenario, targets, &customers, &routers)?;
+        let all = v4 + v6 + broadband;
+        let threshold = |part: f64, whole: f64| if part > 0.0 { (part / whole * 65536.0) as u32 } else { 0 };
+        Ok(Self {
+            background_rate: all.round() as u64,
+            // NetFlow v5 has no IPv6, so the other routers carry more of it.
+            ipv6_threshold: threshold(v6, all * ipv6_capable_share(&routers)),
+            broadband_threshold: threshold(broadband, v4 + broadband),
+            followed_ms: floods.iter().map(Flood::followed_ms).collect(),
+            scenario,
+            background,
+            customers,
+            floods,
+            routers,
+        })
+    }
+
+    /// The background's records a second, over all routers.
+    pub fn background_rate(&self) -> u64 {
+        self.background_rate
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -128,9 +164,8 @@ impl World {
 
     /// Destinations of background traffic, the busy ones more often, as the routers draw them.
     pub fn sample_hosts(&self, draws: u32) -> BTreeSet<IpAddr> {
-        let mut hosts = BTreeSet::new();
-        self.records(Stream::Background, 0, 1 << 60, draws, |packet, _| _ = hosts.insert(packet.dst));
-        hosts
+        let router = &self.routers[0];
+        (0..draws).map(|n| self.draw_host(router, router.dice.bits(n.into()))).collect()
     }
 
     /// The customer file under which the background is innocent and each flood is as large as it says.
@@ -145,78 +180,58 @@ impl World {
         csv
     }
 
-    /// Calls `each` with a router's records of one stream, from its `first` on, and the samples in each.
-    #[inline]
-    pub(crate) fn records(
-        &self,
-        stream: Stream,
-        router: u32,
-        first: u64,
-        len: u32,
-        mut each: impl FnMut(&Packet, u32),
-    ) {
-        let profile = &self.routers[router as usize];
-        match stream {
-            Stream::Background => {
-                let ipv6_threshold = if profile.format == Format::V5 { 0 } else { self.ipv6_threshold };
-                let end = first + u64::from(len);
-                let mut hosts = [IpAddr::from([0; 4]); DRAWS_AT_ONCE];
-                for from in (first..end).step_by(DRAWS_AT_ONCE) {
-                    for (record, host) in (from..end).zip(&mut hosts) {
-                        let bits = profile.dice.bits(2 * record);
-                        *host = if u32::from(bits as u16) < ipv6_threshold {
-                            self.background.v6.draw((bits >> 32) as u32)
-                        } else {
-                            self.background.v4.draw((bits >> 32) as u32)
-                        };
-                    }
-                    for (record, host) in (from..end).zip(hosts) {
-                        each(&Packet::ordinary(host, profile.dice.bits(2 * record + 1)), 1);
-                    }
-                }
-            }
-            Stream::Flood(flood) => {
-                let flood = &self.floods[flood as usize];
-                let samples = flood.samples_per_record();
-                for turn in 0..u64::from(len) {
-                    each(&flood.packet(first + turn * self.stride(stream)), samples);
-                }
-            }
-        }
+    /// How many slots each router plays.
+    pub(crate) fn slots(&self) -> u32 {
+        self.scenario.seconds * (1000 / SLOT_MS as u32)
     }
 
-    /// The step between the numbers of one router's consecutive records of a stream.
-    pub(crate) fn stride(&self, stream: Stream) -> u64 {
-        match stream {
-            Stream::Background => 1,
-            Stream::Flood(flood) => self.floods[flood as usize].routers.len() as u64,
+    /// The background records that each router has in this many slots.
+    pub(crate) fn background_by(&self, slots: u64) -> u64 {
+        slots * self.background_rate / (self.routers.len() as u64 * (1000 / SLOT_MS as u64))
+    }
+
+    /// The destination of the background record that these random bits select.
+    #[inline]
+    pub(crate) fn draw_host(&self, router: &Profile, bits: u64) -> IpAddr {
+        let Background { v4, v6, broadband } = &self.background;
+        let rank = (bits >> 32) as u32;
+        if router.format != Format::V5 && u32::from(bits as u16) < self.ipv6_threshold {
+            return v6.draw(rank);
         }
+        let is_broadband = u32::from((bits >> 16) as u16) < self.broadband_threshold;
+        broadband.as_ref().filter(|_| is_broadband).unwrap_or(v4).draw(rank)
     }
 }
 
 fn profiles(scenario: &Scenario, dice: Dice) -> Vec<Profile> {
     let spec = &scenario.routers;
+    // Each round of routers but the first begins at a random place in a list, so that a collector gets a mix.
+    let turn = |router: usize, len: usize, dice: Dice| {
+        (router + if router < len { 0 } else { dice.below((router / len) as u64, len as u64) as usize }) % len
+    };
     let profile = |(router, address): (usize, _)| {
-        let ahead = dice.below(router as u64, 2) == 0;
+        let (ahead, own) = (dice.below(router as u64, 2) == 0, dice.fork(router as u64));
+        let format = spec.formats[turn(router, spec.formats.len(), dice.fork(1 << 32))];
+        let error_ms =
+            u64::from(spec.clock_error_ms) + own.fork(5).below(0, u64::from(spec.clock_spread_ms) + 1);
         Profile {
             address,
-            format: spec.formats[router % spec.formats.len()],
-            sampling: spec.sampling[router % spec.sampling.len()],
-            clock_error_ms: i64::from(spec.clock_error_ms) * if ahead { 1 } else { -1 },
-            dice: dice.fork(router as u64),
+            format,
+            sampling: spec.sampling[turn(router, spec.sampling.len(), dice.fork(2 << 32))],
+            clock_error_ms: error_ms as i64 * if ahead { 1 } else { -1 },
+            lag_ms: if format == Format::Sflow { 0 } else { spec.export_lag_ms.into() },
+            dice: own,
         }
     };
-    spec.sources.hosts().take(spec.count as usize).enumerate().map(profile).collect()
-}
-
-fn sizing(scenario: &Scenario, routers: &[Profile]) -> Sizing {
-    let mean_sampling = mean_sampling(routers.iter());
-    let highest = routers.iter().map(|router| router.sampling).max().unwrap_or(1);
-    Sizing {
-        host: scenario.network.limit_records.into(),
-        mean_sampling,
-        lumpiness: f64::from(highest) / mean_sampling,
+    let mut routers: Vec<_> =
+        spec.sources.hosts().take(spec.count as usize).enumerate().map(profile).collect();
+    let mut with_flows: Vec<_> = routers.iter_mut().filter(|router| router.format != Format::Sflow).collect();
+    dice.fork(3 << 32).shuffle(&mut with_flows);
+    let [least, most] = spec.late_ms.map(u64::from);
+    for router in with_flows.into_iter().take((f64::from(spec.count) * spec.late_share).round() as usize) {
+        router.lag_ms += (least + router.dice.fork(6).below(0, most - least + 1)) as i64;
     }
+    routers
 }
 
 fn ipv6_capable_share(routers: &[Profile]) -> f64 {
@@ -242,43 +257,94 @@ fn aim(
     each_flood(scenario).map(aim).collect()
 }
 
-fn mean_sampling<'a>(routers: impl ExactSizeIterator<Item = &'a Profile>) -> f64 {
+/// The mean over some routers of a function of the sampling rate.
+fn mean<'a>(routers: impl ExactSizeIterator<Item = &'a Profile>, of: impl Fn(f64) -> f64) -> f64 {
     let count = routers.len() as f64;
-    routers.map(|router| f64::from(router.sampling)).sum::<f64>() / count
+    routers.map(|router| of(f64::from(router.sampling))).sum::<f64>() / count
 }
 
-fn flood(
-    spec: &FloodSpec,
-    target: IpNet,
+/// What a flood and its victim's own traffic add to the steady part of the run.
+fn mean_records_per_second(flood: &Flood, scenario: &Scenario) -> f64 {
+    let end_ms = i64::from(scenario.seconds) * 1000;
+    let playing_ms = end_ms.min(flood.start_ms + flood.duration_ms) - flood.start_ms.max(STEADY_FROM_MS);
+    let playing_share = playing_ms.max(0) as f64 / (end_ms - STEADY_FROM_MS).max(1) as f64;
+    flood.samples_per_ms * 1000.0 * (playing_share + flood.own / flood.times_limit)
+}
+
+/// The floods, in the order in which they start.
+fn floods(
+    scenario: &Scenario,
+    targets: &[IpNet],
     customers: &Customers,
     routers: &[Profile],
-    dice: Dice,
-) -> Result<Flood, ScenarioError> {
-    let Some(row) = customers.covering(target) else {
-        return Err(ScenarioError::Invalid(format!("flood.target {target} is no customer's")));
-    };
-    let limit = customers.row(row).limit(target);
-    let largest = spec.vectors.iter().map(|class| Packet::attack_size(*class)).max().unwrap_or(1);
-    let limit_pps = limit.pps.min(limit.bps / 8 / u64::from(largest));
+) -> Result<Vec<Flood>, ScenarioError> {
+    // Floods that have the same routers share one list of them.
+    let mut lists = BTreeMap::new();
+    let floods = each_flood(scenario).zip(targets).map(|((spec, dice), target)| {
+        let key = (target.addr().is_ipv4(), spec.flow_seconds, spec.routers);
+        let carriers = lists.entry(key).or_insert_with(|| carriers(spec, *target, routers)).clone();
+        flood(scenario, spec, *target, customers, routers, carriers, dice)
+    });
+    let mut floods = floods.collect::<Result<Vec<_>, _>>()?;
+    floods.sort_by_key(|flood| flood.start_ms);
+    Ok(floods)
+}
+
+fn carriers(spec: &FloodSpec, target: IpNet, routers: &[Profile]) -> Arc<[u32]> {
     let can_carry = |router: &u32| match routers[*router as usize].format {
         Format::V5 => target.addr().is_ipv4(),
         Format::Sflow => spec.flow_seconds == 0,
         Format::V9 | Format::Ipfix => true,
     };
     let most = spec.routers.map_or(usize::MAX, |count| count as usize);
-    let carriers: Arc<[u32]> = (0..routers.len() as u32).filter(can_carry).take(most).collect();
+    (0..routers.len() as u32).filter(can_carry).take(most).collect()
+}
+
+fn flood(
+    scenario: &Scenario,
+    spec: &FloodSpec,
+    target: IpNet,
+    customers: &Customers,
+    routers: &[Profile],
+    carriers: Arc<[u32]>,
+    dice: Dice,
+) -> Result<Flood, ScenarioError> {
+    let Some(row) = customers.covering(target) else {
+        return Err(ScenarioError::Invalid(format!("flood.target {target} is no customer's")));
+    };
     require(!carriers.is_empty(), "a flood has no router: v5 cannot carry IPv6, nor sFlow long flows")?;
-    let sampling = mean_sampling(carriers.iter().map(|router| &routers[*router as usize]));
-    let samples_per_ms = limit_pps as f64 * spec.times_limit / sampling / 1000.0;
+    let mut vectors = spec.vectors.clone();
+    if spec.vector_use == VectorUse::One {
+        dice.fork(4).shuffle(&mut vectors);
+        vectors.truncate(1);
+    }
+    let limit = customers.row(row).limit(target);
+    let largest = vectors.iter().map(|class| Packet::attack_size(*class)).max().unwrap_or(MAX_SIZE);
+    let limit_pps = limit.pps.min(limit.bps / 8 / u64::from(largest)).max(1);
+    let mean = |of: fn(f64) -> f64| mean(carriers.iter().map(|router| &routers[*router as usize]), of);
+    // A randomly sampled flood has equal traffic at each of its routers, and a paced one equal samples.
+    let (samples_a_packet, sampling_of_traffic) = if spec.pacing == Pacing::Random && spec.flow_seconds == 0 {
+        (mean(f64::recip), mean(|sampling| sampling))
+    } else {
+        (1.0 / mean(|sampling| sampling), mean(|sampling| sampling * sampling) / mean(|sampling| sampling))
+    };
+    let samples_a_limit = limit_pps as f64 * samples_a_packet;
+    let records = spec.record_share.map(|share| share * scenario.routers.records_per_second as f64);
+    let times_limit = records.map_or(spec.times_limit, |records| (records / samples_a_limit).max(0.01));
+    let samples_per_ms = samples_a_limit * times_limit / 1000.0;
     require(samples_per_ms <= 1e5, "a flood is over 100 million records a second: is its limit off?")?;
     Ok(Flood {
         target,
+        shape: spec.shape,
         limit_pps,
-        times_limit: spec.times_limit,
+        times_limit,
+        own: spec.own_most * (1.0 - dice.fork(5).unit(0)),
+        worth: limit_pps as f64 / sampling_of_traffic,
         start_ms: ((spec.start + spec.start_within * dice.fork(3).unit(0)) * 1000.0) as i64,
         duration_ms: (spec.seconds * 1000.0) as i64,
         pacing: spec.pacing,
-        vectors: spec.vectors.clone(),
+        is_mix: spec.vector_use == VectorUse::Together,
+        vectors,
         flow_ms: i64::from(spec.flow_seconds) * 1000,
         samples_per_ms,
         routers: carriers,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use floodwall_flow::{Datagram, Decoder, FlowTimes, Record};
 use floodwall_model::{Class, ClassSet, Count, Customers, Level, Time, Volume};
-use floodwall_traffic::{Block, Generator, Scenario, Truth, World};
+use floodwall_traffic::{Block, Generator, Scenario, Shape, Truth, World};
 use ipnet::IpNet;
 
 /// The start of an audited window.
@@ -95,8 +95,9 @@ fn highest_load(customers: &Customers, received: &[Received]) -> f64 {
 
 #[test]
 fn every_format_decodes_to_exactly_what_the_truth_holds() {
-    let world =
-        world("seconds = 3\n[routers]\nsampling = [100, 1000, 4096]\n[[flood]]\nstart = 1\ncount = 9");
+    let world = world(
+        "seconds = 3\n[routers]\nsampling = [100, 1000, 4096]\n[[flood]]\nstart = 1\ncount = 9\npacing = 'even'",
+    );
     let played = play_all(&world);
     let received = receive(&world, &played);
     assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
@@ -117,7 +118,7 @@ fn an_audited_windows_truth_is_exact_for_every_host() {
     let tally = played.truth.tally(&world, epoch, None);
     assert!(tally.hosts.values().all(|truth| truth.low == truth.high));
     assert_eq!(tally.hosts.iter().map(|(host, truth)| (*host, truth.low)).collect::<BTreeMap<_, _>>(), hosts);
-    assert_eq!(played.truth.totals()[&epoch].low, hosts.values().copied().sum());
+    assert_eq!(played.truth.totals(&world)[&epoch].low, hosts.values().copied().sum());
 }
 
 #[test]
@@ -141,16 +142,17 @@ fn over_given_customers_the_background_is_lowered_until_it_is_innocent() {
 
 #[test]
 fn a_flood_at_twice_the_limit_crosses_it_half_a_second_after_onset() {
-    let world = world("seconds = 4\n[[flood]]\nstart = 1\nstart_within = 1\ncount = 20");
+    let world = world("seconds = 4\n[[flood]]\nstart = 1\nstart_within = 1\ncount = 20\npacing = 'even'");
     let played = play_all(&world);
     let received = receive(&world, &played);
     for (number, flood) in world.floods().iter().enumerate() {
-        let onset = played.truth.onset(number).unwrap();
+        let course = played.truth.course(number).unwrap();
+        let onset = course.onset();
         assert_eq!(to(&received, flood.target).next().unwrap().at, onset);
-        let crossed = played.truth.exceeded(number, flood.limit_pps).unwrap();
+        let crossed = course.exceeded(flood.limit_pps).unwrap();
         assert_eq!(to(&received, flood.target).nth(100).unwrap().at, crossed);
         assert!((crossed.ms_since(onset) - 500).abs() <= TICK_MS);
-        assert_eq!(played.truth.exceeded(number, flood.limit_pps * 21 / 10), None);
+        assert_eq!(course.exceeded(flood.limit_pps * 21 / 10), None);
     }
 }
 
@@ -164,15 +166,17 @@ fn routers_played_apart_send_the_same_datagrams_and_their_truths_add_up() {
     parts.datagrams.sort();
     whole.datagrams.sort();
     assert!(parts.datagrams == whole.datagrams);
-    assert_eq!(parts.truth.totals(), whole.truth.totals());
+    assert_eq!(parts.truth.totals(&world), whole.truth.totals(&world));
     let limit = world.floods()[0].limit_pps;
-    assert_eq!(parts.truth.exceeded(0, limit).unwrap(), whole.truth.exceeded(0, limit).unwrap());
+    let proved = |played: &Played| played.truth.course(0).unwrap().proved(limit).unwrap();
+    assert_eq!(proved(&parts), proved(&whole));
 }
 
 #[test]
 fn a_block_drops_only_what_it_matches_and_the_truth_leaves_that_out() {
-    let world =
-        world("seconds = 6\n[[flood]]\nshape = 'subnet'\nstart = 1\nseconds = 4\nvectors = ['ntp', 'syn']");
+    let world = world(
+        "seconds = 6\n[[flood]]\nshape = 'subnet'\nstart = 1\nseconds = 4\npacing = 'even'\nvectors = ['ntp', 'syn']",
+    );
     let target = world.floods()[0].target;
     let spared = target.subnets(25).unwrap().next().unwrap();
     let classes: ClassSet = [Class::Ntp].into_iter().collect();
@@ -197,7 +201,7 @@ fn a_block_drops_only_what_it_matches_and_the_truth_leaves_that_out() {
 #[test]
 fn a_carpet_visits_every_address_of_its_prefix() {
     let world = world(
-        "seconds = 7\n[routers]\nrecords_per_second = 0\n[[flood]]\nshape = 'carpet'\nstart = 0\nseconds = 7",
+        "seconds = 7\n[routers]\nrecords_per_second = 0\n[[flood]]\nshape = 'carpet'\nstart = 0\nseconds = 7\npacing = 'even'",
     );
     let received = receive(&world, &play_all(&world));
     assert_eq!(received.iter().map(|received| received.record.dst).collect::<BTreeSet<_>>().len(), 65_536);
@@ -222,12 +226,13 @@ fn late_and_stalled_routers_with_wrong_clocks_lose_nothing() {
 
 #[test]
 fn lost_and_repeated_datagrams_come_in_their_shares_and_leave_the_truth_alone() {
-    let clean = play_all(&world("seconds = 2"));
     let rough = play_all(&world("seconds = 2\n[routers]\nloss_share = 0.1\nduplicate_share = 0.5"));
+    let world = world("seconds = 2");
+    let clean = play_all(&world);
     let share = |datagrams: usize| datagrams as f64 / clean.datagrams.len() as f64;
     assert!((share(rough.datagrams.iter().collect::<BTreeSet<_>>().len()) - 0.9).abs() < 0.02);
     assert!((share(rough.datagrams.len()) - 1.35).abs() < 0.03);
-    assert_eq!(rough.truth.totals(), clean.truth.totals());
+    assert_eq!(rough.truth.totals(&world), clean.truth.totals(&world));
 }
 
 #[test]
@@ -235,10 +240,81 @@ fn a_long_flows_truth_is_spread_over_its_seconds() {
     let world = world(
         "seconds = 12\n[routers]\nrecords_per_second = 0\nformats = ['v9']\n[[flood]]\nstart = 0.5\nseconds = 10\nflow_seconds = 10",
     );
-    let totals = play_all(&world).truth.totals();
+    let totals = play_all(&world).truth.totals(&world);
     let (middle, last) = (totals[&(START.epoch() + 4)], totals[&(START.epoch() + 10)]);
     assert!(middle.low.packets > 179_000 && middle.high.packets < 221_000 && middle.high.records == 0);
     assert_eq!(last.low.records, 16);
+}
+
+#[test]
+fn a_randomly_sampled_flood_has_its_rate_on_the_wire_and_the_variance_of_chance() {
+    let world = world(
+        "seconds = 400
+        routers = { count = 2, records_per_second = 0, formats = ['ipfix'], sampling = [500, 4000] }
+        network.host_pps = [200_000]
+        flood = [{ start = 0, seconds = 400, times_limit = 0.75 }]",
+    );
+    let mut seconds = [0.0; 400];
+    for received in receive(&world, &play_all(&world)) {
+        seconds[flow_end(&received).ms_since(START) as usize / 1000] += received.count.packets as f64;
+    }
+    let mean = seconds.iter().sum::<f64>() / 400.0;
+    let variance = seconds.iter().map(|packets| (packets - mean).powi(2)).sum::<f64>() / 400.0;
+    assert!((mean / 150_000.0 - 1.0).abs() < 0.02, "{mean}");
+    assert!((variance / (75_000.0 * 4500.0) - 1.0).abs() < 0.2, "{variance}");
+    assert_eq!(world.floods()[0].worth.round(), 89.0);
+}
+
+#[test]
+fn a_flood_in_long_flows_has_its_full_rate_from_its_start_and_no_more() {
+    let world = world(
+        "seconds = 12
+        routers = { records_per_second = 0, formats = ['ipfix'], flow_ms = 5000, long_share = 1 }
+        flood = [{ start = 2, seconds = 10, times_limit = 200 }]",
+    );
+    let totals = play_all(&world).truth.totals(&world);
+    let middle =
+        |second| totals.get(&(START.epoch() + second)).map_or(0, |it| (it.low.packets + it.high.packets) / 2);
+    assert_eq!(middle(0), 0);
+    assert!((2..6).all(|second| middle(second).abs_diff(20_000_000) < 1_000_000), "{totals:?}");
+}
+
+#[test]
+fn the_carrier_has_its_rate_its_hot_victim_and_its_broadband_share() {
+    let mut scenario = Scenario::parse(include_str!("../../../scenarios/carrier.toml")).unwrap();
+    scenario.scale(0.02);
+    (scenario.seconds, scenario.network.broadband_share) = (12, 0.33);
+    scenario
+        .floods
+        .iter_mut()
+        .for_each(|flood| (flood.start, flood.start_within) = (flood.start.min(6.0), 0.0));
+    scenario.floods.retain(|flood| flood.shape != Shape::DenseCarpet);
+    let world = Arc::new(World::new(scenario).unwrap());
+    let played = play_all(&world);
+    let received = receive(&world, &played);
+    assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
+
+    let epoch = START.epoch() + 10;
+    let (tally, total) = (played.truth.tally(&world, epoch, None), played.truth.totals(&world)[&epoch]);
+    let share = |target: IpNet| {
+        let inside = tally.hosts.iter().filter(|(host, _)| target.contains(*host));
+        inside.map(|(_, truth)| truth.low.records + truth.high.records).sum::<u64>() as f64 / 480_000.0
+    };
+    let victim = world.floods().iter().find(|flood| flood.times_limit > 2.0).unwrap().target;
+    let shares = [share(victim), share("80.0.0.0/11".parse().unwrap())];
+    assert!((shares[0] - 0.4).abs() < 0.02 && (shares[1] - 0.33).abs() < 0.02, "{shares:?}");
+    assert_eq!(tally.hosts.values().map(|truth| truth.low.records).sum::<u64>(), total.low.records);
+    assert!((total.low.records + total.high.records).abs_diff(480_000) < 10_000, "{total:?}");
+}
+
+#[test]
+fn records_that_a_filter_drops_at_random_are_left_out_of_the_replay() {
+    let world = world("seconds = 4\n[[flood]]\nstart = 1\nown_most = 0.5");
+    let (target, classes) = (world.floods()[0].target, ClassSet::from(Class::Udp));
+    let played = play(&world, 0..16, vec![Block { target, classes, except: vec![], installed_at: START }]);
+    let tally = played.truth.tally(&world, START.epoch() + 2, None);
+    assert!(played.drops[&target].packets > 500_000 && tally.hosts[&target.addr()].high.records < 60);
+    assert!(played.truth.course(0).is_none());
 }
 
 #[test]

@@ -1,16 +1,19 @@
 //! Was each flood blocked, in time and exactly, and nothing else?
 //!
-//! What a flood deserves is read from the truth, not from the scenario: it must be blocked if its exported
-//! records passed 1.25 times the limit in some second, and must not be until they have passed 0.9 times.
+//! What a flood deserves is read from the truth as well as the scenario. One at twice the limit is owed a
+//! block within three seconds of its onset, and any other within three seconds of when an ideal detector
+//! would have proved it. None may be blocked before its records pass 0.9 times the limit, and innocent
+//! traffic never.
 
 use std::collections::BTreeMap;
 
-use floodwall_model::Time;
-use floodwall_traffic::{Flood, Truth, World};
+use floodwall_model::chance::ENOUGH_WORTH;
+use floodwall_model::{ClassSet, Time};
+use floodwall_traffic::{Flood, Shape, Truth, World};
 use ipnet::IpNet;
 
 use crate::recording::{Observations, Rule};
-use crate::report::{BlockScore, FloodOutcome};
+use crate::report::{BlockScore, FloodKind, FloodOutcome};
 use crate::{Outage, Sighting};
 
 const BLOCK_WITHIN_MS: i64 = 3000;
@@ -28,8 +31,8 @@ pub(super) fn judge(
     wrong: &mut Vec<String>,
 ) -> (Vec<FloodOutcome>, BlockScore) {
     let mut judge = Judge { truth, seen, outages, start, score: BlockScore::default(), wrong };
-    let mut rules = BTreeMap::<IpNet, Vec<&Rule>>::new();
-    seen.rules.values().for_each(|rule| rules.entry(rule.target).or_default().push(rule));
+    let mut rules = BTreeMap::<IpNet, Vec<(&str, &Rule)>>::new();
+    seen.rules.iter().for_each(|(id, rule)| rules.entry(rule.target).or_default().push((id, rule)));
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
     world.floods().iter().for_each(|flood| floods.entry(flood.target).or_default().push(flood));
 
@@ -51,13 +54,33 @@ pub(super) fn judge(
     let outcomes = world.floods().iter().enumerate().filter_map(|(number, flood)| {
         let is_first = std::ptr::eq(floods[&flood.target][0], flood);
         let its_rules = rules.get(&flood.target).into_iter().flatten().copied();
-        is_first.then(|| judge.flood(number, flood, its_rules.min_by_key(|rule| first_installed(rule))))?
+        is_first
+            .then(|| judge.flood(number, flood, its_rules.min_by_key(|(_, rule)| first_installed(rule))))?
     });
     (outcomes.collect(), judge.score)
 }
 
 fn first_installed(rule: &Rule) -> Time {
     rule.installed_at.values().copied().min().unwrap_or(Time(i64::MAX))
+}
+
+fn kind_of(flood: &Flood) -> FloodKind {
+    match flood.shape {
+        _ if flood.is_mix => FloodKind::Mix,
+        Shape::Host => FloodKind::Host,
+        Shape::Subnet => FloodKind::Subnet,
+        Shape::Carpet | Shape::DenseCarpet | Shape::Spray => FloodKind::Carpet,
+    }
+}
+
+/// The moment from which a flood's three seconds run, if it is owed a block.
+fn owed_from(flood: &Flood, onset: Time, proved: Option<Time>) -> Option<Time> {
+    if flood.times_limit >= 2.0 && flood.duration_ms >= 2000 && flood.worth >= ENOUGH_WORTH {
+        return Some(onset);
+    }
+    let is_burst = flood.times_limit >= 1.5 && flood.worth >= 100.0 && !flood.is_sampled_at_random();
+    let lasts = |proved: &Time| proved.ms_since(onset) + 1000 <= flood.duration_ms;
+    proved.filter(|proved| (is_burst && flood.duration_ms >= 1000) || lasts(proved))
 }
 
 struct Judge<'a> {
@@ -82,16 +105,19 @@ impl Judge<'_> {
 
     /// Checks what polling one edge showed: the filter's protocols, its stated time, and how long it stayed.
     fn sighting(&mut self, sighting: &Sighting, floods: &[&Flood]) {
-        let Sighting { rule_id, target, protocols, installed_at, appeared, removed_at } = sighting;
+        let Sighting { rule_id, target, matched, installed_at, appeared, removed_at } = sighting;
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
             self.wrong
                 .push(format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"));
         }
         let carries = |protocol| {
-            floods.iter().flat_map(|flood| &flood.vectors).any(|class| class.protocol() == protocol)
+            floods.iter().any(|flood| {
+                flood.vectors.is_empty() || flood.vectors.iter().any(|class| class.protocol() == protocol)
+            })
         };
-        if let Some(idle) = protocols.iter().find(|protocol| !floods.is_empty() && !carries(**protocol)) {
+        let mut protocols = matched.iter().flat_map(|(_, classes)| classes.protocols());
+        if let Some(idle) = protocols.find(|protocol| !floods.is_empty() && !carries(*protocol)) {
             self.score.over_wide += 1;
             self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
         }
@@ -126,22 +152,47 @@ impl Judge<'_> {
         rule.installed_at.iter().filter(|(position, at)| !was_away(**position, **at)).map(|(_, at)| *at).max()
     }
 
+    /// How much longer than its installation a rule took to stop its flood. `None` if some edge's never did.
+    ///
+    /// Only one edge is polled. A widening is taken to reach the others as the installation did.
+    fn widening_ms(&self, flood: &Flood, id: &str, rule: &Rule) -> Option<i64> {
+        let sighting = self.seen.sightings.iter().find(|sighting| sighting.rule_id == id)?;
+        let stops = |classes: ClassSet, at: Time| {
+            [0, at.ms_since(self.start) - flood.start_ms]
+                .into_iter()
+                .any(|age| flood.is_stopped_by(classes, age))
+        };
+        let (at, _) = sighting.matched.iter().find(|(at, classes)| stops(*classes, *at))?;
+        rule.classes.values().all(|classes| stops(*classes, *at)).then(|| at.ms_since(sighting.installed_at))
+    }
+
     /// Judges the first flood on a target by that target's first rule. `None` if it was never played.
-    fn flood(&mut self, number: usize, flood: &Flood, rule: Option<&Rule>) -> Option<FloodOutcome> {
-        let (target, onset) = (flood.target, self.truth.onset(number)?);
-        let exceeded = |times: f64| self.truth.exceeded(number, (flood.limit_pps as f64 * times) as u64);
+    fn flood(&mut self, number: usize, flood: &Flood, rule: Option<(&str, &Rule)>) -> Option<FloodOutcome> {
+        let (target, course) = (flood.target, self.truth.course(number)?);
+        let (onset, proved) = (course.onset(), course.proved(flood.limit_pps));
+        let owed_from = owed_from(flood, onset, proved);
+        let due = owed_from.map_or(Time(i64::MAX), |from| from.plus_ms(BLOCK_WITHIN_MS));
+        let widening_ms = rule.and_then(|(id, rule)| self.widening_ms(flood, id, rule));
+        let rule = rule.map(|(_, rule)| rule);
         let everywhere = rule.filter(|rule| {
             rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
         });
-        let owed_from = exceeded(1.25).map(|at| if flood.times_limit >= 2.0 { onset } else { at });
-        let due = owed_from.map_or(Time(i64::MAX), |from| from.plus_ms(BLOCK_WITHIN_MS));
-        let blocked_at = everywhere.and_then(|rule| self.reached_all_reachable(rule, due));
+        let installed_at = everywhere.and_then(|rule| self.reached_all_reachable(rule, due));
+        let blocked_at = installed_at.zip(widening_ms).map(|(at, ms)| at.plus_ms(ms));
+        let is_early = |rule: &Rule| {
+            // The truth follows a randomly sampled flood only at first, and later it may well have crossed.
+            let unfollowed = flood.is_sampled_at_random().then(|| onset.plus_ms(flood.followed_ms()));
+            let neared = course.exceeded((flood.limit_pps as f64 * 0.89) as u64).or(unfollowed);
+            neared.is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS))
+        };
         match (rule, blocked_at, owed_from) {
-            (Some(rule), ..)
-                if exceeded(0.89).is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS)) =>
-            {
+            (Some(rule), ..) if flood.is_innocent() || is_early(rule) => {
                 self.score.false_blocks += 1;
                 self.wrong.push(format!("{target} was blocked while under 0.9 times its limit"));
+            }
+            (_, None, _) if installed_at.is_some() => {
+                self.score.missed += 1;
+                self.wrong.push(format!("the rule for {target} never stopped its flood at every edge"));
             }
             (Some(rule), None, _) => {
                 self.score.missed += 1;
@@ -165,11 +216,16 @@ impl Judge<'_> {
         let since_onset = |at: Time| at.ms_since(onset);
         Some(FloodOutcome {
             target,
+            kind: kind_of(flood),
             times_limit: flood.times_limit,
+            worth: flood.worth,
             onset,
-            crossing_ms: exceeded(1.0).map(since_onset),
-            detect_ms: rule.and_then(|rule| rule.detected_at).map(since_onset),
-            block_ms: blocked_at.map(since_onset),
+            ideal_ms: proved.map(since_onset),
+            detect_ms: rule
+                .filter(|_| !flood.is_innocent())
+                .and_then(|rule| rule.detected_at)
+                .map(since_onset),
+            block_ms: blocked_at.filter(|_| !flood.is_innocent()).map(since_onset),
         })
     }
 }

@@ -12,6 +12,7 @@ use floodwall_traffic::{Bounds, Tally, Truth, World};
 use ipnet::IpNet;
 
 use crate::Outage;
+use crate::deadline::joined;
 use crate::recording::Observations;
 use crate::report::CountScore;
 use crate::windows::{Answer, Question, Status, Window, steady_windows};
@@ -43,6 +44,7 @@ pub(super) fn judge(
     world: &World,
     start: Time,
     truth: &Truth,
+    totals: &BTreeMap<Epoch, Bounds>,
     seen: &Observations,
     outages: &[Outage],
     wrong: &mut Vec<String>,
@@ -51,7 +53,6 @@ pub(super) fn judge(
     let unanswered = seen.unanswered.iter().map(|(_, error)| error.clone()).collect();
     let mut score = CountScore { unanswered, ..CountScore::default() };
     let mut findings = Findings::default();
-    let totals = truth.totals();
     let mut audits = BTreeMap::<Epoch, Vec<&Answer>>::new();
     for answer in &seen.answers {
         let window = &answer.window;
@@ -92,7 +93,7 @@ pub(super) fn judge(
                 .map(|(epoch, answers)| scope.spawn(|| audit(world, truth, *epoch, answers)))
                 .collect();
             for replay in replays {
-                let more = replay.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                let more = joined(replay);
                 findings.checked += more.checked;
                 findings.violations.extend(more.violations);
             }

@@ -8,17 +8,14 @@ mod tests;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use floodwall_model::{Role, Time};
-use floodwall_traffic::{Truth, World};
+use floodwall_model::{Epoch, Role, Time};
+use floodwall_traffic::{Bounds, World};
 
 use crate::recording::Observations;
-use crate::report::{Cost, Report, RoleCost, Spread};
+use crate::report::{Cost, FloodKind, Report, RoleCost, Spread};
 use crate::usage::Usage;
 use crate::windows::Question;
 use crate::{Outage, Recording};
-
-/// Floods that start this near a fault are reported apart as well.
-const NEAR_FAULT_MS: i64 = 1000;
 
 /// `world` is that of the recording's scenario.
 pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result<Report> {
@@ -26,10 +23,10 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     let seen = observations.as_ref().context("none of the recordings is from `floodwall bench`")?;
     let mut wrong = Vec::new();
     let (floods, blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
-    let counts = counts::judge(world, *start, truth, seen, outages, &mut wrong);
+    let totals = truth.totals(world);
+    let counts = counts::judge(world, *start, truth, &totals, seen, outages, &mut wrong);
 
-    let near_fault =
-        |onset: Time| seen.fault.as_ref().is_some_and(|(_, at)| onset.ms_since(*at).abs() <= NEAR_FAULT_MS);
+    let near_fault = |onset: Time| seen.fault.as_ref().is_some_and(|(_, near)| near.contains(&onset));
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
     let took_ms = |counts: bool| {
         let answers =
@@ -37,6 +34,9 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         Spread::of(answers.map(|answer| answer.took_ms))
     };
     let records = truth.exported().records;
+    let of_kind =
+        |kind| (kind, Spread::of(blocked().filter(|(flood, _)| flood.kind == kind).map(|(_, ms)| ms)));
+    let a_record = |bytes: f64| bytes / records.max(1) as f64;
     let during = |outage: &Outage| {
         let times = blocked().filter(|(flood, _)| outage.touches(flood.onset)).map(|(_, ms)| ms);
         (outage.what.clone(), Spread::of(times))
@@ -44,15 +44,16 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     Ok(Report {
         scenario: scenario.clone(),
         collectors: seen.collectors,
+        shards: seen.shards,
         enforcers: seen.enforcers.len(),
         records,
         pace: *pace,
         fault: seen.fault.as_ref().map(|(what, _)| what.clone()),
         detect_ms: Spread::of(floods.iter().filter_map(|flood| Some(flood.detect_ms? as f64))),
         block_ms: Spread::of(blocked().map(|(_, ms)| ms)),
-        block_after_crossing_ms: Spread::of(
-            blocked().filter_map(|(flood, ms)| Some(ms - flood.crossing_ms? as f64)),
-        ),
+        block_by_kind_ms: FloodKind::ALL.map(of_kind).into(),
+        ideal_ms: Spread::of(floods.iter().filter_map(|flood| Some(flood.ideal_ms? as f64))),
+        lag_ms: Spread::of(blocked().filter_map(|(flood, ms)| Some(ms - flood.ideal_ms? as f64))),
         block_near_fault_ms: Spread::of(
             blocked().filter(|(flood, _)| near_fault(flood.onset)).map(|(_, ms)| ms),
         ),
@@ -60,9 +61,12 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
         breakdown_ms: took_ms(false),
+        random_breakdown_ms: Spread::of(seen.random_breakdown_ms.iter().flatten().copied()),
+        random_breakdown_failures: seen.random_breakdown_ms.iter().filter(|ms| ms.is_none()).count(),
         counts_ms: took_ms(true),
-        cost: cost(truth, seen),
-        delta_bytes_a_record: seen.delta_bytes.map(|bytes| bytes / records.max(1) as f64),
+        cost: cost(&totals, seen),
+        delta_bytes_a_record: seen.delta_bytes.map(a_record),
+        alarm_bytes_a_record: seen.alarm_bytes.map(a_record),
         blocks,
         counts,
         floods,
@@ -70,15 +74,12 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     })
 }
 
-fn cost(truth: &Truth, seen: &Observations) -> Option<Cost> {
+fn cost(totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) -> Option<Cost> {
     let (from, to) = seen.usage.period.filter(|(from, to)| from.epoch() < to.epoch())?;
     let seconds = to.ms_since(from) as f64 / 1000.0;
     // A record near a window's edge is in the upper bound of two windows, and the lower bound of none.
-    let doubled: u64 = truth
-        .totals()
-        .range(from.epoch()..to.epoch())
-        .map(|(_, total)| total.low.records + total.high.records)
-        .sum();
+    let doubled: u64 =
+        totals.range(from.epoch()..to.epoch()).map(|(_, total)| total.low.records + total.high.records).sum();
     let records_per_second = doubled as f64 / 2.0 / (to.epoch() - from.epoch()) as f64;
     let mebibytes = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     let mut roles = BTreeMap::<String, RoleCost>::new();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Protocol, Time};
+use floodwall_model::{Class, ClassSet, Time};
 use floodwall_traffic::{Generator, Pace, Scenario, World};
 use ipnet::IpNet;
 
@@ -15,24 +15,23 @@ const START: Time = Time(1_800_000_000_000);
 const SCENARIO: &str = "
     seconds = 13
     routers.records_per_second = 5000
-    flood = [{ start = 7 }, { start = 8, times_limit = 0.8 }]";
+    flood = [
+        { start = 7, pacing = 'even' },
+        { start = 8, times_limit = 0.8, pacing = 'even' },
+        { start = 8, times_limit = 0.7, vectors = [] },
+    ]";
 
 fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
     let rule_id = format!("rule-{}", seen.rules.len());
     let installed_at = [(0, at), (1, at.plus_ms(7))].into();
+    let udp = ClassSet::from(Class::Udp).as_matched();
+    let classes = [(0, udp), (1, udp)].into();
     seen.rules.insert(
         rule_id.clone(),
-        Rule { target, acknowledged_at: Some(at), detected_at: Some(at), installed_at },
+        Rule { target, acknowledged_at: Some(at), detected_at: Some(at), installed_at, classes },
     );
-    let (protocols, appeared) = (vec![Protocol::Udp], at.plus_ms(-50)..at.plus_ms(50));
-    seen.sightings.push(Sighting {
-        rule_id,
-        target,
-        protocols,
-        installed_at: at,
-        appeared,
-        removed_at: None,
-    });
+    let (matched, appeared) = (vec![(at, udp)], at.plus_ms(-50)..at.plus_ms(50));
+    seen.sightings.push(Sighting { rule_id, target, matched, installed_at: at, appeared, removed_at: None });
 }
 
 fn first_rule(seen: &mut Observations) -> &mut Rule {
@@ -95,8 +94,20 @@ fn assert_caught(complaint: &str, spoil: impl FnOnce(&mut Observations, &World))
 fn a_faultless_cluster_passes_and_is_timed_by_its_slowest_edge() {
     let report = judged(|_, _| {});
     assert!(report.passed(), "{:?}", report.wrong);
-    assert_eq!((report.blocks.blocked, report.blocks.spared), (1, 1));
-    assert_eq!((report.floods[0].crossing_ms, report.floods[0].block_ms), (Some(500), Some(557)));
+    assert_eq!((report.blocks.blocked, report.blocks.spared), (1, 2));
+    assert_eq!((report.floods[0].ideal_ms, report.floods[0].block_ms), (Some(500), Some(557)));
+}
+
+#[test]
+fn a_flood_is_blocked_only_once_the_filter_stops_it() {
+    let narrow = ClassSet::from(Class::Ntp);
+    let widened = judged(|seen, _| {
+        let matched = &mut seen.sightings[0].matched;
+        *matched = vec![(matched[0].0, narrow), (START.plus_ms(8000), matched[0].1)];
+    });
+    assert_eq!((widened.passed(), widened.floods[0].block_ms), (true, Some(1007)));
+    assert_caught("never stopped", |seen, _| seen.sightings[0].matched[0].1 = narrow);
+    assert_caught("never stopped", |seen, _| _ = first_rule(seen).classes.insert(1, narrow));
 }
 
 #[test]
@@ -114,6 +125,7 @@ fn a_false_premature_or_doubled_block_fails() {
     let at = START.plus_ms(12_000);
     assert_caught("under 0.9", |seen, world| add_rule(seen, world.floods()[1].target, at));
     assert_caught("under 0.9", |seen, _| _ = first_rule(seen).installed_at.insert(0, START.plus_ms(7300)));
+    assert_caught("under 0.9", |seen, world| add_rule(seen, world.floods()[2].target, at));
     assert_caught("no flood's target", |seen, _| add_rule(seen, "192.0.2.1/32".parse().unwrap(), at));
     assert_caught("had 2 rules", |seen, world| add_rule(seen, world.floods()[0].target, at));
 }
@@ -121,7 +133,7 @@ fn a_false_premature_or_doubled_block_fails() {
 #[test]
 fn a_block_of_too_many_addresses_or_protocols_fails() {
     assert_caught("wider", |seen, world| add_rule(seen, world.floods()[0].target.supernet().unwrap(), START));
-    assert_caught("matches tcp", |seen, _| seen.sightings[0].protocols.push(Protocol::Tcp));
+    assert_caught("matches tcp", |seen, _| seen.sightings[0].matched.push((START, ClassSet::ALL)));
 }
 
 #[test]

@@ -22,11 +22,12 @@ const SURE: f64 = 1.25;
 pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     nothing_innocent_is_blocked(script, record, outcome);
     for (number, flood) in script.attacks() {
-        let Some(onset) = record.truth.onset(number) else { continue };
+        let Some(course) = record.truth.course(number) else { continue };
+        let onset = course.onset();
         // A burst has its three seconds from the arrival of the records that prove it.
         let clock_starts = match flood.times_limit >= 2.0 {
             true => Some(onset),
-            false => record.truth.exceeded(number, (flood.limit_pps as f64 * SURE) as u64),
+            false => course.exceeded((flood.limit_pps as f64 * SURE) as u64),
         };
         // One datagram carries all of a long flow, and under steady loss the second may be the first to arrive.
         let lost_ms = if script.traffic.scenario().routers.loss_share > 0.0 { flood.flow_ms } else { 0 };

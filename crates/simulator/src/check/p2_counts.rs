@@ -24,7 +24,7 @@ const SETTLE_MS: i64 = 4000;
 const LEARNING_MS: i64 = 11_000;
 
 pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
-    let totals = record.truth.totals();
+    let totals = record.truth.totals(&script.traffic);
     let mut in_doubt = BTreeMap::<Epoch, Count>::new();
     let mut complete_at = BTreeMap::<Epoch, Time>::new();
     for call in &record.windows {

@@ -105,7 +105,7 @@ fn is_right(script: &Script, record: &Record, call: &Period, shown: &Shown, outc
     }
     let epochs = shown.epoch..shown.epoch + 60;
     let mut truth = Bounds::default();
-    record.truth.totals().range(epochs.clone()).for_each(|(_, second)| truth += *second);
+    record.truth.totals(&script.traffic).range(epochs.clone()).for_each(|(_, second)| truth += *second);
     let is_exact = truth.low.within(shown.total) && shown.total.within(truth.high);
     let wrong = wrong_count(script, record, shown, epochs);
     outcome.require("P4: a complete minute keeps the bound", is_exact && wrong.is_none(), || {
