@@ -158,9 +158,10 @@ impl Sampler {
         let (now, slot) = (self.time_of(slot), u64::from(slot));
         let count = world.background_by(slot + 1) - world.background_by(slot);
         let edge = audited_edge_near(world, now);
+        let held_back = now.plus_ms(-2 * EDGE_MS);
         match world.routers[self.router as usize].format {
             Format::Sflow if edge.is_some() => (0, now),
-            Format::Sflow if audited_edge_near(world, now.plus_ms(-2 * EDGE_MS)).is_some() => {
+            Format::Sflow if held_back >= self.start && audited_edge_near(world, held_back).is_some() => {
                 (2 * count, now)
             }
             _ => (count, edge.map_or(now, |edge| edge.plus_ms(-EDGE_MS - 1))),
