@@ -33,6 +33,7 @@ the sketch. The files follow the data's path.
 - [The baseline](baseline.md)
 - [Black-box checks](black-box-checks.md)
 - [Fuzzing](fuzzing.md)
+- [Who is sending, and what is never silently low](real-routers.md)
 - [Exporters that others wrote](other-exporters.md)
 - [Separate machines, and ten times the carrier](scale.md)
 - [Straight to the shards, or through a tier](topology.md)

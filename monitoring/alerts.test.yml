@@ -121,7 +121,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: "warning", exporter: "192.0.2.1"}
             exp_annotations:
-              summary: "Records from 192.0.2.1 lack a template or a sampling rate"
+              summary: "Records from 192.0.2.1 cannot be counted rightly"
               runbook: docs/monitoring.md#floodwallexporterunusable
   - interval: 10s
     input_series:

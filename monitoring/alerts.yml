@@ -74,10 +74,11 @@ groups:
         expr: >-
           rate(floodwall_exporter_unknown_templates_total[5m]) > 0
           or rate(floodwall_exporter_unknown_rate_records_total[5m]) > 0
+          or floodwall_exporter_faults > 0
         for: 6m
         labels: {severity: warning}
         annotations:
-          summary: "Records from {{ $labels.exporter }} lack a template or a sampling rate"
+          summary: "Records from {{ $labels.exporter }} cannot be counted rightly"
           runbook: docs/monitoring.md#floodwallexporterunusable
       - alert: FloodwallExporterSlow
         expr: floodwall_exporter_fast_enough == 0 and floodwall_exporter_live == 1

@@ -51,5 +51,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     let saved = postcard::to_stdvec(exporters.decoder()).unwrap();
     let restored: Decoder = postcard::from_bytes(&saved).expect("what was saved can be read");
-    assert_eq!(restored.templates(), exporters.decoder().templates());
+    // Those of routers that share a socket, or have been replaced, are not saved.
+    assert!(restored.templates() <= exporters.decoder().templates());
+    assert_eq!(postcard::to_stdvec(&restored).unwrap(), saved);
 });

@@ -129,7 +129,8 @@ struct ExporterMetrics(Arc<Mutex<Vec<ExporterHealth>>>);
 
 type Reading = fn(&ExporterHealth) -> Option<f64>;
 
-const GAUGES: [(&str, &str, Reading); 7] = [
+const GAUGES: [(&str, &str, Reading); 8] = [
+    ("faults", "How many faults leave its traffic uncounted", |health| Some(health.faults.len() as f64)),
     ("live", "1 unless the exporter has gone silent", |health| {
         Some(matches!(health.state, ExporterState::WarmingUp | ExporterState::Live).into())
     }),
