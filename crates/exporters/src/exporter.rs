@@ -285,9 +285,10 @@ impl Exporter {
         scratch: &mut Datagram,
         outlet: &mut Outlet<'_, F>,
     ) {
-        if std::mem::replace(&mut self.ticked_at, now) - self.last_heard > DORMANT {
+        if self.is_dormant() {
             return;
         }
+        self.ticked_at = now;
         let now = self.local(now);
         self.resequence_all(now, outlet);
         if self.learned && now - self.retried_at >= RETRY {
@@ -396,6 +397,11 @@ impl Exporter {
             let has_left = self.awaited().all(is_over);
             self.has_left = has_left;
         }
+    }
+
+    /// Whether it has been quiet for so long that only the passing of minutes changes anything about it.
+    pub(crate) fn is_dormant(&self) -> bool {
+        self.ticked_at - self.last_heard > DORMANT
     }
 
     pub(crate) fn is_gone(&self, now: Ms) -> bool {

@@ -26,6 +26,7 @@ const MAX_EXPORTERS: usize = 4_096;
 const MAX_STREAMS: usize = 8_192;
 /// How often closed windows are looked at again.
 const REVIEW: Ms = 200;
+const TURNS: usize = 16;
 /// A stream that is heard this long after another began to carry on its numbers is a different router's.
 const STRAGGLING: Ms = SECOND;
 /// A router that has been silent this long may have been set up afresh, so its templates and rates expire.
@@ -113,6 +114,18 @@ pub struct Exporters {
     streams: usize,
     now: Ms,
     reviewed_at: Ms,
+    reviews: usize,
+}
+
+/// The exporters that a review looks at. Dormant ones take turns.
+fn due(
+    exporters: &mut BTreeMap<IpAddr, Exporter>,
+    review: usize,
+) -> impl Iterator<Item = (&IpAddr, &mut Exporter)> {
+    let numbered = exporters.iter_mut().enumerate();
+    numbered
+        .filter(move |(nth, (_, exporter))| !exporter.is_dormant() || nth % TURNS == review % TURNS)
+        .map(|(_, entry)| entry)
 }
 
 fn ms(instant: Instant) -> Ms {
@@ -141,6 +154,7 @@ impl Exporters {
             streams: 0,
             now,
             reviewed_at: now,
+            reviews: 0,
         }
     }
 
@@ -378,7 +392,7 @@ impl Exporters {
             exporter.handle_time(self.now, &mut self.decoder, &mut self.datagram, &mut outlet);
         }
         if self.now - self.reviewed_at >= REVIEW {
-            self.reviewed_at = self.now;
+            (self.reviewed_at, self.reviews) = (self.now, self.reviews.wrapping_add(1));
             self.tidy();
             self.review();
         }
@@ -394,7 +408,9 @@ impl Exporters {
         let mut moves = std::mem::take(&mut self.moves);
         moves.retain(|moved| self.follow(moved));
         self.moves = moves;
-        self.exporters.values_mut().for_each(|exporter| exporter.tidy(self.now, &mut self.decoder));
+        for (_, exporter) in due(&mut self.exporters, self.reviews) {
+            exporter.tidy(self.now, &mut self.decoder);
+        }
         let is_full = self.exporters.len() >= MAX_EXPORTERS;
         self.exporters.retain(|_, exporter| !(exporter.is_gone(self.now) && (is_full || exporter.has_left)));
         self.streams = self.exporters.values().map(|exporter| exporter.streams.len()).sum();
@@ -405,7 +421,7 @@ impl Exporters {
     /// Replaces the verdicts on partial windows whose lack has changed. A complete window stays complete.
     fn review(&mut self) {
         self.windows.begin_review();
-        for (name, exporter) in &mut self.exporters {
+        for (name, exporter) in due(&mut self.exporters, self.reviews) {
             self.windows.review(*name, exporter.take_changed_from(), |closed| {
                 (exporter.first_heard <= closed.closed_at).then(|| exporter.lack(closed.span, self.now))
             });
@@ -455,7 +471,7 @@ impl Exporters {
 
     /// Every exporter that is sending has reported its traffic up to here. Never more than two seconds ago.
     pub fn seen_through(&self) -> Time {
-        let each = self.exporters.values().flat_map(|exporter| {
+        let each = self.exporters.values().filter(|exporter| !exporter.is_dormant()).flat_map(|exporter| {
             exporter.streams.values().filter_map(|stream| stream.seen_through(exporter.local(self.now)))
         });
         Time(each.fold(self.now, Ms::min).max(self.now - FURTHEST_BEHIND) + self.windows.shift())
