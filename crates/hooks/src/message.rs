@@ -1,5 +1,6 @@
 //! An event in words, as Slack and PagerDuty take it.
 
+use floodwall_config::rate::traffic;
 use floodwall_model::{Action, ClassSet, Mitigation, Volume};
 use floodwall_rules::{Event, EventKind, Origin, Rule};
 use serde_json::{Value, json};
@@ -72,7 +73,7 @@ fn headline(event: &Event) -> String {
 }
 
 fn peak(rule: &Rule) -> Option<String> {
-    (rule.measured() != Volume::ZERO).then(|| rule.measured().as_rate())
+    (rule.measured() != Volume::ZERO).then(|| traffic(rule.measured()))
 }
 
 fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {

@@ -75,25 +75,7 @@ pub struct Volume {
     pub bytes: u64,
 }
 
-/// Three significant digits and a power of ten: `2.50 Gbps`.
-fn scaled(amount: f64, unit: &str) -> String {
-    let (mut amount, mut prefix) = (amount, "");
-    for larger in ["k", "M", "G", "T", "P"] {
-        if amount >= 999.5 {
-            (amount, prefix) = (amount / 1000.0, larger);
-        }
-    }
-    let decimals =
-        if prefix.is_empty() { 0 } else { usize::from(amount < 99.95) + usize::from(amount < 9.995) };
-    format!("{amount:.decimals$} {prefix}{unit}")
-}
-
 impl Volume {
-    /// One second's traffic in words: `412 kpps, 3.30 Gbps`.
-    pub fn as_rate(self) -> String {
-        format!("{}, {}", scaled(self.packets as f64, "pps"), scaled(self.bytes as f64 * 8.0, "bps"))
-    }
-
     pub const ZERO: Self = Self { packets: 0, bytes: 0 };
 
     /// Whether neither unit is above the same unit of `bound`.
