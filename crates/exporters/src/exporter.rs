@@ -229,6 +229,13 @@ impl Exporter {
         let undone = (unknown_sets > 0 || sifted.unrated > 0).then(|| datagram.records.clone());
         let part = 1.0 / stream.pace.per_second().datagrams;
         let reversed = cx.outlet.flow_ends.correct(datagram, stream.active_timeout(cx.router), arrived);
+        // Records read by an outdated template are mostly impossible, and the others are possible only by chance.
+        if stream.sequence.may_lack_template()
+            && 2 * (sifted.impossible + reversed) >= datagram.flow_records as usize
+            && matches!(id.format, Format::NetflowV9 | Format::Ipfix)
+        {
+            datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
+        }
         note_unusable(
             datagram,
             &Sifted { impossible: sifted.impossible + reversed, ..sifted },

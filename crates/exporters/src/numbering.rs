@@ -23,6 +23,7 @@ pub(crate) struct Numbers {
     pub(crate) step: Option<u32>,
     /// Its header is older than the newest, by no more than a network could explain.
     pub(crate) overtaken: bool,
+    pub(crate) has_templates: bool,
     format: Format,
     /// Its flow, options and template records, if all could be counted.
     records: Option<[u32; 3]>,
@@ -37,6 +38,7 @@ impl Numbers {
             sequence,
             step: datagram.sequence_step(),
             overtaken,
+            has_templates: datagram.template_records > 0,
             format,
             records: datagram.is_counted().then_some(records),
         }

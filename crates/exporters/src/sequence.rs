@@ -86,6 +86,8 @@ pub(crate) struct Sequence {
     /// The operator says that its numbers mean nothing.
     is_ignored: bool,
     steps: u32,
+    /// A datagram has been lost since the last one with templates.
+    may_lack_template: bool,
     first: (u32, Ms),
     last: Option<Numbers>,
     next: u32,
@@ -106,6 +108,7 @@ impl Sequence {
             numbering: Numbering::default(),
             is_ignored: false,
             steps: 0,
+            may_lack_template: false,
             first: (first, arrived),
             last: None,
             next: first,
@@ -121,6 +124,10 @@ impl Sequence {
     /// Whether its numbers show neither order nor loss.
     pub(crate) fn is_broken(&self) -> bool {
         self.rule == Rule::Broken || self.is_ignored || self.numbering.is_constant()
+    }
+
+    pub(crate) fn may_lack_template(&self) -> bool {
+        self.may_lack_template
     }
 
     pub(crate) fn set_ignored(&mut self, is_ignored: bool) {
@@ -184,6 +191,7 @@ impl Sequence {
             self.step(&last, numbers, order, between, per_second);
         }
         let (number, step) = self.range(numbers);
+        self.may_lack_template = !numbers.has_templates && (self.may_lack_template || number != self.next);
         self.next = number.wrapping_add(step.unwrap_or(0));
         (self.last, self.last_arrived, self.last_sent) = (Some(*numbers), arrived, sent.from);
     }

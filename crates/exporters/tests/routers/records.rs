@@ -205,3 +205,24 @@ fn a_v5_rate_that_can_be_read_in_two_ways_takes_the_lower_until_the_operator_say
     rig.run_to(20_000).assert_undisturbed(11..17);
     assert!(rig.health().faults.is_empty());
 }
+
+#[test]
+fn a_record_among_impossible_ones_is_no_evidence_while_a_new_template_may_have_been_lost() {
+    for (lost, is_evidence) in [(0, true), (1, false)] {
+        let mut rig = Rig::with(Format::NetflowV9, |_| ());
+        let router = rig.run_to(8_000).router();
+        let now = router.uptime + 8_000;
+        let item = |start| Item { number: 0, start, end: now, input: 1, egress: false, host: 0 };
+        let head = Head {
+            uptime_ms: now as u32,
+            unix_ms: router.wall + 8_000,
+            template: false,
+            sequence: router.head.sequence + lost,
+            ..router.head
+        };
+        let (source, payload) =
+            (router.source, encode(router.format, &head, &[item(now + 9), item(now + 9), item(now)]));
+        rig.inject(source, payload);
+        assert_eq!(rig.run_to(8_001).counted.last().unwrap().is_evidence, is_evidence);
+    }
+}
