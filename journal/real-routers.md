@@ -72,3 +72,8 @@ Every 200 ms, each of 180 closed windows asked each silent exporter again what i
 of the answer. Now an exporter's windows with the same lack are one run, and only a run's two ends are asked. The list of
 exporters to save was also made from their whole health reports, four times a second.
 
+| 4,000 silent routers with two domains each | collector's cores | slowest of six blocks |
+| --- | --- | --- |
+| 0.3.0 | 1.00 | never |
+| runs, and a cheaper list (unoptimised build) | 0.33, 0.39 | 0.39 s |
+| exporters quiet for 15 s are skipped at ticks, and reviewed in turns | 0.14 | 0.39 s |

@@ -22,7 +22,6 @@ mod pace;
 mod placer;
 mod rate_changes;
 mod resequencer;
-mod roster;
 mod sample_loss;
 mod senders;
 mod sequence;
@@ -35,7 +34,6 @@ mod timeline;
 mod turns;
 mod windows;
 
-pub use exporters::{Exporters, Flows, Refusal, Sending};
+pub use exporters::{Exporters, Flows, Refusal, Roster, Sending};
 pub use floodwall_model::routers::{Router, Settings};
-pub use roster::Roster;
 pub use windows::Verdict;

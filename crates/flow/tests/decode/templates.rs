@@ -178,3 +178,23 @@ fn a_restored_decoder_has_its_templates_rates_and_timeouts() {
     assert_eq!(datagram.records[0].sampling_rate.map(u32::from), Some(64));
     assert_eq!(datagram.timeouts.active_s, Some(60));
 }
+
+#[test]
+fn templates_are_saved_under_the_socket_that_their_router_has_to_itself() {
+    let payload = V9.datagram(1, &[V9.template(256, &flow(&[]))]);
+    let mut link = Link::new(V9);
+    let first = link.send_raw(&payload).unwrap().header;
+    let mut second = first;
+    second.stream.sender = 1;
+    link.decoder.decode_as(second, &payload, &mut Default::default());
+    let known_after_restart = |link: &Link, port| {
+        let decoder = postcard::from_bytes(&postcard::to_stdvec(&link.decoder).unwrap()).unwrap();
+        let mut link = Link { decoder, source: (link.source.ip(), port).into(), ..Link::new(V9) };
+        link.send(&[data(256, &flow(&[]))]).records.len() == 1
+    };
+    assert!(!known_after_restart(&link, 4000));
+    link.decoder.replace(first.stream, second.stream, true);
+    assert!(known_after_restart(&link, 4000));
+    link.decoder.note_port(second.stream, 4001);
+    assert!(known_after_restart(&link, 4001) && !known_after_restart(&link, 4000));
+}

@@ -1,23 +1,24 @@
 //! All the exporters of one collector.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+mod intake;
+mod roster;
 
-use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_flow::{Datagram, Decoder, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
 
-use crate::Roster;
+pub use self::roster::Roster;
 use crate::agents::Agents;
-use crate::duplicates::{Duplicates, Seen};
-use crate::exporter::{Exporter, settings_of};
+use crate::duplicates::Duplicates;
+use crate::exporter::Exporter;
 use crate::gaps::{Lack, Marks, Reason};
-use crate::health::{PROMPT, health};
+use crate::health::health;
 use crate::lags::LONGEST_LAG;
 use crate::lengths::FlowEnds;
 use crate::pace::Pace;
-use crate::senders::Identity;
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::stream::{GONE, WARM_UP};
+use crate::span::{Ms, SECOND, Span};
 use crate::succession::Move;
 use crate::windows::{KEPT, Outlet, SHORTEST_WAIT, Verdict, Windows};
 use floodwall_model::routers::Settings;
@@ -27,8 +28,6 @@ const MAX_STREAMS: usize = 8_192;
 /// How often closed windows are looked at again.
 const REVIEW: Ms = 200;
 const TURNS: usize = 16;
-/// A stream that is heard this long after another began to carry on its numbers is a different router's.
-const STRAGGLING: Ms = SECOND;
 /// A router that has been silent this long may have been set up afresh, so its templates and rates expire.
 const TEMPLATES_LAST: Ms = 3_600 * SECOND;
 /// [`Exporters::seen_through`] waits no longer than this for a slow exporter.
@@ -175,196 +174,9 @@ impl Exporters {
         &self.decoder
     }
 
-    /// What is to be saved of the exporters themselves. It seldom changes.
-    pub fn roster(&self) -> Roster {
-        let mut roster = Roster::default();
-        for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
-            let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
-            let is_silent = self.now - exporter.last_heard > WARM_UP
-                && exporter.awaited().all(|stream| stream.is_silent(self.now));
-            roster.names.insert(name);
-            roster.lags.extend((lag > PROMPT).then_some((name, (lag + SECOND - 1) / SECOND * SECOND)));
-            roster.silent_since.extend(is_silent.then_some((name, last_heard.epoch())));
-            roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
-            roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
-        }
-        roster
-    }
-
-    /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long
-    /// as any exporter is waited for.
-    pub fn inherit(&mut self, roster: &Roster) {
-        for &name in roster.names.iter().take(MAX_EXPORTERS) {
-            let (source, former_name) =
-                (*roster.sources.get(&name).unwrap_or(&name), roster.former_names.get(&name).copied());
-            let Some(router) = settings_of(name, source, former_name, &self.settings) else { continue };
-            let silent_since = roster
-                .silent_since
-                .get(&name)
-                .map(|epoch| epoch.saturating_mul(SECOND).saturating_sub(self.windows.shift()));
-            let mut exporter = Exporter::new(router, source, self.now);
-            exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
-            exporter.absent_until = exporter.last_heard + GONE;
-            (exporter.inherited_lag, exporter.former_name) =
-                (roster.lags.get(&name).copied().unwrap_or(0), former_name);
-            self.exporters.insert(name, exporter);
-            if source != name {
-                self.agents.restore(source, name, self.now);
-            }
-        }
-    }
-
     /// The first window that is listened to from its start. No earlier one gets a verdict.
     pub fn first_window(&self) -> Epoch {
         self.windows.first()
-    }
-
-    /// `arrived` is when the kernel received it, not when it was read.
-    pub fn handle_datagram(
-        &mut self,
-        source: SocketAddr,
-        payload: &[u8],
-        arrived: Instant,
-        count: &mut impl FnMut(&Flows<'_>),
-    ) -> Result<(), Refusal> {
-        let (address, arrived) = (source.ip().to_canonical(), ms(arrived));
-        self.socket.observe(arrived, 0, 0);
-        let Ok(mut header) = Header::read(source, payload) else {
-            return Err(self.refuse_undecodable(address, source.port(), arrived));
-        };
-        let name = self
-            .agents
-            .name(address, header.stream.agent, &self.settings, arrived)
-            .ok_or(Refusal::NotAllowed)?;
-        header.stream.source.set_ip(name);
-        let exporter = match self.exporters.get_mut(&name) {
-            Some(exporter) => exporter,
-            None => self.admit(name, address, arrived)?,
-        };
-        exporter.source = address;
-        let is_stale = arrived - exporter.last_heard > TEMPLATES_LAST;
-        let identity = exporter.senders.identify(&header, arrived, exporter.router.no_sequence);
-        if is_stale {
-            self.decoder.forget(name);
-        }
-        let seen = self.duplicates.check(&header, payload, arrived);
-        let is_open = !matches!(identity, Identity::New(_));
-        header.stream = match identity {
-            Identity::Known(id) => id,
-            Identity::Moved(id) => {
-                self.decoder.note_port(id, source.port());
-                id
-            }
-            Identity::New(id) if seen == Seen::Never => self.begin_stream(id, &header, address, arrived)?,
-            Identity::New(id) => id,
-        };
-        let exporter = self.exporters.get_mut(&name).expect("it was admitted above");
-        let datagram = &mut self.datagram;
-        if seen != Seen::FromThisPort {
-            self.decoder.decode_as(header, payload, datagram);
-        }
-        if seen != Seen::Never {
-            exporter.counters.duplicate_datagrams += 1;
-            if seen == Seen::FromThisPort || !is_open || header.stream.source.port() != source.port() {
-                return Ok(());
-            }
-            // Its stream still needs to see its number.
-            datagram.records.clear();
-            datagram.misfits.clear();
-            datagram.skips = Default::default();
-        }
-        let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
-        let mut outlet = Outlet {
-            windows: &mut self.windows,
-            held_records,
-            held_bytes,
-            flow_ends: &mut self.flow_ends,
-            count,
-        };
-        if !is_open {
-            exporter.open_stream(datagram, arrived, &mut outlet);
-        }
-        exporter.handle_datagram(datagram, payload, arrived, self.duplicates.remembers_since(), &mut outlet);
-        Ok(())
-    }
-
-    #[cold]
-    fn refuse_undecodable(&mut self, address: IpAddr, port: u16, arrived: Ms) -> Refusal {
-        if let Some(exporter) = self.exporters.get_mut(&address) {
-            exporter.handle_undecodable(port, arrived);
-        }
-        self.settings.admit(address).map_or(Refusal::NotAllowed, |_| Refusal::Undecodable)
-    }
-
-    /// Makes an exporter of a new name, if it is allowed.
-    #[cold]
-    fn admit(&mut self, name: IpAddr, source: IpAddr, arrived: Ms) -> Result<&mut Exporter, Refusal> {
-        let router = settings_of(name, source, None, &self.settings).ok_or(Refusal::NotAllowed)?;
-        if self.exporters.len() >= MAX_EXPORTERS || self.streams >= MAX_STREAMS {
-            self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
-            return Err(Refusal::TooManyExporters);
-        }
-        Ok(self.exporters.entry(name).or_insert(Exporter::new(router, source, arrived)))
-    }
-
-    /// Makes room for a new stream, and notes which others it may be carrying on.
-    #[cold]
-    fn begin_stream(
-        &mut self,
-        new: StreamId,
-        header: &Header,
-        source: IpAddr,
-        arrived: Ms,
-    ) -> Result<StreamId, Refusal> {
-        if self.streams >= MAX_STREAMS {
-            self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
-            return Err(Refusal::TooManyExporters);
-        }
-        self.streams += 1;
-        if new.sender > 0 {
-            self.decoder.forget_stream(new);
-        }
-        // An sFlow agent that has just been given its own name.
-        if let Some(former) = self.exporters.get_mut(&source).filter(|_| source != new.source.ip()) {
-            former.hand_over(|old| old.agent == new.agent, arrived);
-        }
-        let olds =
-            self.exporters.values().flat_map(|exporter| exporter.senders.carried_on_by(header, arrived));
-        let room = MAX_STREAMS.saturating_sub(self.moves.len());
-        self.moves.extend(olds.take(room).map(|old| Move { old, new, began: arrived }));
-        Ok(new)
-    }
-
-    /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.
-    fn follow(&mut self, &Move { old, new, began }: &Move) -> bool {
-        let stream = |id: &StreamId| {
-            self.exporters
-                .get(&id.source.ip())
-                .and_then(|exporter| Some((exporter, exporter.streams.get(id)?)))
-        };
-        let (Some((from, old_stream)), Some((_, new_stream))) = (stream(&old), stream(&new)) else {
-            return false;
-        };
-        let (now, [former_name, name]) = (from.local(self.now), [old, new].map(|id| id.source.ip()));
-        let is_taken = new_stream.tenure.has_predecessor() && name != former_name;
-        if old_stream.pace.last_heard > from.local(began) + STRAGGLING || is_taken {
-            return false;
-        }
-        if !old_stream.is_silent(now) {
-            return true;
-        }
-        self.decoder.replace(old, new, true);
-        let former_name =
-            from.former_name.filter(|_| !self.settings.lists(former_name)).unwrap_or(former_name);
-        self.exporters
-            .entry(old.source.ip())
-            .and_modify(|exporter| exporter.hand_over(|id| *id == old, began));
-        self.exporters.entry(name).and_modify(|exporter| {
-            exporter.streams.entry(new).and_modify(|stream| _ = stream.tenure.succeed());
-            exporter.former_name = Some(former_name).filter(|former| *former != name);
-            exporter.apply(&self.settings);
-        });
-        false
     }
 
     /// The socket dropped datagrams between the last one handled and `noticed`.

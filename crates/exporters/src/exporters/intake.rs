@@ -1,0 +1,168 @@
+//! A datagram's way in: to its exporter and stream, past the check for copies, and through the decoder.
+
+use std::net::{IpAddr, SocketAddr};
+
+use floodwall_flow::{Header, StreamId};
+use floodwall_model::Instant;
+
+use super::{Exporters, Flows, MAX_EXPORTERS, MAX_STREAMS, Refusal, TEMPLATES_LAST, ms};
+use crate::duplicates::Seen;
+use crate::exporter::{Exporter, settings_of};
+use crate::gaps::Reason;
+use crate::senders::Identity;
+use crate::span::{Ms, SECOND, Span};
+use crate::succession::Move;
+use crate::windows::Outlet;
+
+/// A stream that is heard this long after another began to carry on its numbers is a different router's.
+const STRAGGLING: Ms = SECOND;
+
+impl Exporters {
+    /// `arrived` is when the kernel received it, not when it was read.
+    pub fn handle_datagram(
+        &mut self,
+        source: SocketAddr,
+        payload: &[u8],
+        arrived: Instant,
+        count: &mut impl FnMut(&Flows<'_>),
+    ) -> Result<(), Refusal> {
+        let (address, arrived) = (source.ip().to_canonical(), ms(arrived));
+        self.socket.observe(arrived, 0, 0);
+        let Ok(mut header) = Header::read(source, payload) else {
+            return Err(self.refuse_undecodable(address, source.port(), arrived));
+        };
+        let name = self
+            .agents
+            .name(address, header.stream.agent, &self.settings, arrived)
+            .ok_or(Refusal::NotAllowed)?;
+        header.stream.source.set_ip(name);
+        let exporter = match self.exporters.get_mut(&name) {
+            Some(exporter) => exporter,
+            None => self.admit(name, address, arrived)?,
+        };
+        exporter.source = address;
+        let is_stale = arrived - exporter.last_heard > TEMPLATES_LAST;
+        let identity = exporter.senders.identify(&header, arrived, exporter.router.no_sequence);
+        if is_stale {
+            self.decoder.forget(name);
+        }
+        let seen = self.duplicates.check(&header, payload, arrived);
+        let is_open = !matches!(identity, Identity::New(_));
+        header.stream = match identity {
+            Identity::Known(id) => id,
+            Identity::Moved(id) => {
+                self.decoder.note_port(id, source.port());
+                id
+            }
+            Identity::New(id) if seen == Seen::Never => self.begin_stream(id, &header, address, arrived)?,
+            Identity::New(id) => id,
+        };
+        let exporter = self.exporters.get_mut(&name).expect("it was admitted above");
+        let datagram = &mut self.datagram;
+        if seen != Seen::FromThisPort {
+            self.decoder.decode_as(header, payload, datagram);
+        }
+        if seen != Seen::Never {
+            exporter.counters.duplicate_datagrams += 1;
+            if seen == Seen::FromThisPort || !is_open || header.stream.source.port() != source.port() {
+                return Ok(());
+            }
+            // Its stream still needs to see its number.
+            datagram.records.clear();
+            datagram.misfits.clear();
+            datagram.skips = Default::default();
+        }
+        let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
+        let mut outlet = Outlet {
+            windows: &mut self.windows,
+            held_records,
+            held_bytes,
+            flow_ends: &mut self.flow_ends,
+            count,
+        };
+        if !is_open {
+            exporter.open_stream(datagram, arrived, &mut outlet);
+        }
+        exporter.handle_datagram(datagram, payload, arrived, self.duplicates.remembers_since(), &mut outlet);
+        Ok(())
+    }
+
+    #[cold]
+    fn refuse_undecodable(&mut self, address: IpAddr, port: u16, arrived: Ms) -> Refusal {
+        if let Some(exporter) = self.exporters.get_mut(&address) {
+            exporter.handle_undecodable(port, arrived);
+        }
+        self.settings.admit(address).map_or(Refusal::NotAllowed, |_| Refusal::Undecodable)
+    }
+
+    /// Makes an exporter of a new name, if it is allowed.
+    #[cold]
+    fn admit(&mut self, name: IpAddr, source: IpAddr, arrived: Ms) -> Result<&mut Exporter, Refusal> {
+        let router = settings_of(name, source, None, &self.settings).ok_or(Refusal::NotAllowed)?;
+        if self.exporters.len() >= MAX_EXPORTERS || self.streams >= MAX_STREAMS {
+            self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
+            return Err(Refusal::TooManyExporters);
+        }
+        Ok(self.exporters.entry(name).or_insert(Exporter::new(router, source, arrived)))
+    }
+
+    /// Makes room for a new stream, and notes which others it may be carrying on.
+    #[cold]
+    fn begin_stream(
+        &mut self,
+        new: StreamId,
+        header: &Header,
+        source: IpAddr,
+        arrived: Ms,
+    ) -> Result<StreamId, Refusal> {
+        if self.streams >= MAX_STREAMS {
+            self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
+            return Err(Refusal::TooManyExporters);
+        }
+        self.streams += 1;
+        if new.sender > 0 {
+            self.decoder.forget_stream(new);
+        }
+        // An sFlow agent that has just been given its own name.
+        if let Some(former) = self.exporters.get_mut(&source).filter(|_| source != new.source.ip()) {
+            former.hand_over(|old| old.agent == new.agent, arrived);
+        }
+        let olds =
+            self.exporters.values().flat_map(|exporter| exporter.senders.carried_on_by(header, arrived));
+        let room = MAX_STREAMS.saturating_sub(self.moves.len());
+        self.moves.extend(olds.take(room).map(|old| Move { old, new, began: arrived }));
+        Ok(new)
+    }
+
+    /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.
+    pub(super) fn follow(&mut self, &Move { old, new, began }: &Move) -> bool {
+        let stream = |id: &StreamId| {
+            self.exporters
+                .get(&id.source.ip())
+                .and_then(|exporter| Some((exporter, exporter.streams.get(id)?)))
+        };
+        let (Some((from, old_stream)), Some((_, new_stream))) = (stream(&old), stream(&new)) else {
+            return false;
+        };
+        let (now, [former_name, name]) = (from.local(self.now), [old, new].map(|id| id.source.ip()));
+        let is_taken = new_stream.tenure.has_predecessor() && name != former_name;
+        if old_stream.pace.last_heard > from.local(began) + STRAGGLING || is_taken {
+            return false;
+        }
+        if !old_stream.is_silent(now) {
+            return true;
+        }
+        self.decoder.replace(old, new, true);
+        let former_name =
+            from.former_name.filter(|_| !self.settings.lists(former_name)).unwrap_or(former_name);
+        self.exporters
+            .entry(old.source.ip())
+            .and_modify(|exporter| exporter.hand_over(|id| *id == old, began));
+        self.exporters.entry(name).and_modify(|exporter| {
+            exporter.streams.entry(new).and_modify(|stream| _ = stream.tenure.succeed());
+            exporter.former_name = Some(former_name).filter(|former| *former != name);
+            exporter.apply(&self.settings);
+        });
+        false
+    }
+}

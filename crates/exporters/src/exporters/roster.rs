@@ -1,0 +1,78 @@
+//! What a collector remembers of its exporters across a restart.
+//!
+//! Without it, a restart would turn a silent router's partial windows into complete ones, and take the router off the
+//! list that operators see.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use floodwall_model::{Epoch, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Exporters, MAX_EXPORTERS};
+use crate::exporter::{Exporter, settings_of};
+use crate::health::PROMPT;
+use crate::span::{LONG_AGO, SECOND};
+use crate::stream::{GONE, WARM_UP};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    names: BTreeSet<IpAddr>,
+    /// The lags, in milliseconds, that are too long to be learned again while a stream warms up. A router whose flows
+    /// last a minute shows that only when one ends, and until then its windows would be called complete too soon.
+    lags: BTreeMap<IpAddr, i64>,
+    /// When each silent exporter was last heard.
+    silent_since: BTreeMap<IpAddr, Epoch>,
+    /// The source of each sFlow agent that goes by its own address.
+    sources: BTreeMap<IpAddr, IpAddr>,
+    /// The former address of each router that has moved.
+    former_names: BTreeMap<IpAddr, IpAddr>,
+}
+
+impl Roster {
+    /// Reads its postcard form. Version 0.3.0 saved only the first two fields, and an empty map is one zero byte.
+    pub fn from_saved(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(&[bytes, &[0; 3]].concat())
+    }
+}
+
+impl Exporters {
+    /// What is to be saved of the exporters themselves. It seldom changes.
+    pub fn roster(&self) -> Roster {
+        let mut roster = Roster::default();
+        for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
+            let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
+            let is_silent = self.now - exporter.last_heard > WARM_UP
+                && exporter.awaited().all(|stream| stream.is_silent(self.now));
+            roster.names.insert(name);
+            roster.lags.extend((lag > PROMPT).then_some((name, (lag + SECOND - 1) / SECOND * SECOND)));
+            roster.silent_since.extend(is_silent.then_some((name, last_heard.epoch())));
+            roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
+            roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
+        }
+        roster
+    }
+
+    /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long
+    /// as any exporter is waited for.
+    pub fn inherit(&mut self, roster: &Roster) {
+        for &name in roster.names.iter().take(MAX_EXPORTERS) {
+            let (source, former_name) =
+                (*roster.sources.get(&name).unwrap_or(&name), roster.former_names.get(&name).copied());
+            let Some(router) = settings_of(name, source, former_name, &self.settings) else { continue };
+            let silent_since = roster
+                .silent_since
+                .get(&name)
+                .map(|epoch| epoch.saturating_mul(SECOND).saturating_sub(self.windows.shift()));
+            let mut exporter = Exporter::new(router, source, self.now);
+            exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
+            exporter.absent_until = exporter.last_heard + GONE;
+            (exporter.inherited_lag, exporter.former_name) =
+                (roster.lags.get(&name).copied().unwrap_or(0), former_name);
+            self.exporters.insert(name, exporter);
+            if source != name {
+                self.agents.restore(source, name, self.now);
+            }
+        }
+    }
+}
