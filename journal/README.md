@@ -26,6 +26,8 @@ the sketch. The files follow the data's path.
 - [Counting quiet seconds](quiet-counting.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
+- [Routes that real routers take](edges-and-vendors.md)
+- [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)
 - [Reading the customer file](customer-file.md)
 - [Hooks: where delivery is remembered](hooks.md)
