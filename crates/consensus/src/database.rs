@@ -35,7 +35,7 @@ pub(crate) enum Change {
 }
 
 /// Everything in the database. Snapshots keep the log short enough to hold in memory.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Contents {
     pub(crate) charter: Option<Charter>,
     pub(crate) vote: Option<Vote>,
@@ -61,6 +61,25 @@ impl Contents {
             Change::Snapshot(meta, state) => self.snapshot = Some((meta, state)),
             Change::Noted(noted) => self.noted = noted,
         }
+    }
+
+    /// The changes that turn any database into this one.
+    pub(crate) fn as_changes(&self) -> Vec<Change> {
+        let values = [
+            self.charter.clone().map(Change::Charter),
+            self.vote.map(Change::Vote),
+            self.purged.map(Change::Purge),
+            self.snapshot.clone().map(|(meta, state)| Change::Snapshot(meta, state)),
+        ];
+        let log = [Change::Truncate(0), Change::Append(self.log.values().cloned().collect())];
+        values.into_iter().flatten().chain(log).chain([Change::Noted(self.noted.clone())]).collect()
+    }
+
+    /// Whether the snapshot and the log together reach back to the first entry.
+    fn has_beginning(&self) -> bool {
+        let first_lacking = self.snapshot_id().map_or(0, |id| id.index + 1);
+        let first_kept = self.log.keys().next().copied().or(self.purged.map(|id| id.index + 1));
+        first_kept.is_none_or(|first| first <= first_lacking)
     }
 
     pub(crate) fn last_log_id(&self) -> Option<LogId> {
@@ -93,6 +112,9 @@ pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
     for row in transaction.open_table(LOG)?.iter()? {
         let (index, entry) = row?;
         contents.log.insert(index.value(), postcard::from_bytes(entry.value()).map_err(corrupt)?);
+    }
+    if !contents.has_beginning() {
+        return Err(redb::Error::Corrupted("the log has no beginning".into()));
     }
     Ok(contents)
 }

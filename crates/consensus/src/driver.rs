@@ -70,6 +70,7 @@ pub(crate) async fn run<M: Machine>(
     tokio::select! {
         biased;
         Err(stopped) = member.live() => stopped,
+        never = member.keep_outlook() => match never {},
         () = serve => unreachable!("the member holds the queue of requests open"),
         () = writer.run(|mark| member.attest(mark)) => unreachable!("the member holds the store open"),
     }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::driver::{self, Stopped};
 use crate::link::{Link, Packet, Request, Response};
 use crate::machine::Applier;
+use crate::outlook::Outlook;
 use crate::rejoin::{Account, Source};
 use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, Types, encode};
@@ -86,6 +87,7 @@ pub(crate) struct Shared<M: Machine> {
     pub(crate) owed: watch::Sender<Option<Mark>>,
     /// The leader that last sent entries or a heartbeat, and when.
     pub(crate) contact: watch::Sender<Option<(NodeName, Instant)>>,
+    pub(crate) outlook: watch::Sender<Outlook>,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
@@ -120,6 +122,7 @@ impl<M: Machine> Consensus<M> {
             seat: watch::Sender::default(),
             owed: watch::Sender::default(),
             contact: watch::Sender::default(),
+            outlook: watch::Sender::default(),
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));

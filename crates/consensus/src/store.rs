@@ -7,6 +7,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -44,13 +45,17 @@ pub(crate) struct Store {
     contents: Arc<Mutex<Contents>>,
     /// Bounded by those who wait: Raft's own queues, and the requests being served.
     writes: mpsc::UnboundedSender<Write>,
+    is_failing: Arc<AtomicBool>,
 }
 
 /// The two stages. Nothing becomes durable unless [`Writer::run`] is polled.
 pub(crate) struct Writer {
     disk: Disk,
     database: Option<Arc<Database>>,
+    /// What the database holds once the write in hand is done. It shares its entries with the store.
+    written: Contents,
     writes: mpsc::UnboundedReceiver<Write>,
+    is_failing: Arc<AtomicBool>,
 }
 
 impl Store {
@@ -59,8 +64,15 @@ impl Store {
         let read = |database: Arc<Database>| database::read(&database).map(|contents| (database, contents));
         let (database, contents) = disk.load(database::NAME, database::FORMAT, read).await?;
         let (sender, writes) = mpsc::unbounded_channel();
-        let store = Self { contents: Arc::new(Mutex::new(contents)), writes: sender };
-        Ok((store, Writer { disk, database: Some(database), writes }))
+        let (written, is_failing) = (contents.clone(), Arc::<AtomicBool>::default());
+        let store =
+            Self { contents: Arc::new(Mutex::new(contents)), writes: sender, is_failing: is_failing.clone() };
+        Ok((store, Writer { disk, database: Some(database), written, writes, is_failing }))
+    }
+
+    /// Whether the disk has refused the write in hand.
+    pub(crate) fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
     }
 
     pub(crate) fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -123,11 +135,18 @@ impl Writer {
     }
 
     /// Tries until it works. A member with a full or failing disk acknowledges nothing, but still serves.
-    async fn sync(&mut self, changes: Arc<[Change]>) {
-        while let Err(error) = self.try_sync(changes.clone()).await {
+    ///
+    /// After a failure everything is written. An operator may have deleted the file to make room, and the changes
+    /// alone would then leave a log with no beginning.
+    async fn sync(&mut self, mut changes: Arc<[Change]>) {
+        changes.iter().cloned().for_each(|change| self.written.apply(change));
+        while let Err(error) = self.try_sync(changes).await {
             tracing::error!(?error, "cannot write the Raft log; trying again");
+            self.is_failing.store(true, Ordering::Relaxed);
             tokio::time::sleep(RETRY_AFTER).await;
+            changes = self.written.as_changes().into();
         }
+        self.is_failing.store(false, Ordering::Relaxed);
     }
 
     async fn try_sync(&mut self, changes: Arc<[Change]>) -> Result<(), DiskError> {

@@ -3,20 +3,22 @@
 //! Every controller feeds its decider with all evidence and hands out all that is committed, leader or
 //! not. Leading adds one thing: proposing the decider's commands. Nothing reaches an edge's committed set
 //! but from the log, so a deposed leader can send nothing that a follower could not.
+//!
+//! A controller that has not caught up hands out nothing committed. If it is the best informed of a majority, it still
+//! judges evidence against what its disk holds, and sends provisional filters.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::{Instant, NodeName, Plans, Role};
-use floodwall_node::{Downlink, Event, RuleSet};
-use floodwall_rules::{Command, Decider};
+use floodwall_model::{Instant, Plans, Role};
+use floodwall_node::{Downlink, Event};
+use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN};
 use floodwall_wire::Message;
-use floodwall_wire::edge::EdgeReport;
 use futures_util::FutureExt;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
 use crate::pace::Pace;
 use crate::state::{Change, Proposal, State};
@@ -25,13 +27,14 @@ use crate::{Base, Handle, PackedTexts, files};
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
 const IMMINENT_SECONDS: i64 = 10;
-/// How long after losing the leader a controller still sends provisional filters: one failover between
-/// distant sites. After that it is probably cut off, and its ledger may be out of date.
-const CURRENT_FOR: Duration = Duration::from_secs(3);
-/// The most events that are taken in before the controller acts on them.
+/// How long after it was last in touch with a majority a controller still sends provisional filters: one failover
+/// between distant sites. After that it is probably cut off, and its ledger may be out of date.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
+/// The most events that are taken in, and the most slices of crossings that are judged, before the controller acts.
 const BATCH: usize = 256;
-/// The most edges' reports that wait while evidence goes first.
-const WAITING_REPORTS: usize = 4096;
+const SLICES: usize = 8;
+/// How often a follower looks for provisional filters that the leader has not committed.
+const OVERDUE_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(
     handle: Handle,
@@ -59,8 +62,9 @@ pub(crate) async fn run(
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
             () = clock.sleep_until(driver.write_at.unwrap_or_default()), if driver.write_at.is_some() => true,
             _ = ticker.tick() => driver.handle_tick(),
+            Some(Ok(state)) = driver.replaying.join_next() => driver.handle_replayed(state),
             event = driver.downlink.next() => driver.handle_events(event),
-            () = tokio::task::coop::consume_budget(), if !driver.reports.is_empty() => driver.handle_report(),
+            () = tokio::task::coop::consume_budget(), if !driver.backlog.is_empty() => driver.work(),
         };
         if may_act {
             driver.act();
@@ -80,21 +84,25 @@ struct Driver {
     committing: JoinSet<Result<Duration, Unavailable>>,
     /// The state has been current since this controller started.
     caught_up: bool,
+    /// Until then, what its disk holds, once it has been found to be the best informed.
+    tentative: Option<State>,
+    replaying: JoinSet<Option<State>>,
     /// It started with files that had been edited.
     has_new_files: bool,
+    has_served: bool,
     /// The version of the rule set that was last handed out.
     published: Option<u64>,
     pace: Pace,
     /// Set while there may be news for the edges that waits for this controller's turn.
     write_at: Option<Instant>,
-    /// Every edge reports as a second ends, with a line for each flood. Evidence must not wait behind that.
-    reports: VecDeque<(NodeName, EdgeReport)>,
+    backlog: Backlog,
+    overdue_at: Instant,
     /// The highest version of the rule set that an edge has reported.
     edge_version: u64,
     /// The highest version of the plan that a node has reported.
     node_plan: u64,
-    /// When this controller was last in touch with a leader and a majority.
-    leader_seen: Option<Instant>,
+    /// When this controller was last in touch with a majority, and had a leader or was the best informed.
+    in_touch_at: Option<Instant>,
 }
 
 impl Driver {
@@ -106,14 +114,18 @@ impl Driver {
             leadership: None,
             committing: JoinSet::new(),
             caught_up: false,
+            tentative: None,
+            replaying: JoinSet::new(),
             has_new_files: false,
+            has_served: false,
             published: None,
             pace: Pace::default(),
             write_at: None,
-            reports: VecDeque::new(),
+            backlog: Backlog::default(),
+            overdue_at: Instant::default(),
             edge_version: 0,
             node_plan: 0,
-            leader_seen: None,
+            in_touch_at: None,
             handle,
             downlink,
         }
@@ -121,8 +133,20 @@ impl Driver {
 
     fn handle_started(&mut self, has_new_files: bool) -> bool {
         tracing::info!("caught up");
-        (self.caught_up, self.has_new_files) = (true, has_new_files);
+        (self.caught_up, self.has_new_files, self.tentative) = (true, has_new_files, None);
+        self.replaying.abort_all();
         self.handle_state();
+        self.handle_tick()
+    }
+
+    fn handle_replayed(&mut self, state: Option<State>) -> bool {
+        let Some(plans) = state.as_ref().and_then(State::plans).filter(|_| !self.caught_up) else {
+            self.tentative = (!self.caught_up).then(State::default);
+            return false;
+        };
+        tracing::warn!("not voting yet, but in touch with a majority: blocking floods ahead of their commit");
+        self.pace.handle_plan(plans.newest(), self.handle.name());
+        self.tentative = state;
         self.handle_tick()
     }
 
@@ -150,6 +174,7 @@ impl Driver {
             self.metrics.leads.set(leadership.is_some().into());
             if let Some(leadership) = leadership {
                 self.metrics.elections_won.inc();
+                self.handle.decide(|decider, context| decider.handle_elected(context.instant));
                 tracing::info!(term = leadership.term(), "leading the controllers");
             }
         }
@@ -165,54 +190,73 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) -> bool {
-        let (env, leader) = (&self.downlink.env, self.handle.leader());
-        self.leader_seen =
-            self.handle.0.consensus.is_current().then(|| env.clock.instant()).or(self.leader_seen);
+        self.follow_touch();
+        let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.node_plan = self.handle.0.roster.newest_plan();
-        self.metrics.log_bytes.set(self.handle.0.consensus.log_bytes() as i64);
+        self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
-        env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up });
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();
         let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
-        if self
-            .handle
-            .0
-            .plans
-            .borrow()
-            .as_ref()
-            .is_some_and(|plans| !(self.has_new_files && is_imminent(plans)))
-        {
-            env.monitor.set_ready(true);
+        let plans = self.handle.0.plans.borrow();
+        self.has_served |= plans.as_ref().is_some_and(|plans| !(self.has_new_files && is_imminent(plans)));
+        let trouble = consensus.trouble().map(|trouble| trouble.to_string());
+        env.monitor.set_ready(self.has_served && trouble.is_none());
+        env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up, trouble });
+        drop(plans);
+        self.decide(Decider::handle_tick).is_some()
+    }
+
+    fn follow_touch(&mut self) {
+        let (consensus, clock) = (&self.handle.0.consensus, &self.handle.0.clock);
+        if self.in_touch_at.take_if(|at| clock.instant() - *at >= IN_TOUCH_FOR).is_some() {
+            self.decide(|decider, _| decider.handle_out_of_touch());
+            self.tentative = None;
         }
-        self.caught_up && self.handle.decide(|decider, context| decider.handle_tick(context)).is_some()
+        if (self.caught_up && consensus.is_current()) || (consensus.is_best_informed() && clock.is_synced()) {
+            self.in_touch_at = Some(clock.instant());
+            if !self.caught_up && self.tentative.is_none() && self.replaying.is_empty() {
+                let consensus = consensus.clone();
+                self.replaying.spawn(async move { consensus.tentative_state().await });
+            }
+        }
+    }
+
+    /// Runs `step` on the decider, if this controller has a state to judge by.
+    fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
+        match &self.tentative {
+            Some(state) => self.handle.decide_on(state, true, step),
+            None => self.caught_up.then(|| self.handle.decide(step))?,
+        }
     }
 
     fn handle_events(&mut self, first: Event) -> bool {
-        let mut evidence = self.handle_event(first);
+        self.handle_event(first);
         for _ in 1..BATCH {
-            let Some(event) = self.downlink.next().now_or_never() else { break };
-            evidence |= self.handle_event(event);
+            let next = (!self.backlog.is_full()).then(|| self.downlink.next().now_or_never());
+            let Some(event) = next.flatten() else { break };
+            self.handle_event(event);
         }
-        evidence
+        self.work()
     }
 
-    fn handle_event(&mut self, event: Event) -> bool {
+    fn handle_event(&mut self, event: Event) {
         let handle = &self.handle;
         handle.0.consensus.handle_event(&event);
         handle.0.listener.handle_event(&event);
         match event {
+            Event::Up(peer) if peer.role == Role::Enforcer => {
+                self.decide(|decider, _| decider.handle_new_edge());
+            }
             Event::Down(peer) if peer.role == Role::Controller => {
-                handle.decide(Decider::handle_lost_controller);
+                self.decide(Decider::handle_lost_controller);
             }
             Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
             Event::Message(peer, Message::Answer(answer)) => {
                 handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
             }
-            _ if !self.caught_up => {}
             Event::Message(peer, Message::Evidence(evidence)) => {
-                handle.decide(|decider, context| decider.handle_evidence(&peer.name, evidence, context));
-                return true;
+                self.backlog.push(Work::Evidence(peer.name, evidence))
             }
             Event::Message(peer, Message::Edge(report)) => {
                 self.edge_version =
@@ -221,80 +265,91 @@ impl Driver {
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }
-                self.queue_report(peer.name, report);
+                self.backlog.push(Work::Report(peer.name, report));
             }
-            Event::Message(_, Message::PassedEdge(enforcer, report)) => self.queue_report(enforcer, report),
+            Event::Message(_, Message::PassedEdge(enforcer, report)) => {
+                self.backlog.push(Work::Report(enforcer, report))
+            }
             Event::Up(_) | Event::Message(..) => {}
         }
-        false
     }
 
-    fn queue_report(&mut self, enforcer: NodeName, report: EdgeReport) {
-        self.reports.push_back((enforcer, report));
-        if self.reports.len() > WAITING_REPORTS {
-            self.handle_report();
+    /// Works off a little of the backlog.
+    fn work(&mut self) -> bool {
+        let has_crossings = self.backlog.has_crossings();
+        for _ in 0..SLICES {
+            let Some(work) = self.backlog.pop() else { break };
+            self.decide(|decider, context| match work {
+                Work::Evidence(replica, evidence) => decider.handle_evidence(&replica, evidence, context),
+                Work::Report(enforcer, report) => decider.handle_edge(&enforcer, &report, context),
+            });
+            if !self.backlog.has_crossings() {
+                break;
+            }
         }
-    }
-
-    fn handle_report(&mut self) -> bool {
-        if let Some((enforcer, report)) = self.reports.pop_front() {
-            self.handle.decide(|decider, context| decider.handle_edge(&enforcer, &report, context));
-        }
-        false
+        has_crossings
     }
 
     fn act(&mut self) {
-        if !self.caught_up {
+        self.write_to_edges();
+        if !self.caught_up || !self.committing.is_empty() {
             return;
         }
-        self.write_to_edges();
-        if let Some(leadership) = self.leadership
-            && self.committing.is_empty()
-            && let Some(change) = self.poll_change()
-        {
-            let handle = self.handle.clone();
-            self.committing.spawn(async move {
-                let began = handle.0.clock.instant();
-                handle.0.consensus.propose_as(leadership, || Proposal { at: handle.now(), change }).await?;
-                Ok(handle.0.clock.instant() - began)
-            });
-        }
+        let leadership = self.leadership;
+        let Some(change) = (if leadership.is_some() { self.poll_change() } else { self.poll_overdue() })
+        else {
+            return;
+        };
+        let handle = self.handle.clone();
+        self.committing.spawn(async move {
+            let (consensus, began) = (&handle.0.consensus, handle.0.clock.instant());
+            // It is made once a majority has been confirmed, and a decision that waited for that may be too old.
+            let proposal = || {
+                let is_prompt = handle.0.clock.instant() - began <= PROPOSE_WITHIN;
+                Proposal {
+                    at: handle.now(),
+                    change: if is_prompt { change } else { Change::Rules(Vec::new()) },
+                }
+            };
+            match leadership {
+                Some(leadership) => consensus.propose_as(leadership, proposal).await?,
+                None => consensus.propose(proposal).await?,
+            };
+            Ok(handle.0.clock.instant() - began)
+        });
     }
 
     fn write_to_edges(&mut self) {
         let (instant, now) = (self.handle.0.clock.instant(), self.handle.now());
-        if *self.write_at.get_or_insert_with(|| self.pace.due(instant, now)) <= instant {
-            self.write_at = None;
-            if self.publish_rules() | self.push_provisional() {
-                self.pace.handle_write(instant);
+        if *self.write_at.get_or_insert_with(|| self.pace.due(instant, now)) > instant {
+            return;
+        }
+        self.write_at = None;
+        let is_in_touch = self.in_touch_at.is_some_and(|at| instant - at < IN_TOUCH_FOR);
+        let news = self.decide(|decider, context| {
+            let is_committed = !context.is_tentative && self.published != Some(context.ledger.version());
+            if is_committed {
+                // The state may have moved on since it was last looked at.
+                decider.handle_commit(context);
             }
+            let provisional = is_in_touch.then(|| decider.poll_provisional(context)).flatten();
+            (provisional, is_committed.then(|| context.ledger.update(self.published)))
+        });
+        let (provisional, update) = news.unwrap_or_default();
+        if provisional.is_some() || update.is_some() {
+            self.pace.handle_write(instant);
         }
-    }
-
-    /// Hands out the committed rule set, if it has changed.
-    fn publish_rules(&mut self) -> bool {
-        let state = self.state.borrow();
-        let version = state.ledger.version();
-        let is_new = state.plans().is_some() && self.published.replace(version) != Some(version);
-        if is_new {
-            let filters = state.ledger.filters().map(|filter| (filter.rule_id.clone(), filter));
-            self.downlink.publish_rules(RuleSet { version, filters: filters.collect() });
+        // Provisional filters go first, so that one for a flood that is back is there as its last rule's filter goes.
+        if let Some(provisional) = provisional {
+            self.metrics
+                .provisional_filters
+                .inc_by((provisional.filters.len() + provisional.large.len()) as u64);
+            self.downlink.env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
         }
-        is_new
-    }
-
-    /// Sends edges the filters that are about to be committed, if any, so that no block waits for an election.
-    fn push_provisional(&self) -> bool {
-        let env = &self.downlink.env;
-        let is_current = self.leader_seen.is_some_and(|seen| env.clock.instant() - seen < CURRENT_FOR);
-        let Some(provisional) =
-            is_current.then(|| self.handle.decide(Decider::poll_provisional)).flatten().flatten()
-        else {
-            return false;
-        };
-        self.metrics.provisional_filters.inc_by(provisional.filters.len() as u64);
-        env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
-        true
+        if let Some(update) = update {
+            self.published = Some(update.version);
+            self.downlink.publish_rules(update);
+        }
     }
 
     fn poll_change(&self) -> Option<Change> {
@@ -309,5 +364,16 @@ impl Driver {
             }
             (!commands.is_empty()).then_some(Change::Rules(commands))
         })?
+    }
+
+    fn poll_overdue(&mut self) -> Option<Change> {
+        let now = self.handle.0.clock.instant();
+        if now < self.overdue_at {
+            return None;
+        }
+        self.overdue_at = now + OVERDUE_EVERY;
+        self.handle.leader()?;
+        let command = self.handle.decide(|decider, context| decider.poll_overdue(context))??;
+        Some(Change::Rules(vec![command]))
     }
 }

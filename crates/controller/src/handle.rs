@@ -155,13 +155,19 @@ impl Handle {
 
     /// Runs `step` on the decider and the state as it stands, unless there is no plan yet.
     pub(crate) fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
-        let state = self.0.state.borrow();
-        let context = Context {
-            ledger: &state.ledger,
-            plan: state.plans()?.newest(),
-            now: self.0.clock.now(),
-            instant: self.0.clock.instant(),
-        };
+        self.decide_on(&self.0.state.borrow(), false, step)
+    }
+
+    pub(crate) fn decide_on<T>(
+        &self,
+        state: &State,
+        is_tentative: bool,
+        step: impl FnOnce(&mut Decider, Context<'_>) -> T,
+    ) -> Option<T> {
+        let (plans, clock) = (state.plans()?, &self.0.clock);
+        let (ledger, plan) = (&state.ledger, &**plans.newest());
+        let context =
+            Context { ledger, plan, plans, is_tentative, now: clock.now(), instant: clock.instant() };
         Some(step(&mut self.0.decider.lock().unwrap_or_else(PoisonError::into_inner), context))
     }
 }

@@ -5,6 +5,7 @@
 //! which the HTTP API reads and commands.
 
 mod access;
+mod backlog;
 mod driver;
 mod files;
 mod handle;

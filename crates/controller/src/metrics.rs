@@ -80,4 +80,6 @@ impl Metrics {
 pub(crate) struct Detail {
     pub(crate) leader: Option<NodeName>,
     pub(crate) caught_up: bool,
+    /// Why it takes no part in commits.
+    pub(crate) trouble: Option<String>,
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use floodwall_consensus::Machine;
 use floodwall_model::{NodeName, Plans, Time};
+use floodwall_rules::v030::StoredLedger;
 use floodwall_rules::{Command, Ledger, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 
@@ -64,8 +65,10 @@ pub(crate) struct State {
 /// The state as it is stored. Version 0.3.0 began with `Option<Plans>`, whose two tags are the first two here.
 #[derive(Serialize, Deserialize)]
 enum Snapshot {
-    ReleasedEmpty(Ledger, released::Tail),
-    Released(Plans, Ledger, released::Tail),
+    #[serde(skip_serializing)]
+    ReleasedEmpty(StoredLedger, released::Tail),
+    #[serde(skip_serializing)]
+    Released(Plans, StoredLedger, released::Tail),
     Current(Registry, Ledger, Access, released::Source),
 }
 
@@ -78,7 +81,12 @@ impl From<Snapshot> for State {
                 return Self { registry, ledger, access, released };
             }
         };
-        Self { released: tail.source, registry: tail.into_registry(plans), ledger, access: Access::default() }
+        Self {
+            released: tail.source,
+            registry: tail.into_registry(plans),
+            ledger: ledger.into(),
+            access: Access::default(),
+        }
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Instant, Role, Time};
-use floodwall_node::{DiskError, Env, Input, Offloaded, RuleSet, Uplink};
+use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::rules::RuleUpdate;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
@@ -40,8 +41,8 @@ pub async fn start(
                 installed.insert(Arc::new(filter.clone()), at);
             }
         }
-        let filters = saved.filters.into_iter().map(|(filter, _)| (filter.rule_id.clone(), filter));
-        Arc::new(RuleSet { version: saved.version, filters: filters.collect() })
+        let put = saved.filters.into_iter().map(|(filter, _)| filter).collect();
+        RuleUpdate { version: saved.version, put, ..RuleUpdate::default() }
     });
     let handle = Handle {
         installed: Arc::new(Mutex::new(installed)),
@@ -56,7 +57,7 @@ async fn run(
     env: Env,
     handle: Handle,
     store: Store,
-    saved: Option<Arc<RuleSet>>,
+    saved: Option<RuleUpdate>,
     devices: Devices,
 ) -> Infallible {
     let uplink = Uplink::start(env).await;
@@ -127,33 +128,24 @@ impl Driver {
         match input {
             Input::Plans(plans) => self.wanted.handle_plan(plans.newest().clone()),
             Input::Message(_, Message::Provisional(provisional)) => {
-                self.follow_rules();
-                let clock = &self.handle.clock;
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
             }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
             }
-            Input::Rules(_) => self.rules_at = clock.instant(),
-            Input::Down(_) | Input::Message(..) => {}
-        }
-    }
-
-    /// Of several sets that arrived together, only the newest is looked at.
-    fn follow_rules(&mut self) {
-        let controllers = self.uplink.plans().newest().with_role(Role::Controller);
-        let is_current = self.wanted.authority() == Authority::Current
-            || 2 * self.uplink.rule_sources() > controllers.count();
-        if let Some(set) = self.uplink.rules() {
-            self.wanted.handle_rules(set, if is_current { Authority::Current } else { Authority::Heard });
+            Input::Message(peer, Message::Rules(update)) => {
+                if self.wanted.handle_rules(&peer.name, update, clock.now(), clock.instant()) {
+                    self.rules_at = clock.instant();
+                }
+            }
+            Input::Down(peer) => self.wanted.handle_down(&peer.name),
+            Input::Rules(_) | Input::Message(..) => {}
         }
     }
 
     /// Does what is due, and returns when to look again.
     fn act(&mut self, instant: Instant, now: Time) -> Instant {
-        self.follow_rules();
-        self.wanted.handle_tick(instant);
         if let Some(order) = self.wanted.poll_order() {
             _ = self.orders.send(order);
         }
@@ -167,10 +159,7 @@ impl Driver {
         let next_second =
             instant + Duration::from_millis(Time::start_of(now.epoch() + 1).ms_since(now) as u64);
         let news_due = (has_news && instant < news_due).then_some(news_due);
-        [news_due, self.save_at, self.wanted.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .fold(next_second, Instant::min)
+        [news_due, self.save_at].into_iter().flatten().fold(next_second, Instant::min)
     }
 
     fn report(&mut self, instant: Instant, now: Time) {
@@ -191,23 +180,24 @@ impl Driver {
         env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
-        let report = EdgeReport { trouble, pass_to, ..installed.report(now, instant) };
+        let has_overdue_filters = self.wanted.has_overdue_filters(instant);
+        let report = EdgeReport { trouble, pass_to, has_overdue_filters, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
     }
 
     fn save(&mut self, instant: Instant) {
-        let unsaved = self.wanted.committed().filter(|set| Some(set.version) != self.saved_version);
-        let Some(set) = unsaved.filter(|_| self.saving.is_none()) else { return };
+        let unsaved = self.wanted.version().filter(|version| Some(*version) != self.saved_version);
+        let Some(version) = unsaved.filter(|_| self.saving.is_none()) else { return };
         let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + SAVE_GAP);
         if instant < *self.save_at.insert(settled.max(self.saved_at + SAVE_GAP)) {
             return;
         }
         let installed = self.handle.installed();
-        let filters = set.filters.values().map(|filter| {
+        let filters = self.wanted.committed().map(|filter| {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
-        self.saving = Some(self.store.save(Saved { version: set.version, filters: filters.collect() }));
-        (self.saved_version, self.save_at, self.saved_at) = (Some(set.version), None, instant);
+        self.saving = Some(self.store.save(Saved { version, filters: filters.collect() }));
+        (self.saved_version, self.save_at, self.saved_at) = (Some(version), None, instant);
         self.unsaved_at = None;
     }
 

@@ -9,7 +9,7 @@ mod handle;
 mod installed;
 mod meter;
 mod metrics;
-mod restrictions;
+mod provisional;
 mod store;
 mod wanted;
 

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT: u32 = 1;
 const SAVED: Table = TableDefinition::new("rules");
-/// 0.2.0 had no such table.
 const DEVICES: Table = TableDefinition::new("devices");
 
 type Table = TableDefinition<'static, (), &'static [u8]>;

@@ -1,36 +1,24 @@
 //! What the edge should hold: the committed rule set and the provisional filters, checked against the plan.
 //!
-//! A provisional filter takes the leader out of the time to block. It is refused if anything that could
-//! forbid it has been committed since it was judged, it gives way to the committed filter for its target, and
-//! it lapses if none comes. A lapsed one is taken again only on evidence that arrived after it was removed, so
-//! a flood that goes on is blocked again at once, and repeating old evidence keeps nothing alive. A provisional
-//! widening of a committed filter lapses in the same way, back to that filter.
+//! A target's filter matches all that its committed and its provisional filter match. Each message costs only as much as
+//! it changes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
-use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Threshold, Time};
-use floodwall_node::RuleSet;
-use floodwall_rules::is_fresh;
+use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Role, Threshold, Time};
 use floodwall_rules::policy::{self, Forbidden};
-use floodwall_wire::rules::Provisional;
+use floodwall_rules::{budget, is_fresh, version};
+use floodwall_wire::rules::{Provisional, RuleUpdate};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
-use itertools::{EitherOrBoth, Itertools};
 
-use crate::restrictions::Restrictions;
-
-/// How long a provisional filter waits for its commit. With the grace and the removal, under ten seconds.
-const PROVISIONAL_FOR: Duration = Duration::from_millis(8500);
-/// How much longer it waits once it is found overdue. After a pause, its commit may be waiting unread.
-const GRACE: Duration = Duration::from_millis(500);
-/// For how long a lapse is remembered. By then any evidence from before it is stale.
-const LAPSED_FOR: Duration = Duration::from_secs(20);
+use crate::provisional::{Awaiting, Provisionals};
 
 pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
-type ByTarget<T> = HashMap<IpNet, T, FixedState>;
+pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
 /// How far a set can be trusted to be the current one, and so what may be done to a real edge for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,28 +46,20 @@ pub(crate) struct Order {
     pub(crate) rules: usize,
 }
 
-/// A provisional filter that waits for its commit.
-#[derive(Debug)]
-struct Awaiting {
-    filter: Filter,
-    until: Instant,
-    is_overdue: bool,
-}
-
 #[derive(Debug)]
 pub(crate) struct Wanted {
     me: NodeName,
     plan: Arc<Plan>,
     /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
     is_retired: bool,
-    committed: Option<Arc<RuleSet>>,
+    /// The version of `committed`, once there is a set.
+    version: Option<u64>,
+    committed: ByTarget<Arc<Filter>>,
+    settled_at: Time,
     authority: Authority,
-    restrictions: Restrictions,
-    provisional: ByTarget<Awaiting>,
-    /// The targets whose provisional filters lapsed, and when. Each held a place in the budget for 9 s.
-    lapsed: BTreeMap<IpNet, Instant>,
-    /// Nothing in `provisional` or `lapsed` is due before this.
-    due: Option<Instant>,
+    /// The connected controllers that have sent their set.
+    sources: BTreeSet<NodeName>,
+    provisional: Provisionals,
     filters: ByTarget<Arc<Filter>>,
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
@@ -87,142 +67,109 @@ pub(crate) struct Wanted {
 }
 
 impl Wanted {
-    pub(crate) fn new(me: NodeName, plan: Arc<Plan>, saved: Option<Arc<RuleSet>>) -> Self {
+    /// `saved` is the set from this node's disk.
+    pub(crate) fn new(me: NodeName, plan: Arc<Plan>, saved: Option<RuleUpdate>) -> Self {
         let mut wanted = Self {
             me,
             plan: plan.clone(),
             is_retired: false,
-            committed: saved,
+            version: None,
+            committed: ByTarget::default(),
+            settled_at: Time::default(),
             authority: Authority::Saved,
-            restrictions: Restrictions::default(),
-            provisional: ByTarget::default(),
-            lapsed: BTreeMap::new(),
-            due: None,
+            sources: BTreeSet::new(),
+            provisional: Provisionals::default(),
             filters: ByTarget::default(),
             changes: Vec::new(),
             refused: BTreeMap::new(),
             changed: false,
         };
         wanted.handle_plan(plan);
+        saved.into_iter().for_each(|saved| wanted.apply(saved));
         wanted
     }
 
     pub(crate) fn handle_plan(&mut self, plan: Arc<Plan>) {
         self.is_retired = plan.members.iter().all(|member| member.name != self.me);
         self.plan = plan;
-        let provisional: Vec<_> = self.provisional.values().map(|awaiting| awaiting.filter.clone()).collect();
-        let committed = self.committed.clone();
-        for filter in committed.iter().flat_map(|set| set.filters.values()).chain(&provisional) {
-            self.admit(filter);
-        }
+        let targets: Vec<_> =
+            self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
+        targets.into_iter().for_each(|target| self.refresh(target));
+        self.make_room(budget::places(&self.plan, true), true);
         self.changed = true;
     }
 
-    /// Takes a committed set, unless a newer one is known.
-    pub(crate) fn handle_rules(&mut self, set: &Arc<RuleSet>, authority: Authority) {
-        let known = self.committed.as_ref().map(|known| known.version);
-        if (Some(set.version), authority) <= (known, self.authority) {
-            return;
+    pub(crate) fn handle_down(&mut self, controller: &NodeName) {
+        self.sources.remove(controller);
+    }
+
+    /// Takes a committed set or a change to it, unless a newer one is known. Returns whether it was news.
+    pub(crate) fn handle_rules(
+        &mut self,
+        from: &NodeName,
+        update: RuleUpdate,
+        now: Time,
+        instant: Instant,
+    ) -> bool {
+        let (before, follows_on) = (self.authority, update.follows_on(self.version));
+        if update.since.is_none() {
+            self.sources.insert(from.clone());
         }
-        let heard = known.filter(|_| self.authority > Authority::Saved);
-        self.authority = self.authority.max(authority);
-        self.changed = true;
-        let old = self.committed.replace(set.clone());
-        let old = old.iter().flat_map(|old| old.filters.values());
-        let (mut put, mut ended) = (Vec::new(), Vec::new());
-        for pair in old.merge_join_by(set.filters.values(), |old, new| old.rule_id.cmp(&new.rule_id)) {
-            match pair {
-                EitherOrBoth::Both(old, new) if old == new => {}
-                EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new) => put.push(new),
-                EitherOrBoth::Left(old) => {
-                    self.provisional.remove(&old.target);
-                    self.set(old.target, None);
-                    ended.push(old.target);
-                }
-            }
+        if before != Authority::Current && (follows_on || before == Authority::Heard) {
+            let is_majority = 2 * self.sources.len() > self.plan.with_role(Role::Controller).count();
+            self.authority = if is_majority { Authority::Current } else { Authority::Heard };
+            self.changed |= self.authority != before;
         }
-        self.restrictions.handle_step(heard, set.version, ended);
-        for filter in put {
-            self.lapsed.remove(&filter.target);
-            if self.provisional.remove(&filter.target).is_none_or(|ahead| ahead.filter != *filter) {
-                self.admit(filter);
-            }
+        if !follows_on || (self.version == Some(update.version) && before != Authority::Saved) {
+            return false;
         }
+        let settled_at = update.settled_at;
+        self.apply(update);
+        if std::mem::replace(&mut self.settled_at, settled_at) != settled_at {
+            let proposed = Instant(instant.0 - now.ms_since(settled_at).max(0) * 1000);
+            self.provisional.settle(proposed).into_iter().for_each(|target| self.refresh(target));
+        }
+        self.make_room(budget::places(&self.plan, true), true);
+        true
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        if self.authority == Authority::Saved || !is_fresh(provisional.arrived_at, now) {
+        let Provisional { version: judged, arrived_at, filters, large } = provisional;
+        if !is_fresh(arrived_at, now) {
             return;
         }
-        let arrived = Instant(instant.0 - now.ms_since(provisional.arrived_at).max(0) * 1000);
-        let (new, widened) = (provisional.filters.into_iter(), provisional.widened.into_iter());
-        for (mut filter, is_widened) in new.map(|it| (it, false)).chain(widened.map(|it| (it, true))) {
-            let (target, held) = (filter.target, self.filters.get(&filter.target));
-            let is_wanted = match held {
-                Some(held) if is_widened && held.rule_id == filter.rule_id => {
-                    filter = Filter { classes: held.classes | filter.classes, ..Filter::clone(held) };
-                    filter.classes != held.classes
-                }
-                Some(_) => false,
-                None => !is_widened && self.filters.len() < self.plan.policy.budget as usize,
-            };
-            if is_wanted
-                && !self.restrictions.may_forbid(target, provisional.version)
-                && self.lapsed.get(&target).is_none_or(|at| *at < arrived)
-                && policy::permit(&self.plan, target).is_ok()
-            {
-                self.admit(&filter);
-                // Widening what is itself provisional gives it no more time.
-                let fresh = (instant + PROVISIONAL_FOR, false);
-                let (until, is_overdue) =
-                    self.provisional.get(&target).map_or(fresh, |it| (it.until, it.is_overdue));
-                self.provisional.insert(target, Awaiting { filter, until, is_overdue });
-                self.due = Some(self.due.map_or(until, |due| due.min(until)));
+        let unplaced = large.iter().filter(|filter| !self.filters.contains_key(&filter.target)).count();
+        self.make_room(budget::places(&self.plan, true).saturating_sub(unplaced), false);
+        for (filters, is_large) in [(large, true), (filters, false)] {
+            for filter in filters {
+                self.offer(Awaiting { filter, judged, since: instant, is_large });
             }
         }
     }
 
-    pub(crate) fn handle_tick(&mut self, instant: Instant) {
-        if self.due.is_none_or(|due| instant < due) {
-            return;
-        }
-        self.lapsed.retain(|_, at| instant - *at < LAPSED_FOR);
-        for awaiting in self.provisional.values_mut().filter(|it| it.until <= instant && !it.is_overdue) {
-            (awaiting.until, awaiting.is_overdue) = (instant + GRACE, true);
-        }
-        let lapsed: Vec<_> = self.provisional.extract_if(|_, awaiting| awaiting.until <= instant).collect();
-        let committed = self.committed.clone();
-        for (target, awaiting) in lapsed {
-            match committed.as_ref().and_then(|set| set.filters.get(&awaiting.filter.rule_id)) {
-                Some(narrower) => self.admit(narrower),
-                None => self.set(target, None),
-            }
-            self.lapsed.insert(target, instant);
-        }
-        let forget = self.lapsed.values().map(|at| *at + LAPSED_FOR);
-        self.due = self.provisional.values().map(|awaiting| awaiting.until).chain(forget).min();
-    }
-
-    /// When `handle_tick` next has something to do.
-    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.due
-    }
-
-    /// What the edge should hold, if that has changed. An enforcer that knows no set gives no order.
+    /// What the edge should hold, if that has changed. An enforcer that has heard of no filter gives no order.
     pub(crate) fn poll_order(&mut self) -> Option<Order> {
-        let committed = self.committed.as_ref()?;
-        std::mem::take(&mut self.changed).then(|| Order {
-            version: self.refused.is_empty().then_some(committed.version),
+        let has_provisional = self.provisional_count() > 0;
+        let is_due =
+            std::mem::take(&mut self.changed) && (self.version.is_some() || !self.changes.is_empty());
+        is_due.then(|| Order {
+            version: self.version.filter(|_| self.refused.is_empty()),
             changes: std::mem::take(&mut self.changes),
             trusted: policy::outermost(self.plan.policy.trusted.iter().copied()),
-            authority: self.authority,
+            // Controllers that cannot vote send no set, and their filters must still reach the edge.
+            authority: self.authority.max(if has_provisional { Authority::Heard } else { Authority::Saved }),
             budget: self.plan.policy.budget as usize,
             rules: self.filters.len(),
         })
     }
 
-    pub(crate) fn committed(&self) -> Option<&Arc<RuleSet>> {
-        self.committed.as_ref()
+    /// The version of the committed set.
+    pub(crate) fn version(&self) -> Option<u64> {
+        self.version
+    }
+
+    pub(crate) fn committed(&self) -> impl Iterator<Item = &Filter> {
+        self.committed.values().map(|filter| &**filter)
     }
 
     pub(crate) fn authority(&self) -> Authority {
@@ -230,7 +177,11 @@ impl Wanted {
     }
 
     pub(crate) fn provisional_count(&self) -> usize {
-        self.provisional.len()
+        self.provisional.by_target.len()
+    }
+
+    pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {
+        self.provisional.has_overdue(now)
     }
 
     /// The filters that this node's own check has kept from the edge.
@@ -238,31 +189,123 @@ impl Wanted {
         &self.refused
     }
 
-    /// Whatever a controller says, a filter spares all that this node's plan spares.
-    fn admit(&mut self, filter: &Filter) {
-        match policy::permit(&self.plan, filter.target) {
-            _ if self.is_retired => self.set(filter.target, None),
-            Ok(permit) => {
-                let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
-                let is_accepted = permit.row.escalation.threshold(filter.mitigation) != Threshold::Never;
-                let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
-                let checked = Filter { except, mitigation, ..filter.clone() };
-                self.set(filter.target, Some(Arc::new(checked)));
+    fn apply(&mut self, RuleUpdate { version, since, put, remove, .. }: RuleUpdate) {
+        (self.version, self.changed) = (Some(version), true);
+        let mut touched = Vec::new();
+        if since.is_none() {
+            // A whole set does not say when its rules ended, or what else was forbidden.
+            let restricted_at = version::last_restriction(version);
+            let kept: ByTarget<_> = put.iter().map(|filter| (filter.target, &filter.rule_id)).collect();
+            let ended = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
+            touched.extend(ended.map(|(target, _)| target));
+            touched.iter().for_each(|target| self.provisional.handle_end(*target, restricted_at));
+            self.provisional.raise_barrier(restricted_at);
+        }
+        for removal in remove {
+            if self.committed.get(&removal.target).is_some_and(|old| old.rule_id == removal.id) {
+                self.committed.remove(&removal.target);
             }
-            Err(why) => {
-                self.set(filter.target, None);
-                self.refused.insert(filter.target, why);
+            self.provisional.handle_end(removal.target, removal.version);
+            touched.push(removal.target);
+        }
+        for filter in put {
+            let target = filter.target;
+            let held = self.filters.get(&target).filter(|held| ***held == filter).cloned();
+            if self.provisional.by_target.get(&target).is_some_and(|it| it.is_met_by(&filter, version)) {
+                self.provisional.by_target.remove(&target);
             }
+            // Most commits only confirm what the edge has.
+            touched.extend(
+                (held.is_none() || self.provisional.by_target.contains_key(&target)).then_some(target),
+            );
+            self.committed.insert(target, held.unwrap_or_else(|| Arc::new(filter)));
+        }
+        touched.into_iter().for_each(|target| self.refresh(target));
+    }
+
+    fn offer(&mut self, new: Awaiting) {
+        let target = new.filter.target;
+        let committed = self.committed.get(&target).map(|filter| &**filter);
+        let has_place = self.filters.contains_key(&target)
+            || self.filters.len() < budget::places(&self.plan, new.is_large);
+        if has_place
+            && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
+            && !self.provisional.may_be_forbidden(target, new.judged)
+        {
+            self.provisional.insert(new, committed);
+            self.refresh(target);
         }
     }
 
-    fn set(&mut self, target: IpNet, filter: Option<Arc<Filter>>) {
-        match &filter {
+    /// Gives up provisional filters until no more than `places` filters are left. Those that a wider committed filter
+    /// stands for all go, and then the newest. Those of large floods go last, and only if they `must`.
+    fn make_room(&mut self, places: usize, must: bool) {
+        if self.filters.len() <= places {
+            return;
+        }
+        let unruled =
+            self.provisional.by_target.values().filter(|it| !self.committed.contains_key(&it.filter.target));
+        let mut spare: Vec<_> = unruled
+            .map(|it| (!self.is_covered(&it.filter), it.is_large, Reverse(it.since), it.filter.target))
+            .collect();
+        spare.sort_unstable();
+        for (is_needed, is_large, _, target) in spare {
+            if is_needed && (self.filters.len() <= places || (is_large && !must)) {
+                return;
+            }
+            self.provisional.by_target.remove(&target);
+            self.refresh(target);
+        }
+    }
+
+    fn is_covered(&self, filter: &Filter) -> bool {
+        let wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
+        wider.filter_map(|net| self.committed.get(&net)).any(|cover| {
+            filter.classes.without(cover.classes).is_empty()
+                && !cover.except.iter().any(|spared| spared.contains(&filter.target))
+        })
+    }
+
+    /// Works out a target's filter again.
+    fn refresh(&mut self, target: IpNet) {
+        let (committed, awaiting) = (self.committed.get(&target), self.provisional.by_target.get(&target));
+        let wanted = match (committed, awaiting.map(|awaiting| &awaiting.filter)) {
+            _ if self.is_retired => None,
+            (Some(committed), Some(ahead)) => Some(Arc::new(Filter {
+                classes: committed.classes | ahead.classes,
+                ..Filter::clone(committed)
+            })),
+            (committed, ahead) => committed.cloned().or(ahead.cloned().map(Arc::new)),
+        };
+        self.changed |= self.refused.remove(&target).is_some();
+        let checked = wanted.map(|filter| self.check(filter)).transpose().unwrap_or_else(|why| {
+            self.provisional.by_target.remove(&target);
+            if self.committed.contains_key(&target) {
+                self.refused.insert(target, why);
+            }
+            None
+        });
+        let before = match &checked {
             Some(filter) => self.filters.insert(target, filter.clone()),
             None => self.filters.remove(&target),
         };
-        self.changes.push((target, filter));
-        self.refused.remove(&target);
-        self.changed = true;
+        if before != checked {
+            self.changes.push((target, checked));
+            self.changed = true;
+        }
+    }
+
+    /// Whatever a controller says, a filter spares all that this node's plan spares.
+    fn check(&self, filter: Arc<Filter>) -> Result<Arc<Filter>, Forbidden> {
+        let permit = policy::permit(&self.plan, filter.target)?;
+        let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
+        let is_accepted = permit.row.escalation.threshold(filter.mitigation) != Threshold::Never;
+        let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
+        let is_unchanged = except == filter.except && mitigation == filter.mitigation;
+        Ok(if is_unchanged {
+            filter
+        } else {
+            Arc::new(Filter { except, mitigation, ..Filter::clone(&filter) })
+        })
     }
 }

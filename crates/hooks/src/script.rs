@@ -175,35 +175,20 @@ fn fastnetmon(event: &Event) -> (Vec<String>, String) {
 #[cfg(test)]
 mod tests {
     use floodwall_model::{Action, ClassSet, Filter, Time};
-    use floodwall_rules::{Change, EndedBy, Origin, Rule, Step};
+    use floodwall_rules::{Change, EndedBy, Origin, Rule};
 
     use super::*;
 
     fn rule(target: &str) -> Rule {
-        let (at, target) = (Time(0), target.parse().unwrap());
-        Rule {
-            filter: Filter {
-                rule_id: "r1".into(),
-                target,
-                classes: ClassSet::ALL,
-                except: Vec::new(),
-                action: Action::Drop,
-                mitigation: Default::default(),
-            },
-            customer: String::new(),
-            origin: Origin::Automatic,
-            evidence: None,
-            crossed: Vec::new(),
-            detail: Default::default(),
-            detected_at: at,
-            acknowledged_at: at,
-            installed_at: None,
-            hold_seconds: None,
-            first_version: 0,
-            version: 0,
-            timeline: Vec::new(),
-            ending: None,
-        }
+        let filter = Filter {
+            rule_id: "r1".into(),
+            target: target.parse().unwrap(),
+            classes: ClassSet::ALL,
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Default::default(),
+        };
+        Rule::new(filter, String::new(), Origin::Automatic, Time(0))
     }
 
     /// The last argument of the call that a script gets for a step of a rule, if it gets one.
@@ -215,7 +200,7 @@ mod tests {
             timeout: None,
         };
         let script = Script::new(settings, Path::new("."));
-        rule.timeline.push(Step { at: Time(0), change });
+        rule.note(Time(0), change);
         let event = Event { sequence: 0, kind, at: Time(0), rule: rule.clone().into() };
         script.wants(&event).then(|| fastnetmon(&event).0.remove(3))
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use floodwall_model::{NodeName, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, Health, Ping, Pong, ToController};
+use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Publisher};
 use crate::reporter::Reporter;
@@ -113,11 +114,13 @@ impl Downlink {
         self.plans = Some(plans);
     }
 
-    /// Sends every node what has changed in the committed rule set, unless its version is no higher.
-    pub fn publish_rules(&mut self, rules: RuleSet) {
-        if self.rules.as_ref().is_none_or(|earlier| earlier.version < rules.version) {
-            self.tell_nodes(&Message::Rules(rules.update_from(self.rules.as_ref())));
-            (self.rules, self.whole_rules) = (Some(rules), None);
+    /// Sends every node the committed rule set or a change to it, unless its version is no higher than the last.
+    pub fn publish_rules(&mut self, update: impl Into<RuleUpdate>) {
+        let update = update.into();
+        if RuleSet::is_advanced_by(self.rules.as_ref(), &update) {
+            self.tell_nodes(&Message::Rules(update.clone()));
+            self.rules.get_or_insert_default().apply(update);
+            self.whole_rules = None;
         }
     }
 
@@ -193,7 +196,7 @@ impl Downlink {
             self.env.net.send(&peer.name, &offer);
         }
         if let Some(rules) = &self.rules {
-            let whole = || Frame::new(&Message::Rules(rules.update_from(None)));
+            let whole = || Frame::new(&Message::Rules(rules.clone().into()));
             self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));
         }
     }

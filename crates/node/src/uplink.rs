@@ -11,7 +11,6 @@ use floodwall_wire::link::FromController;
 
 use crate::plans::{Fetcher, Membership};
 use crate::reporter::Reporter;
-use crate::rules::Mirrors;
 use crate::time::Follower;
 use crate::{Env, Event, Peer, RuleSet};
 
@@ -28,7 +27,8 @@ pub enum Input {
     Message(Peer, Message),
     /// The plans have changed since [`Uplink::start`] or the last such input.
     Plans(Plans),
-    /// The committed rule set has a higher version than any before.
+    /// The committed rule set has a higher version than any before. An enforcer gets each
+    /// [`Message::Rules`] instead, since it acts on what has changed.
     Rules(Arc<RuleSet>),
 }
 
@@ -54,7 +54,7 @@ pub struct Uplink {
     follower: Follower,
     fetcher: Fetcher,
     membership: Membership,
-    mirrors: Mirrors,
+    rules: Option<Arc<RuleSet>>,
     /// How far each controller has said that its disk has come. Never stored: an old copy would be a
     /// false witness.
     witnessed: BTreeMap<NodeName, Mark>,
@@ -75,7 +75,7 @@ impl Uplink {
             reporter: Reporter::new(&env),
             follower: Follower::default(),
             membership: Membership::default(),
-            mirrors: Mirrors::default(),
+            rules: None,
             witnessed: BTreeMap::new(),
             plans: None,
             ready: VecDeque::new(),
@@ -94,7 +94,8 @@ impl Uplink {
                 }
             }
             uplink.step().await;
-            if uplink.ready.len() > EARLY_INPUTS {
+            // An enforcer hears only from controllers, which send their plans first, and it needs every change.
+            if uplink.ready.len() > EARLY_INPUTS && uplink.env.me.role != Role::Enforcer {
                 uplink.drop_early_messages();
             }
         }
@@ -108,12 +109,7 @@ impl Uplink {
 
     /// The newest rule set, or `None` if no controller has sent one since this process started.
     pub fn rules(&self) -> Option<&Arc<RuleSet>> {
-        self.mirrors.newest()
-    }
-
-    /// How many connected controllers have sent their rule set.
-    pub fn rule_sources(&self) -> usize {
-        self.mirrors.sources()
+        self.rules.as_ref()
     }
 
     /// The next input. Dropping the future loses nothing.
@@ -171,14 +167,15 @@ impl Uplink {
                 self.reporter.handle_down(&peer.name);
                 self.follower.handle_down(&peer.name);
                 self.fetcher.handle_down(&peer.name);
-                self.mirrors.handle_down(&peer.name);
                 self.ready.push_back(Input::Down(peer));
                 self.poll_plans();
             }
             Event::Message(peer, Message::FromController(message)) => self.handle_link(&peer, message),
-            Event::Message(peer, Message::Rules(update)) => {
-                if self.mirrors.handle_update(&peer.name, update) {
-                    self.ready.extend(self.mirrors.newest().cloned().map(Input::Rules));
+            Event::Message(_, Message::Rules(update)) if self.env.me.role != Role::Enforcer => {
+                if RuleSet::is_advanced_by(self.rules.as_deref(), &update) {
+                    let rules = self.rules.get_or_insert_default();
+                    Arc::make_mut(rules).apply(update);
+                    self.ready.push_back(Input::Rules(rules.clone()));
                 }
             }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
@@ -240,6 +237,6 @@ impl Uplink {
             }
         }
         self.ready.extend(connected.into_iter().map(Input::Up));
-        self.ready.extend(self.mirrors.newest().cloned().map(Input::Rules));
+        self.ready.extend(self.rules.clone().map(Input::Rules));
     }
 }

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::*;
-use floodwall_rules::{Command, Context, Decider, Ledger};
+use floodwall_rules::{Context, Decider, Ledger};
 use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
@@ -22,7 +22,9 @@ fn main() {
     {
         decide(rules, packets, lag);
     }
-    for (floods, addresses) in [(4000, 1 << 21), (10_000, 1 << 21), (4000, 1 << 16), (10_000, 1 << 16)] {
+    for (floods, addresses) in
+        [(4000, 1 << 21), (10_000, 1 << 21), (50_000, 1 << 21), (4000, 1 << 16), (10_000, 1 << 16)]
+    {
         cover(floods, addresses);
     }
 }
@@ -71,11 +73,25 @@ fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
     offsets.filter(|offset| taken.insert(*offset)).take(count).map(crossing).collect()
 }
 
+fn context<'a>(ledger: &'a Ledger, plans: &'a Plans, now: Time, instant: Instant) -> Context<'a> {
+    Context { ledger, plan: plans.newest(), plans, is_tentative: false, now, instant }
+}
+
+/// Judges the crossings as a leader would, and commits what it decides.
+fn answer(ledger: &mut Ledger, plans: &Plans, crossings: Vec<Crossing>) {
+    let (mut decider, evidence) = (Decider::default(), Evidence::Crossings(crossings));
+    decider.handle_evidence(&"a".into(), evidence, context(ledger, plans, START, Instant(0)));
+    for command in decider.poll_commands(context(ledger, plans, START, Instant(0))) {
+        ledger.apply(&command, START, plans.newest()).expect("decisions are never refused");
+    }
+}
+
 /// A minute in which every edge drops `packets` a second for every rule, after five seconds of flood. From
 /// then on their reports come late, each edge's by its own part of `lag` seconds.
 fn decide(rules: usize, packets: u64, lag: usize) {
     let (plan, mut ledger, mut decider) = (plan(), Ledger::default(), Decider::default());
-    ledger.apply(&Command::Answer(floods(rules, 1 << 21)), START, &plan).expect("evidence is never refused");
+    let plans = Plans::new(plan.clone().into());
+    answer(&mut ledger, &plans, floods(rules, 1 << 21));
     let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
     let mut timed = |work: &mut dyn FnMut()| {
         let began = std::time::Instant::now();
@@ -84,7 +100,7 @@ fn decide(rules: usize, packets: u64, lag: usize) {
     };
     for tenth in 0..600 {
         let (now, instant) = (START.plus_ms(tenth * 100), Instant(tenth * 100_000));
-        let context = Context { ledger: &ledger, plan: &plan, now, instant };
+        let context = context(&ledger, &plans, now, instant);
         timed(&mut || decider.handle_tick(context));
         if tenth % 10 != 0 {
             continue;
@@ -131,8 +147,8 @@ fn decide(rules: usize, packets: u64, lag: usize) {
 
 fn cover(count: usize, addresses: u32) {
     let (plan, mut ledger, floods) = (plan(), Ledger::default(), floods(count, addresses));
-    let began = std::time::Instant::now();
-    ledger.apply(&Command::Answer(floods.clone()), START, &plan).expect("evidence is never refused");
+    let (plans, began) = (Plans::new(plan.clone().into()), std::time::Instant::now());
+    answer(&mut ledger, &plans, floods.clone());
     let took = began.elapsed();
     let blocked: usize = ledger.filters().map(|filter| 1 << (32 - filter.target.prefix_len())).sum();
     let unblocked = ledger.alerts().len();
@@ -142,13 +158,13 @@ fn cover(count: usize, addresses: u32) {
     subnets.sort();
     let mut sizes: Vec<_> = subnets.chunk_by(IpNet::eq).map(<[_]>::len).filter(|size| *size > 1).collect();
     sizes.sort();
-    let (mut rules, mut innocent) = (count, 0);
-    while let Some(size) = sizes.pop().filter(|_| rules > plan.policy.budget as usize) {
+    let (mut rules, mut innocent, places) = (count, 0, floodwall_rules::budget::places(&plan, false));
+    while let Some(size) = sizes.pop().filter(|_| rules > places) {
         (rules, innocent) = (rules + 1 - size, innocent + 256 - size);
     }
     println!(
         "{count} floods among {addresses} addresses: {unblocked} unblocked, {} innocent addresses, {took:.1?}; by whole subnets {innocent}, and {} rules too many",
         blocked + unblocked - count,
-        rules.saturating_sub(plan.policy.budget as usize),
+        rules.saturating_sub(places),
     );
 }

@@ -1,118 +1,248 @@
-//! Making room when the budget is spent.
+//! Sharing out the rule budget.
 //!
-//! Two neighbouring automatic rules of one row are replaced by the narrowest prefix that holds both. Of all
-//! such pairs, the new flood included, the one whose cover is the smallest is taken. So a cover
-//! grows past a subnet only when no subnet has two rules, and never past its row or the widest rule allowed.
+//! The last tenth of the budget is kept for large floods. When the rest is short, neighbouring automatic rules and
+//! floods of one row are replaced by a cover: the narrowest prefix that holds them. Among targets sorted by address,
+//! each adjacent pair's cover saves one place, and any cover inside it is smaller. So taking the smallest covers first
+//! answers any number of floods in one sort. A cover grows past a subnet only when no subnet has two targets left, and
+//! never past its row or the widest rule allowed.
 //!
 //! A FlowSpec edge counts routes against the budget, and a rule may take several. Only the edge knows how many,
 //! so when it is full it says how many rules it has room for, and covers are made in the same way.
 
-use floodwall_model::{Plan, Time, subnet_of};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use floodwall_model::{ClassSet, Plan, RuleId, Time, subnet_of};
 use ipnet::IpNet;
 
+use crate::flood::Flood;
 use crate::policy::{self, Permit};
-use crate::{Ledger, Origin, Rule};
+use crate::prefix::enclosing;
+use crate::rule::add_crossed;
+use crate::{Context, Decision, Floods, Ledger, Rule};
 
-/// Which rules may be paired. A log entry must have the same effect whenever it is applied, so those of earlier
-/// versions keep their reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Span {
-    /// As in 0.1.0: adjacent rules, and hosts only within their subnet.
-    Subnet,
-    /// As in 0.2.0: adjacent rules, so not two with a nested row's rule between them.
-    Adjacent,
-    Row,
+/// How many rules may be in force once a flood has been given one.
+pub fn places(plan: &Plan, is_large: bool) -> usize {
+    let budget = plan.policy.budget as usize;
+    if is_large { budget } else { budget - budget / 10 }
 }
 
-/// The prefix that frees a place for a rule on `target`, or answers that flood itself.
-pub(crate) fn cover(ledger: &Ledger, plan: &Plan, target: IpNet, span: Span, now: Time) -> Option<IpNet> {
-    let (before, after) = (automatic(ledger.rules_in(..target)), automatic(ledger.rules_in(target..)));
-    let targets = before.chain([target]).chain(after).collect();
-    covers(ledger, plan, targets, Some(target), span, now).next().map(|(cover, _)| cover.target)
+#[derive(Debug, Default)]
+pub(crate) struct Allotment {
+    /// Those that free places come before those that take one.
+    pub(crate) decisions: Vec<Decision>,
+    /// The floods that get no rule.
+    pub(crate) crowded_out: Vec<IpNet>,
+    /// The rules for which a lowered budget has no place, each with its id and version.
+    pub(crate) evicted: Vec<(IpNet, RuleId, u64)>,
 }
 
-/// Whether a flood on `target` could share a cover with the nearest rule of its row on either side.
-pub(crate) fn has_neighbour(ledger: &Ledger, plan: &Plan, target: IpNet, span: Span, now: Time) -> bool {
-    let Some(row) = plan.customers.covering(target) else { return false };
-    let prefix = plan.customers.row(row).prefix;
-    let nearest = |rules: &mut dyn Iterator<Item = &Rule>| {
-        automatic(rules.take_while(|rule| prefix.contains(&rule.target())))
-            .find(|other| span != Span::Row || plan.customers.covering(*other) == Some(row))
-    };
-    let (before, after) =
-        (nearest(&mut ledger.rules_in(..target).rev()), nearest(&mut ledger.rules_in(target..)));
-    let targets = before.into_iter().chain([target]).chain(after).collect();
-    covers(ledger, plan, targets, Some(target), span, now).next().is_some()
+/// What needs a place.
+#[derive(Clone, Copy)]
+enum Claim<'a> {
+    Rule(&'a Rule),
+    Flood(&'a Flood),
 }
 
-fn automatic<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Iterator<Item = IpNet> {
-    rules.filter(|rule| is_automatic(&rule.origin)).map(Rule::target)
-}
-
-/// The next cover to make, if there are more than `rules`. Each range that a rule spares takes a route, so one
-/// that spares more than the pair did would make matters worse.
-pub(crate) fn cover_to_fit(ledger: &Ledger, plan: &Plan, rules: u32, now: Time) -> Option<IpNet> {
-    if ledger.rules().len() <= rules as usize {
-        return None;
+impl<'a> Claim<'a> {
+    fn target(self) -> IpNet {
+        match self {
+            Self::Rule(rule) => rule.target(),
+            Self::Flood(flood) => flood.target(),
+        }
     }
-    let targets = automatic(ledger.rules_in(..)).collect();
-    let spared = |target: &IpNet| ledger.rule(*target).map_or(0, |rule| rule.filter.except.len());
-    covers(ledger, plan, targets, None, Span::Row, now)
-        .find(|(cover, pair)| cover.except.len() <= pair.iter().map(spared).sum())
-        .map(|(cover, _)| cover.target)
+
+    fn rule(self) -> Option<&'a Rule> {
+        if let Self::Rule(rule) = self { Some(rule) } else { None }
+    }
+
+    fn flood(self) -> Option<&'a Flood> {
+        if let Self::Flood(flood) = self { Some(flood) } else { None }
+    }
+
+    /// The highest keep or get a place first. No flood takes the place of a rule, and what edges already block stays.
+    fn rank(self) -> (Priority, u64) {
+        let (priority, load) = match self {
+            Self::Rule(rule) => {
+                (Priority::Rule, rule.crossed.first().map_or(0.0, |it| it.limit.load(rule.peak)))
+            }
+            Self::Flood(flood) if flood.is_large() => (Priority::Large, flood.load),
+            Self::Flood(flood) if flood.provisional_since.is_some() => (Priority::Provisional, flood.load),
+            Self::Flood(flood) => (Priority::Ordinary, flood.load),
+        };
+        (priority, (load * 100.0) as u64)
+    }
 }
 
-/// The covers that neighbours among sorted `targets` may share, each with its pair, the smallest first. Of equals,
-/// one that holds the new `flood` comes first.
-fn covers<'a>(
-    ledger: &Ledger,
-    plan: &'a Plan,
-    mut targets: Vec<IpNet>,
-    flood: Option<IpNet>,
-    span: Span,
-    now: Time,
-) -> impl Iterator<Item = (Permit<'a>, [IpNet; 2])> {
-    if span == Span::Row {
-        targets.sort_by_cached_key(|target| plan.customers.covering(*target));
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Ordinary,
+    Provisional,
+    Large,
+    Rule,
+}
+
+/// The claims that share one place. One that stands alone has no cover.
+struct Group<'a> {
+    cover: Option<Permit<'a>>,
+    claims: Vec<Claim<'a>>,
+}
+
+/// The decision that gives a flood a rule of its own.
+pub(crate) fn start(flood: &Flood, Context { ledger, plan, now, .. }: Context<'_>) -> Option<Decision> {
+    let permit = policy::permit(plan, flood.target()).ok()?;
+    let mut floods = Floods::default();
+    flood.join(&mut floods, ledger);
+    let mut decision = Decision::start(ledger, &permit, flood.classes, &flood.evidence, floods, now);
+    if let Decision::Start { filter, .. } = &mut decision {
+        filter.rule_id = flood.id(ledger);
     }
-    let mut pairs: Vec<_> = targets
-        .windows(2)
-        .filter_map(|pair| Some((enclosing(pair[0], pair[1], span)?, [pair[0], pair[1]])))
-        .collect();
-    // The number of addresses would put any IPv4 row ahead of an IPv6 subnet.
-    let subnets = |cover: &IpNet| subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
-    pairs.sort_by_key(|(cover, _)| {
-        let subnets = if span == Span::Subnet { 0 } else { subnets(cover) };
-        let holds_flood = flood.is_some_and(|flood| cover.contains(&flood));
-        (subnets, cover.max_prefix_len() - cover.prefix_len(), !holds_flood)
+    Some(decision)
+}
+
+/// Finds places for as many `floods` as covers allow, and brings the rules within a budget that has been lowered.
+/// `widenings` are committed just before, so covers match what they add.
+pub(crate) fn allot(floods: &[&Flood], widenings: &[Decision], context: Context<'_>) -> Allotment {
+    let (ledger, budget) = (context.ledger, places(context.plan, true));
+    let ordinary = ledger.rules().len().clamp(places(context.plan, false), budget);
+    let large = floods.iter().filter(|flood| flood.is_large()).count();
+    let mut groups = group(floods, budget.min(ordinary + large), |_, _| !ledger.is_paused(), context);
+    groups.sort_by_cached_key(|group| Reverse(group.rank()));
+
+    let widened = widenings.iter().filter_map(|decision| match decision {
+        Decision::Widen { target, classes, .. } => Some((*target, *classes)),
+        _ => None,
     });
-    pairs.into_iter().filter_map(move |(cover, pair)| {
-        let row = plan.customers.covering(cover);
-        let fits = pair.iter().all(|member| plan.customers.covering(*member) == row)
-            && ledger.rule(cover).is_none_or(|rule| is_automatic(&rule.origin))
+    let (widened, mut allotment) = (widened.collect(), Allotment::default());
+    let mut taken = ledger.rules().filter(|rule| !rule.is_automatic()).count();
+    let mut taken_by_large = 0;
+    for group in groups {
+        let (priority, _) = group.rank();
+        if taken < budget && (priority >= Priority::Large || taken - taken_by_large < ordinary) {
+            taken += 1;
+            taken_by_large += usize::from(priority == Priority::Large);
+            allotment.decisions.extend(group.decide(&widened, context));
+            continue;
+        }
+        for claim in group.claims {
+            match claim {
+                Claim::Rule(rule) => allotment.evicted.push((rule.target(), rule.id().clone(), rule.version)),
+                Claim::Flood(flood) => allotment.crowded_out.push(flood.target()),
+            }
+        }
+    }
+    allotment
+}
+
+/// The covers that bring the rules down to what a full edge has room for, as far as that can be done. Each range that
+/// a rule spares takes a route, so a cover that spares more than the rules inside it would make matters worse.
+pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
+    let ledger = context.ledger;
+    if ledger.is_paused() || ledger.rules().len() <= room_for {
+        return Vec::new();
+    }
+    let saves_routes = |cover: &Permit<'_>, inside: &[Claim<'_>]| {
+        cover.except.len()
+            <= inside.iter().filter_map(|claim| claim.rule()).map(|rule| rule.filter.except.len()).sum()
+    };
+    let groups = group(&[], room_for, saves_routes, context);
+    groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
+}
+
+/// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all.
+fn group<'a>(
+    floods: &[&'a Flood],
+    places: usize,
+    is_wanted: impl Fn(&Permit<'_>, &[Claim<'_>]) -> bool,
+    Context { ledger, plan, now, .. }: Context<'a>,
+) -> Vec<Group<'a>> {
+    let rules = ledger.rules().filter(|rule| rule.is_automatic()).map(|rule| Claim::Rule(rule));
+    let mut claims: Vec<_> = rules.chain(floods.iter().map(|flood| Claim::Flood(flood))).collect();
+    claims.sort_by_cached_key(|claim| (plan.customers.covering(claim.target()), claim.target()));
+    let targets: Vec<_> = claims.iter().map(|claim| claim.target()).collect();
+    let rows: Vec<_> = targets.iter().map(|target| plan.customers.covering(*target)).collect();
+    // The claims of one row that a cover holds are adjacent.
+    let held_by = |cover: IpNet, member: usize| {
+        let is_held = |other: &usize| rows[*other] == rows[member] && cover.contains(&targets[*other]);
+        let first = (0..member).rev().take_while(is_held).last().unwrap_or(member);
+        first..member + (member..targets.len()).take_while(is_held).count()
+    };
+
+    let has_flood = |_, left: usize| claims[left..=left + 1].iter().any(|claim| claim.flood().is_some());
+    let mut chosen: Vec<_> = covers(ledger, plan, &targets, has_flood, now)
+        .map(|(cover, left)| (held_by(cover.target, left), cover))
+        .filter(|(held, cover)| is_wanted(cover, &claims[held.clone()]))
+        .take((ledger.rules().len() + floods.len()).saturating_sub(places))
+        .collect();
+    chosen.sort_by_key(|(held, cover)| (held.start, cover.target.prefix_len()));
+
+    let (mut groups, mut next) = (Vec::new(), 0);
+    let alone = |claim: &Claim<'a>| Group { cover: None, claims: vec![*claim] };
+    for (held, cover) in chosen {
+        if next <= held.start {
+            groups.extend(claims[next..held.start].iter().map(alone));
+            next = held.end;
+            groups.push(Group { cover: Some(cover), claims: claims[held].to_vec() });
+        }
+    }
+    groups.extend(claims[next..].iter().map(alone));
+    groups
+}
+
+/// The covers that adjacent `targets` may share, the smallest first, each with the place of its pair's first target.
+/// The targets are sorted by row and address. Of equally small covers, a preferred one comes first.
+pub(crate) fn covers<'a, 'l, F: Fn(IpNet, usize) -> bool>(
+    ledger: &'l Ledger,
+    plan: &'a Plan,
+    targets: &[IpNet],
+    is_preferred: F,
+    now: Time,
+) -> impl Iterator<Item = (Permit<'a>, usize)> + use<'a, 'l, F> {
+    let row = |target: IpNet| plan.customers.covering(target);
+    let pairs = targets.windows(2).enumerate().filter_map(|(left, pair)| {
+        let cover = enclosing(pair[0], pair[1])?;
+        pair.iter().all(|member| row(*member) == row(cover)).then_some((cover, left))
+    });
+    let mut pairs: Vec<_> = pairs.collect();
+    pairs.sort_by_cached_key(|(cover, left)| {
+        // The number of addresses alone would put any IPv4 row ahead of an IPv6 subnet.
+        let subnets = subnet_of(cover.addr()).prefix_len().saturating_sub(cover.prefix_len());
+        (subnets, cover.max_prefix_len() - cover.prefix_len(), !is_preferred(*cover, *left))
+    });
+    pairs.into_iter().filter_map(move |(cover, left)| {
+        let is_free = ledger.rule(cover).is_none_or(|rule| rule.is_automatic())
             && !ledger.has_suppression_in(cover, now);
-        Some((fits.then(|| policy::permit(plan, cover))?.ok()?, pair))
+        Some((is_free.then(|| policy::permit(plan, cover))?.ok()?, left))
     })
 }
 
-pub(crate) fn is_automatic(origin: &Origin) -> bool {
-    matches!(origin, Origin::Automatic | Origin::Cover)
-}
+impl Group<'_> {
+    fn rank(&self) -> (Priority, u64) {
+        self.claims.iter().map(|claim| claim.rank()).max().unwrap_or((Priority::Ordinary, 0))
+    }
 
-/// The narrowest prefix that holds two targets, if they may share a rule.
-fn enclosing(left: IpNet, right: IpNet, span: Span) -> Option<IpNet> {
-    let shared_bits = match (left, right) {
-        (IpNet::V4(left), IpNet::V4(right)) => {
-            (left.addr().to_bits() ^ right.addr().to_bits()).leading_zeros()
+    /// `None` for a rule that stays as it is.
+    fn decide(&self, widened: &BTreeMap<IpNet, ClassSet>, context: Context<'_>) -> Option<Decision> {
+        let Some(cover) = &self.cover else { return start(self.claims.first()?.flood()?, context) };
+        let (mut classes, mut floods) = (ClassSet::NONE, Floods { is_cover: true, ..Floods::default() });
+        for claim in &self.claims {
+            match claim {
+                Claim::Flood(flood) => {
+                    classes = classes | flood.classes;
+                    flood.join(&mut floods, context.ledger);
+                }
+                Claim::Rule(rule) => {
+                    classes = classes
+                        | rule.filter.classes
+                        | widened.get(&rule.target()).copied().unwrap_or_default();
+                    add_crossed(&mut floods.crossed, &rule.crossed);
+                    floods.rules.extend(Some(rule.target()).filter(|target| *target != cover.target));
+                }
+            }
         }
-        (IpNet::V6(left), IpNet::V6(right)) => {
-            (left.addr().to_bits() ^ right.addr().to_bits()).leading_zeros()
-        }
-        _ => return None,
-    };
-    let length = left.prefix_len().min(shared_bits as u8);
-    let subnet = subnet_of(left.addr()).prefix_len();
-    let leaves_subnet = length < subnet && left.prefix_len().max(right.prefix_len()) > subnet;
-    (span != Span::Subnet || length == left.prefix_len() || !leaves_subnet)
-        .then(|| IpNet::new_assert(left.addr(), length).trunc())
+        let newest = self.claims.iter().find_map(|claim| Some(&claim.flood()?.evidence));
+        let evidence =
+            newest.or_else(|| self.claims.iter().find_map(|claim| claim.rule()?.evidence.as_ref()))?;
+        Some(Decision::cover(context.ledger, cover, classes, evidence, floods, context.now))
+    }
 }

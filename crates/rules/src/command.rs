@@ -1,21 +1,20 @@
 //! The transitions that the controllers' log holds.
 
-use floodwall_model::{Action, ClassSet, Crossing, RuleId, Time, Volume};
+use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::Progress;
 use crate::policy::Forbidden;
+use crate::{Progress, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 ///
-/// Logs on disk hold these, so new variants go at the end.
+/// Logs on disk hold these, so each variant keeps its place and new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// `Answer` as version 0.1.0 logged it, when hosts shared a cover only within their subnet.
-    AnswerWithinSubnets(Vec<Crossing>),
+    Decide(Decisions),
     /// Every enforcer has had this version of the rule set, and had these rules by these times.
     Installed {
         version: u64,
@@ -25,7 +24,8 @@ pub enum Command {
     Describe(Vec<(IpNet, Detail)>),
     /// Ends rules and alerts that have been quiet for their hold, each named by its target, id and version.
     Quiet(Vec<(IpNet, RuleId, u64)>),
-    Block(Block),
+    /// As `Block`, but another operator's rule on the target gives way to it, whatever that stopped.
+    Replace(Block),
     Withdraw(Withdrawal),
     /// Lets a suppressed target be blocked again.
     Unsuppress(IpNet),
@@ -36,22 +36,55 @@ pub enum Command {
     /// Raises the rule set's version above this one, which edges still have from controllers that lost
     /// their disks.
     Outrank(u64),
-    /// What earlier versions logged in place of `Lift`. It ends the rules.
-    Unseen(Vec<(IpNet, RuleId, u64)>),
+    /// Starts an operator's rule, or takes over the target's rule without letting anything more through.
+    Block(Block),
     /// These rules were committed at these times, well after they were proposed.
     Acknowledged(Vec<(IpNet, RuleId, Time)>),
-    /// `Answer` as version 0.2.0 logged it, when only adjacent rules shared a cover.
-    AnswerAdjacent(Vec<Crossing>),
+    /// Ends these automatic rules, for which a lowered budget has no place.
+    Evict(Vec<(IpNet, RuleId, u64)>),
     /// Takes these rules' filters off the edges. The rules stay in force.
     Lift(Vec<(IpNet, RuleId, u64)>),
     /// Puts lifted filters back, because too much is missing to see their floods.
     Restore(Vec<(IpNet, RuleId, u64)>),
-    /// Replaces neighbours with covers until no more than this many rules are left, as far as that can be done.
-    Fit(u32),
+    /// Only in logs of version 0.3.0: see [`crate::v030`].
+    FitV030(u32),
     /// The edges have dropped this much for these rules in a second, which a controller that restarts must know.
     Peaked(Vec<(IpNet, RuleId, Volume)>),
-    /// Starts or widens a rule, or raises an alert, for each.
-    Answer(Vec<Crossing>),
+    /// Only in logs of version 0.3.0.
+    AnswerV030(Vec<Crossing>),
+}
+
+/// What a controller has decided about some floods. The ledger does not judge their evidence again. It only leaves out
+/// a decision whose target has changed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions {
+    /// The version of the rule set against which they were made.
+    pub judged: u64,
+    pub list: Vec<Decision>,
+    /// The leader has no other rule to commit, so edges may remove the provisional filters that are overdue.
+    pub settles: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// Puts a new rule in force. `evidence` is kept for the record.
+    Start { filter: Filter, customer: String, evidence: Crossing, hold_seconds: u32, floods: Floods },
+    /// Has a rule match more, or puts its lifted filter back.
+    Widen { target: IpNet, id: RuleId, classes: ClassSet, floods: Floods },
+    /// Raises an alert, or changes its reason.
+    Alert { customer: String, evidence: Crossing, why: Unblocked },
+}
+
+/// The floods that a rule takes on as it starts or widens.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floods {
+    pub crossed: Vec<ClassLimit>,
+    /// They are on several targets, so the rule is a cover.
+    pub is_cover: bool,
+    /// The targets whose rules it replaces.
+    pub rules: Vec<IpNet>,
+    /// The targets whose alerts it ends.
+    pub alerts: Vec<IpNet>,
 }
 
 /// An operator's own rule.
@@ -93,4 +126,9 @@ pub enum Refusal {
     NoSuchRule(RuleId),
     #[error("{0} is not suppressed")]
     NotSuppressed(IpNet),
+    #[error(
+        "{target} has rule {id} by {by}, which stops traffic that this one would let through; \
+         match at least as much, or ask to replace it"
+    )]
+    WouldUnblock { target: IpNet, id: RuleId, by: String },
 }

@@ -10,41 +10,28 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Epoch, Filter, Instant, NodeName, Plan, RuleId, Time, Volume};
+use floodwall_model::{Crossing, Epoch, Instant, NodeName, Plan, Plans, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
-use crate::budget::{self, Span};
 use crate::edges::Edges;
 use crate::exposure::Exposure;
-use crate::quiet::{Look, REVISABLE_SECONDS, Source, Tally};
+use crate::flood;
+use crate::pending::Pending;
+use crate::quiet::{REVISABLE_SECONDS, Source, Tally};
 use crate::silence::Listener;
-use crate::verdict::Verdict;
-use crate::{Command, Ledger, Rule, is_fresh};
+use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
-/// A command that has had no effect after this long is given again.
-const RETRY: Duration = Duration::from_millis(400);
 /// How often quiet seconds are counted.
 const RECOUNT: Duration = Duration::from_millis(400);
-/// How often the crossings of a flood that has its alert are judged again.
-const REJUDGE: Duration = Duration::from_millis(500);
-/// The most crossings that wait for an answer. Aggregators repeat the others.
-const WAITING: usize = 50_000;
-/// The most crossings in one command.
-const ANSWERS: usize = 1000;
+/// How often a flood that found no place looks for a cover again.
+const RETRY_COVER: Duration = Duration::from_secs(4);
 /// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
 const STEP_MS: i64 = 500;
 const STEP_WITHIN: Duration = Duration::from_secs(60);
-/// From this long after a provisional filter was first sent, each new proof sends it again: edges are about to
-/// remove it, and take it back only on evidence from after that.
-const RESEND_AFTER: Duration = Duration::from_secs(8);
-/// A rule is dated from its proposal, unless its commit came more than this much later.
-const PROMPT_COMMIT_MS: i64 = 100;
-/// For how long after it learns of a rule a controller may correct that date.
-const REDATE_FOR_MS: i64 = 10_000;
 
 /// What a decider is asked against.
 #[derive(Clone, Copy, Debug)]
@@ -52,50 +39,49 @@ pub struct Context<'a> {
     pub ledger: &'a Ledger,
     /// The newest plan.
     pub plan: &'a Plan,
+    /// Those under which evidence may have been proved.
+    pub plans: &'a Plans,
+    /// The ledger is what this controller's disk holds, and no leader has confirmed it since the start.
+    pub is_tentative: bool,
     pub now: Time,
     pub instant: Instant,
 }
 
 /// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second and
 /// `handle_commit` whenever the ledger changes.
-/// After any of them, the leader proposes what `poll_commands` gives, and a controller whose ledger is
-/// current sends what `poll_provisional` gives to the enforcers.
+/// After any of them, the leader proposes what `poll_commands` gives, a follower what `poll_overdue` gives, and a
+/// controller that is in touch with a majority sends what `poll_provisional` gives to the enforcers.
 #[derive(Debug, Default)]
 pub struct Decider {
-    waiting: BTreeMap<IpNet, Waiting>,
+    pub(crate) pending: Pending,
     pub(crate) watches: BTreeMap<IpNet, Watch>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) edges: Edges,
     /// The first second that this decider listened to, or the first since true time stepped.
-    since: Epoch,
+    pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
     next_recount: Instant,
-    recounted: bool,
-}
-
-#[derive(Debug)]
-struct Waiting {
-    crossing: Crossing,
-    propose_at: Instant,
-    /// The version against which its provisional filter was last sent.
-    pushed: Option<u64>,
-    first_pushed_at: Option<Instant>,
+    pub(crate) recounted: bool,
+    /// As the leader, it does not settle the edges' provisional filters before this.
+    pub(crate) settle_at: Instant,
 }
 
 #[derive(Debug)]
 pub(crate) struct Watch {
     id: RuleId,
     /// When this controller learned of the rule, or true time last stepped.
-    known_since: Time,
+    pub(crate) known_since: Time,
     lost_touch: Option<Epoch>,
     pub(crate) tally: Tally,
     exposure: Exposure,
     /// That of the heaviest second so far.
     pub(crate) detail: Detail,
+    /// The latest crossing that the rule answers. If the rule's end is already on its way, it starts the next rule.
+    last_crossing: Option<Crossing>,
 }
 
 impl Watch {
-    fn is_inherited(&self, listening_since: Epoch) -> bool {
+    pub(crate) fn is_inherited(&self, listening_since: Epoch) -> bool {
         self.known_since.epoch() <= listening_since + 1
     }
 }
@@ -104,7 +90,7 @@ impl Watch {
 pub(crate) struct AlertWatch {
     pub(crate) crossed: Instant,
     pub(crate) rate: Volume,
-    judge_at: Instant,
+    retry_at: Instant,
 }
 
 impl Decider {
@@ -133,13 +119,17 @@ impl Decider {
         for dropped in &drops.filters {
             match seek(&mut watches, dropped.target) {
                 Some(watch) => watch.tally.handle_drops(index, drops.epoch, dropped),
-                None => drop(edge.dropped_ahead.insert(dropped.target)),
+                None => {
+                    edge.dropped_ahead.insert(dropped.target);
+                    self.pending.handle_drops(dropped.target, context.instant);
+                }
             }
         }
         let mut watches = self.watches.iter_mut().peekable();
         for target in &drops.uncounted {
-            if let Some(watch) = seek(&mut watches, *target) {
-                watch.tally.handle_uncounted(index, enforcer, drops.epoch);
+            match seek(&mut watches, *target) {
+                Some(watch) => watch.tally.handle_uncounted(index, enforcer, drops.epoch),
+                None => self.pending.handle_drops(*target, context.instant),
             }
         }
     }
@@ -149,16 +139,29 @@ impl Decider {
         self.watches.values_mut().for_each(|watch| _ = watch.lost_touch.get_or_insert(context.now.epoch()));
     }
 
+    /// This controller has been out of touch with a majority for too long to know what became of its filters.
+    pub fn handle_out_of_touch(&mut self) {
+        self.pending.disown();
+    }
+
+    /// An enforcer has connected, and may have lost its provisional filters.
+    pub fn handle_new_edge(&mut self) {
+        self.pending.resend();
+    }
+
     pub fn handle_commit(&mut self, context: Context<'_>) {
         let mut watches = self.watches.iter_mut().peekable();
         let is_new =
             |rule: &&Arc<Rule>| seek(&mut watches, rule.target()).is_none_or(|watch| watch.id != *rule.id());
         for rule in context.ledger.rules().filter(is_new).collect::<Vec<_>>() {
             self.watch(rule, context);
-            self.waiting.remove(&rule.target());
         }
+        self.pending.sweep(context);
         if self.watches.len() > context.ledger.rules().len() {
-            self.watches.retain(|target, _| context.ledger.rule(*target).is_some());
+            let ended = self.watches.extract_if(.., |target, _| context.ledger.rule(*target).is_none());
+            for crossing in ended.filter_map(|(_, watch)| watch.last_crossing).collect::<Vec<_>>() {
+                self.handle_crossing(crossing, context);
+            }
         }
     }
 
@@ -166,7 +169,6 @@ impl Decider {
         self.follow_time(context);
         if context.instant >= self.next_recount {
             self.next_recount = context.instant + RECOUNT;
-            self.waiting.retain(|_, waiting| !matches!(judge(&waiting.crossing, context), Verdict::Nothing));
             self.alerts.retain(|target, _| context.ledger.alert(*target).is_some());
             for alert in context.ledger.alerts() {
                 self.alert_watch(alert, context.instant);
@@ -175,103 +177,55 @@ impl Decider {
         }
     }
 
-    /// What the leader should propose now.
-    pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
-        let mut commands = Vec::from_iter(self.answers(context));
-        if std::mem::take(&mut self.recounted) {
-            commands.extend(
-                [
-                    self.datings(context),
-                    self.installations(context),
-                    self.descriptions(context),
-                    self.peaks(context),
-                    self.fit(context),
-                ]
-                .into_iter()
-                .flatten(),
-            );
-            commands.extend(self.endings(context));
-        }
-        commands
-    }
-
-    /// The filters that are sure to be committed as things stand, and that have not been sent yet.
+    /// The filters that are to be committed as things stand, and that the edges may lack.
     pub fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
-        let version = context.ledger.version();
-        let is_sent = |waiting: &Waiting| {
-            waiting.pushed.is_some_and(|at| !crate::version::restricted_since(at, version))
-        };
-        // Near the budget, which floods get a rule of their own depends on the order of the log.
-        let has_room =
-            context.ledger.rules().len() + self.waiting.len() <= context.plan.policy.budget as usize;
-        let (mut filters, mut widened, mut arrived_at) = (Vec::new(), Vec::new(), context.now);
-        for waiting in self.waiting.values_mut().filter(|waiting| !is_sent(waiting)) {
-            let crossing = &waiting.crossing;
-            match judge(crossing, context) {
-                Verdict::Start(_) if !has_room => continue,
-                Verdict::Start(permit) => {
-                    filters.push(permit.filter(
-                        context.ledger.next_id(permit.target),
-                        crossing.classes,
-                        None,
-                    ));
-                }
-                Verdict::Widen(target) => widened.extend(context.ledger.rule(target).map(|rule| Filter {
-                    classes: rule.filter.classes | crossing.classes.as_matched(),
-                    ..rule.filter.clone()
-                })),
-                Verdict::Nothing | Verdict::Crowded | Verdict::Alert(_) => {
-                    waiting.pushed = Some(version);
-                    continue;
-                }
-            }
-            arrived_at = arrived_at.min(crossing.arrived_at);
-            waiting.pushed = Some(version);
-            waiting.first_pushed_at.get_or_insert(context.instant);
-        }
-        (filters.len() + widened.len() > 0).then_some(Provisional { version, arrived_at, filters, widened })
+        self.pending.poll_provisional(context)
     }
 
-    fn handle_crossing(&mut self, crossing: Crossing, context: Context<'_>) {
-        if !is_fresh(crossing.arrived_at, context.now) {
+    fn handle_crossing(&mut self, mut crossing: Crossing, context: Context<'_>) {
+        let (ledger, target) = (context.ledger, crossing.target);
+        if !is_fresh(crossing.arrived_at, context.now) || crossing.classes.is_empty() {
             return;
         }
-        let target = crossing.target;
-        if let Some(rule) = context.ledger.answering(target) {
-            let loud = crossing.span_end.plus_ms(-1).min(context.now).epoch();
-            self.watch(rule, context).tally.handle_proof(loud);
+        let alert = ledger.alert(target);
+        // Aggregators date a flood from its first proof, and a rule that had to wait has times of its own.
+        if alert.is_some() || ledger.past(target).is_some_and(|past| past.ended_at > crossing.detected_at) {
+            crossing.detected_at = crossing.detected_at.max(crossing.arrived_at);
         }
-        if let Some(alert) = context.ledger.alert(target) {
-            let watch = self.alert_watch(alert, context.instant);
-            let age = Duration::from_millis(context.now.ms_since(crossing.arrived_at).max(0) as u64);
-            if context.instant - watch.crossed > age {
-                watch.crossed = Instant(context.instant.0 - age.as_micros() as i64);
-                watch.rate = crossing.traffic.iter().map(|(_, volume)| *volume).sum();
+        let rule = ledger.answering(target);
+        if alert.is_some_and(|alert| !self.renew_alert(alert, &crossing, context)) && rule.is_none() {
+            return;
+        }
+        if let Some(rule) = rule.filter(|_| !crossing.built_in) {
+            if context.is_tentative && !rule.is_lifted() {
+                self.pending.confirm(rule.target());
             }
-            if context.instant < watch.judge_at {
+            let watch = self.watch(rule, context);
+            watch.tally.handle_proof(crossing.span_end.plus_ms(-1).min(context.now).epoch());
+            if crossing.classes.without(rule.matched()).is_empty() {
+                watch.last_crossing = Some(crossing);
                 return;
             }
-            watch.judge_at = context.instant + REJUDGE;
         }
-        let is_open = |crossing: &Crossing| !matches!(judge(crossing, context), Verdict::Nothing);
-        let has_room = self.waiting.len() < WAITING;
-        match self.waiting.get_mut(&target).filter(|waiting| is_open(&waiting.crossing)) {
-            // The first proof stands while its filter does, so that `detected_at` is the earliest.
-            Some(waiting) => {
-                let is_overdue =
-                    waiting.first_pushed_at.is_some_and(|at| context.instant - at >= RESEND_AFTER);
-                if is_overdue && crossing.arrived_at > waiting.crossing.arrived_at && is_open(&crossing) {
-                    waiting.crossing = Crossing { detected_at: waiting.crossing.detected_at, ..crossing };
-                    waiting.pushed = None;
-                }
-            }
-            None if has_room && is_open(&crossing) => {
-                let waiting =
-                    Waiting { crossing, propose_at: context.instant, pushed: None, first_pushed_at: None };
-                self.waiting.insert(target, waiting);
-            }
-            None => {}
+        self.pending.handle_crossing(crossing, rule.map(|rule| rule.matched()).unwrap_or_default(), context);
+    }
+
+    /// Notes that an alert's flood goes on, and says whether to judge it again. In a storm, tens of thousands may wait
+    /// for a place, and only a pass over all rules could find them a cover.
+    fn renew_alert(&mut self, alert: &Rule, crossing: &Crossing, context: Context<'_>) -> bool {
+        let watch = self.alert_watch(alert, context.instant);
+        let age = Duration::from_millis(context.now.ms_since(crossing.arrived_at).max(0) as u64);
+        if context.instant - watch.crossed > age {
+            watch.crossed = Instant(context.instant.0 - age.as_micros() as i64);
+            watch.rate = crossing.traffic.iter().map(|(_, volume)| *volume).sum();
         }
+        let has_room = context.ledger.rules().len() < budget::places(context.plan, flood::is_large(crossing));
+        let is_due =
+            has_room || alert.origin != Origin::Alert(Unblocked::Budget) || context.instant >= watch.retry_at;
+        if is_due {
+            watch.retry_at = context.instant + RETRY_COVER;
+        }
+        is_due
     }
 
     fn handle_reading(&mut self, source: &Source<'_>, reading: Reading, context: Context<'_>) {
@@ -297,6 +251,7 @@ impl Decider {
                 tally,
                 exposure: Exposure::default(),
                 detail: Detail::default(),
+                last_crossing: None,
             }
         };
         let watch = self.watches.entry(rule.target()).or_insert_with(new);
@@ -311,7 +266,7 @@ impl Decider {
     }
 
     fn alert_watch(&mut self, alert: &Rule, now: Instant) -> &mut AlertWatch {
-        let new = || AlertWatch { crossed: now, rate: alert.measured(), judge_at: now };
+        let new = || AlertWatch { crossed: now, rate: alert.measured(), retry_at: now + RETRY_COVER };
         self.alerts.entry(alert.target()).or_insert_with(new)
     }
 
@@ -357,120 +312,10 @@ impl Decider {
             watch.tally.recount(&listener, context.plan);
         }
     }
-
-    fn answers(&mut self, context: Context<'_>) -> Option<Command> {
-        let mut crossings = Vec::new();
-        self.waiting.retain(|_, waiting| {
-            if context.instant < waiting.propose_at || crossings.len() == ANSWERS {
-                return true;
-            }
-            waiting.propose_at = context.instant + RETRY;
-            let is_open = !matches!(judge(&waiting.crossing, context), Verdict::Nothing);
-            crossings.extend(is_open.then(|| waiting.crossing.clone()));
-            is_open
-        });
-        (!crossings.is_empty()).then_some(Command::Answer(crossings))
-    }
-
-    /// When a new rule was committed, if that was well after its proposal. This controller's own news may have
-    /// been slow to come, so an edge that had the rule earlier knows better, and one that was cut off knows nothing.
-    pub(crate) fn late_commit(&self, rule: &Rule, now: Time) -> Option<Time> {
-        let is_late = |at: &Time| at.ms_since(rule.acknowledged_at) > PROMPT_COMMIT_MS;
-        let watch = self.watch_of(rule).filter(|watch| !watch.is_inherited(self.since))?;
-        let is_new = rule.installed_at.is_none() && now.ms_since(watch.known_since) < REDATE_FOR_MS;
-        let known = Some(watch.known_since).filter(|at| is_new && is_late(at))?;
-        if !self.edges.were_heard_throughout(rule.acknowledged_at.epoch() - 1..known.epoch() - 1) {
-            return None;
-        }
-        Some(self.edges.first_installed_at(rule.first_version).map_or(known, |at| at.min(known)))
-            .filter(is_late)
-    }
-
-    fn datings(&self, context: Context<'_>) -> Option<Command> {
-        let late: Vec<_> = (context.ledger.rules())
-            .filter_map(|rule| Some((rule.target(), rule.id().clone(), self.late_commit(rule, context.now)?)))
-            .collect();
-        (!late.is_empty()).then_some(Command::Acknowledged(late))
-    }
-
-    fn installations(&self, context: Context<'_>) -> Option<Command> {
-        let ledger = context.ledger;
-        let version = self.edges.common_version().min(ledger.version());
-        let is_news = |rule: &Rule| (ledger.installed_version() + 1..=version).contains(&rule.version);
-        let rules: Vec<_> = ledger
-            .rules()
-            .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
-            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule.first_version)?)))
-            .collect();
-        (!rules.is_empty() || ledger.rules().any(|rule| is_news(rule)))
-            .then_some(Command::Installed { version, rules })
-    }
-
-    /// The first seconds that are read of a rule may be from before its flood, so those of the flood are waited for.
-    fn descriptions(&self, context: Context<'_>) -> Option<Command> {
-        let details: Vec<_> = (context.ledger.rules().filter(|rule| rule.detail == Detail::default()))
-            .filter_map(|rule| {
-                let watch =
-                    self.watch_of(rule).filter(|watch| watch.tally.seen.0 > rule.detected_at.epoch())?;
-                Some((rule.target(), &watch.detail))
-            })
-            .filter(|(_, detail)| **detail != Detail::default())
-            .map(|(target, detail)| (target, detail.clone()))
-            .collect();
-        (!details.is_empty()).then_some(Command::Describe(details))
-    }
-
-    fn peaks(&self, context: Context<'_>) -> Option<Command> {
-        let risen: Vec<_> = (context.ledger.rules())
-            .filter_map(|rule| Some((rule, self.watch_of(rule)?.tally.peak_drops)))
-            .filter(|(rule, dropped)| rule.peak().zip(*dropped, u64::max) != rule.peak())
-            .map(|(rule, dropped)| (rule.target(), rule.id().clone(), dropped))
-            .collect();
-        (!risen.is_empty()).then_some(Command::Peaked(risen))
-    }
-
-    fn fit(&self, Context { ledger, plan, now, instant }: Context<'_>) -> Option<Command> {
-        let rules = self.edges.room_for(instant).filter(|_| !ledger.is_paused())?;
-        budget::cover_to_fit(ledger, plan, rules, now).map(|_| Command::Fit(rules))
-    }
-
-    fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
-        let (mut quiet, mut lift, mut restore) = (Vec::new(), Vec::new(), Vec::new());
-        for rule in context.ledger.rules().chain(context.ledger.alerts()) {
-            let named = || (rule.target(), rule.id().clone(), rule.version);
-            if rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold) {
-                quiet.push(named());
-                continue;
-            }
-            match self.watch_of(rule).and_then(|watch| watch.tally.look) {
-                // During a pause, a lifted filter could not come back.
-                Some(Look::Due) if !rule.is_lifted() && !context.ledger.is_paused() => lift.push(named()),
-                Some(Look::Blind) if rule.is_lifted() => restore.push(named()),
-                _ => {}
-            }
-        }
-        [(quiet, Command::Quiet as fn(_) -> _), (lift, Command::Lift), (restore, Command::Restore)]
-            .into_iter()
-            .filter(|(named, _)| !named.is_empty())
-            .map(|(named, command)| command(named))
-    }
-
-    /// An alert drops nothing, so it is quiet whenever no crossing comes.
-    pub(crate) fn quiet_seconds(&self, rule: &Rule, now: Instant) -> u32 {
-        if rule.is_alert() {
-            self.alerts.get(&rule.target()).map_or(0, |watch| (now - watch.crossed).as_secs() as u32)
-        } else {
-            self.watch_of(rule).map_or(0, |watch| watch.tally.quiet_seconds)
-        }
-    }
 }
 
 /// Moves on to a target's watch. Reports are sorted by target, so one pass finds all of theirs.
 fn seek<'a>(watches: &mut Peekable<IterMut<'a, IpNet, Watch>>, target: IpNet) -> Option<&'a mut Watch> {
     while watches.next_if(|(other, _)| **other < target).is_some() {}
     watches.next_if(|(other, _)| **other == target).map(|(_, watch)| watch)
-}
-
-fn judge<'a>(crossing: &Crossing, context: Context<'a>) -> Verdict<'a> {
-    context.ledger.judge(crossing, context.plan, Span::Row, context.now)
 }

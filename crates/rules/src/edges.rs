@@ -25,6 +25,7 @@ pub(crate) struct Edge {
     pub(crate) dropped_ahead: BTreeSet<IpNet>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
+    has_overdue_filters: bool,
 }
 
 impl Edge {
@@ -32,6 +33,7 @@ impl Edge {
         self.heard = Some(now);
         self.trouble.clone_from(&report.trouble);
         self.room_for = report.room_for;
+        self.has_overdue_filters = report.has_overdue_filters;
         for &(version, at) in &report.installed {
             // An enforcer that lost its disk starts again from a lower version.
             self.installed.retain(|(known, _)| *known <= version);
@@ -124,6 +126,11 @@ impl Edges {
     /// How many rules the fullest edge has room for, if one in reach is full.
     pub(crate) fn room_for(&self, now: Instant) -> Option<u32> {
         self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.room_for).min()
+    }
+
+    /// Whether an edge in reach has held a provisional filter for longer than a commit should take.
+    pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {
+        self.by_name.values().any(|edge| edge.has_overdue_filters && edge.is_reachable(now))
     }
 
     /// The version that every edge has. With no edges, that is any version.

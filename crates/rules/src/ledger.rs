@@ -6,19 +6,22 @@
 
 mod automatic;
 mod operator;
+pub mod v030;
 
+pub(crate) use automatic::ALERTS;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Plan, RuleId, Time, Volume};
+use floodwall_model::{Abilities, Filter, Plan, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
+use floodwall_wire::rules::{Removal, RuleUpdate};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::budget::Span;
 use crate::journal::Journal;
+use crate::prefix::enclosing;
 use crate::{
     Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, Unblocked, policy,
     version,
@@ -30,9 +33,16 @@ const REMEMBERED: usize = 40_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     version: u64,
+    /// The version of the last change that bears on every target, such as a pause or a new plan. What was judged
+    /// before it is void.
+    barrier: u64,
+    /// When a leader last had no rule left to commit.
+    settled_at: Time,
     /// Every enforcer has had this version.
     installed_version: u64,
     paused: bool,
+    /// What the edges can do beyond filtering.
+    abilities: Abilities,
     rules: BTreeMap<IpNet, Arc<Rule>>,
     alerts: BTreeMap<IpNet, Arc<Rule>>,
     alerts_raised: u64,
@@ -50,7 +60,7 @@ pub(crate) struct Past {
     pub(crate) ended_at: Time,
     pub(crate) suppressed_until: Time,
     /// Its hold, if it ended on quiet.
-    quiet_after: Option<u32>,
+    pub(crate) quiet_after: Option<u32>,
 }
 
 impl Ledger {
@@ -58,35 +68,35 @@ impl Ledger {
     /// log. For an operator's block or withdrawal, returns the rule.
     pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
         match command {
-            Command::Answer(crossings) => self.answer_each(crossings, Span::Row, at, plan),
-            Command::AnswerAdjacent(crossings) => self.answer_each(crossings, Span::Adjacent, at, plan),
-            Command::AnswerWithinSubnets(crossings) => self.answer_each(crossings, Span::Subnet, at, plan),
+            Command::Decide(decisions) => self.decide(decisions, at, plan),
+            Command::AnswerV030(crossings) => self.replay_answers(crossings, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
-            Command::Unseen(ended) => self.expire(ended, at, &EndedBy::Unseen),
-            Command::Lift(_) | Command::Fit(_) if self.paused => {}
+            Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
+            Command::Lift(_) | Command::FitV030(_) if self.paused => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted),
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored),
-            Command::Fit(rules) => self.fit(*rules, at, plan),
+            Command::FitV030(rules) => self.replay_fit(*rules, at, plan),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
+            Command::Replace(block) => return self.replace(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
             Command::Pause(paused) => {
                 self.paused = *paused;
-                self.version = version::after_restriction(self.version);
+                self.raise_barrier(self.version);
             }
             Command::Delivered(progress) => self.journal.delivered(progress),
-            Command::Outrank(other) => self.version = self.version.max(version::after_restriction(*other)),
+            Command::Outrank(other) => self.raise_barrier(*other),
         }
         Ok(None)
     }
 
     /// Brings the rules into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
-        self.version = version::after_restriction(self.version);
+        self.raise_barrier(self.version);
         for rule in self.rules.clone().into_values() {
             let action = match &rule.origin {
                 Origin::Operator { action, .. } => Some(*action),
@@ -120,7 +130,30 @@ impl Ledger {
     /// The rule set: what every edge should hold. A lifted filter matches nothing, so that aggregators go on
     /// reading its target, and prove a flood there as they would one that gets past any rule.
     pub fn filters(&self) -> impl Iterator<Item = Filter> {
-        self.rules.values().map(|rule| Filter { classes: rule.matched(), ..rule.filter.clone() })
+        self.rules.values().map(|rule| at_edges(rule))
+    }
+
+    /// What brings a copy of the rule set up to date from `since`, or from any later version. It is the whole set if
+    /// there is no copy, or if the changes are no longer known.
+    pub fn update(&self, since: Option<u64>) -> RuleUpdate {
+        let since = since.filter(|since| self.barrier <= *since && self.journal.has_endings_after(*since));
+        let changed = self.rules.values().filter(|rule| since.is_none_or(|since| rule.version > since));
+        let ended = (self.history())
+            .map_while(|rule| Some((rule, rule.ending.as_ref()?.version)).filter(|(_, at)| since < Some(*at)))
+            .take(if since.is_some() { usize::MAX } else { 0 })
+            .filter(|(rule, _)| !rule.is_alert())
+            .map(|(rule, version)| Removal { target: rule.target(), id: rule.id().clone(), version });
+        RuleUpdate {
+            version: self.version,
+            since,
+            put: changed.map(|rule| at_edges(rule)).collect(),
+            remove: ended.collect(),
+            settled_at: self.settled_at,
+        }
+    }
+
+    pub(crate) fn barrier(&self) -> u64 {
+        self.barrier
     }
 
     /// The rules in force, by target.
@@ -162,6 +195,10 @@ impl Ledger {
         &self.journal.progress
     }
 
+    pub fn abilities(&self) -> Abilities {
+        self.abilities
+    }
+
     pub fn is_paused(&self) -> bool {
         self.paused
     }
@@ -197,20 +234,32 @@ impl Ledger {
 
     /// The rule that stands for floods on a target: its own, or else a cover that does not spare it.
     pub(crate) fn answering(&self, target: IpNet) -> Option<&Arc<Rule>> {
-        self.rule(target).or_else(|| {
-            std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| self.rule(net)).find(
-                |rule| {
-                    rule.origin == Origin::Cover
-                        && !rule.filter.except.iter().any(|spared| spared.contains(&target))
-                },
-            )
-        })
+        let mut around = target;
+        loop {
+            let (nearest, rule) = self.rules.range(..=around).next_back()?;
+            let is_spared = || rule.filter.except.iter().any(|spared| spared.contains(&target));
+            if !nearest.contains(&target) {
+                // Any rule that holds the target and sorts before this one holds this one too.
+                around = enclosing(*nearest, target)?;
+            } else if *nearest == target || (rule.origin == Origin::Cover && !is_spared()) {
+                return Some(rule);
+            } else {
+                around = nearest.supernet()?;
+            }
+        }
     }
 
     /// The id of the next rule on a target.
     pub(crate) fn next_id(&self, target: IpNet) -> RuleId {
         let generation = self.past(target).map_or(self.forgotten_generation, |past| past.generation);
         format!("r{:016x}", xxh3_64_with_seed(target.to_string().as_bytes(), generation)).into()
+    }
+
+    fn raise_barrier(&mut self, above: u64) {
+        if version::after_restriction(above) > self.version {
+            self.version = version::after_restriction(above);
+            self.barrier = self.version;
+        }
     }
 
     fn acknowledged(&mut self, rules: &[(IpNet, RuleId, Time)]) {
@@ -293,7 +342,7 @@ impl Ledger {
                 EndedBy::Operator { suppressed_until, .. } => suppressed_until,
                 _ => Time::default(),
             },
-            quiet_after: rule.hold_seconds.filter(|_| matches!(by, EndedBy::Quiet | EndedBy::Unseen)),
+            quiet_after: rule.hold_seconds.filter(|_| by == EndedBy::Quiet),
         };
         self.past.insert(target, past);
         if self.past.len() > REMEMBERED {
@@ -323,4 +372,8 @@ impl Ledger {
         self.version = version::after_restriction(self.version);
         self.forgotten_generation = self.version;
     }
+}
+
+fn at_edges(rule: &Rule) -> Filter {
+    Filter { classes: rule.matched(), ..rule.filter.clone() }
 }

@@ -5,14 +5,18 @@
 //! seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
 //! and the enforcers consult it again.
 
-mod budget;
+pub mod budget;
 mod command;
 mod decider;
 mod edges;
 mod exposure;
+mod flood;
 mod journal;
 mod ledger;
+mod pending;
 pub mod policy;
+mod prefix;
+mod proposals;
 mod quiet;
 mod rule;
 mod silence;
@@ -20,11 +24,12 @@ mod verdict;
 pub mod version;
 mod view;
 
-pub use command::{Block, Command, Refusal, Withdrawal};
+pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, Withdrawal};
 pub use decider::{Context, Decider};
+pub use flood::PROPOSE_WITHIN;
 pub use journal::{Event, EventKind, Progress};
-pub use ledger::Ledger;
+pub use ledger::{Ledger, v030};
 pub use quiet::Held;
-pub use rule::{Change, EndedBy, Ending, Origin, Rule, Step, Unblocked};
+pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use verdict::is_fresh;
 pub use view::{EdgeState, EdgeView, RuleView, State};

@@ -27,7 +27,7 @@ use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
 use crate::silence::Listener;
-use crate::{Change, Origin, Rule};
+use crate::{Origin, Rule};
 
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
 pub(crate) const REVISABLE_SECONDS: Epoch = 140;
@@ -199,7 +199,7 @@ impl Tally {
             return self.restart_after(epoch);
         };
         let part = |amount: u64| (amount as f64 * f64::from(reading.missing_part)) as u64;
-        let flood = self.peak_drops.zip(rule.peak(), u64::max);
+        let flood = self.peak_drops.zip(rule.peak, u64::max);
         let hidden = Volume { packets: part(flood.packets), bytes: part(flood.bytes) };
         let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
         let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
@@ -383,9 +383,9 @@ impl Second {
 }
 
 fn long_hold(rule: &Rule) -> u32 {
-    let looks = rule.timeline.iter().filter(|step| step.change == Change::Lifted);
     rule.hold_seconds.map_or(u32::MAX, |hold| {
-        looks.fold(hold * LONG_HOLD_FACTOR, |seconds, _| LONGEST_HOLD_SECONDS.min(2 * seconds))
+        (0..rule.lifting.times)
+            .fold(hold * LONG_HOLD_FACTOR, |seconds, _| LONGEST_HOLD_SECONDS.min(2 * seconds))
     })
 }
 
@@ -398,12 +398,18 @@ pub(crate) fn limits(rule: &Rule, plan: &Plan) -> Vec<ClassLimit> {
     let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
         return Vec::new();
     };
+    let tightest_crossed = || rule.crossed.iter().map(|crossed| crossed.limit).reduce(Limit::tighter);
+    // A limit that nobody chose starts no rule, and so holds none unless there is no other.
+    let chosen = Some(row.chosen_limit(target)).filter(|chosen| *chosen != Limit::NONE);
     if rule.origin == Origin::Cover {
-        let limit = rule.crossed.iter().map(|crossed| crossed.limit).fold(row.limit(target), Limit::tighter);
+        let limit = chosen.into_iter().chain(tightest_crossed()).fold(Limit::NONE, Limit::tighter);
         return vec![ClassLimit { classes: rule.matched(), limit }];
     }
+    let crossed = rule.crossed.iter().find(|crossed| crossed.classes == ClassSet::ALL);
+    let limit = chosen.or(crossed.map(|crossed| crossed.limit));
+    let limit = limit.unwrap_or(if rule.crossed.is_empty() { row.limit(target) } else { Limit::NONE });
     let is_host = target.prefix_len() == target.max_prefix_len();
-    let overall = ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) };
+    let overall = ClassLimit { classes: ClassSet::ALL, limit };
     [overall].into_iter().chain(row.limits.by_class.iter().copied().filter(|_| is_host)).collect()
 }
 

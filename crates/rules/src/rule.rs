@@ -35,11 +35,74 @@ pub struct Rule {
     pub first_version: u64,
     /// The version of the rule set in which its filter last changed.
     pub version: u64,
+    /// The most that its flood is known to have been: what proved it, or what the edges have dropped in a second.
+    pub peak: Volume,
+    pub lifting: Lifting,
+    /// For display only. Nothing is decided from it.
     pub timeline: Vec<Step>,
     pub ending: Option<Ending>,
 }
 
+/// A rule's filter is lifted off the edges to see whether its flood goes on. Any change to the rule puts it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifting {
+    pub is_lifted: bool,
+    /// It was lifted until the rule's latest change.
+    pub was_lifted: bool,
+    /// How often it has been lifted. The long hold doubles each time.
+    pub times: u32,
+}
+
+impl Lifting {
+    /// Follows one of the rule's changes.
+    pub fn follow(&mut self, change: &Change) {
+        if !matches!(change, Change::Installed | Change::Peaked(_)) {
+            self.was_lifted = std::mem::replace(&mut self.is_lifted, *change == Change::Lifted);
+            self.times += u32::from(self.is_lifted);
+        }
+    }
+}
+
 impl Rule {
+    /// A rule that begins at `at` with nothing known of its flood.
+    pub fn new(filter: Filter, customer: String, origin: Origin, at: Time) -> Self {
+        Self {
+            filter,
+            customer,
+            origin,
+            evidence: None,
+            crossed: Vec::new(),
+            detail: Detail::default(),
+            detected_at: at,
+            acknowledged_at: at,
+            installed_at: None,
+            hold_seconds: None,
+            first_version: 0,
+            version: 0,
+            peak: Volume::ZERO,
+            lifting: Lifting::default(),
+            timeline: vec![Step { at, change: Change::Acknowledged }],
+            ending: None,
+        }
+    }
+
+    /// The same for a flood that `evidence` proved.
+    pub(crate) fn proved(
+        filter: Filter,
+        customer: String,
+        origin: Origin,
+        evidence: &Crossing,
+        at: Time,
+    ) -> Self {
+        let mut rule = Self::new(filter, customer, origin, at.max(evidence.detected_at));
+        rule.evidence = Some(evidence.clone());
+        rule.crossed.push(evidence.limit);
+        rule.detected_at = evidence.detected_at;
+        rule.peak = rule.measured();
+        rule.timeline.insert(0, Step { at: evidence.detected_at, change: Change::Detected });
+        rule
+    }
+
     pub fn id(&self) -> &RuleId {
         &self.filter.rule_id
     }
@@ -52,19 +115,17 @@ impl Rule {
         matches!(self.origin, Origin::Alert(_))
     }
 
-    /// Whether its filter is off the edges, to see if the flood goes on. Any change puts it back.
+    /// Whether evidence started it, and no operator has taken it over.
+    pub(crate) fn is_automatic(&self) -> bool {
+        matches!(self.origin, Origin::Automatic | Origin::Cover)
+    }
+
     pub fn is_lifted(&self) -> bool {
-        self.changes().next_back() == Some(&Change::Lifted)
+        self.lifting.is_lifted
     }
 
-    /// Whether it was lifted until its latest change.
     pub fn was_lifted(&self) -> bool {
-        self.changes().nth_back(1) == Some(&Change::Lifted)
-    }
-
-    fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
-        let is_change = |change: &&Change| !matches!(change, Change::Installed | Change::Peaked(_));
-        self.timeline.iter().map(|step| &step.change).filter(is_change)
+        self.lifting.was_lifted
     }
 
     /// What the edges drop for it now.
@@ -77,24 +138,18 @@ impl Rule {
         self.evidence.iter().flat_map(|crossing| &crossing.traffic).map(|(_, volume)| *volume).sum()
     }
 
-    /// The most that its flood is known to have been: what proved it, or what the edges have dropped in a second.
-    pub(crate) fn peak(&self) -> Volume {
-        self.timeline.iter().fold(self.measured(), |peak, step| match step.change {
-            Change::Peaked(dropped) => peak.zip(dropped, u64::max),
-            _ => peak,
-        })
-    }
-
-    /// The timeline keeps only the latest peak.
+    /// The timeline shows only the latest peak.
     pub(crate) fn note_peak(&mut self, at: Time, dropped: Volume) {
-        let peak = self.peak().zip(dropped, u64::max);
-        if peak != self.peak() {
+        let peak = self.peak.zip(dropped, u64::max);
+        if std::mem::replace(&mut self.peak, peak) != peak {
             self.timeline.retain(|step| !matches!(step.change, Change::Peaked(_)));
             self.note(at, Change::Peaked(peak));
         }
     }
 
-    pub(crate) fn note(&mut self, at: Time, change: Change) {
+    /// Records a change.
+    pub fn note(&mut self, at: Time, change: Change) {
+        self.lifting.follow(&change);
         if self.timeline.len() == TIMELINE_STEPS {
             self.timeline.remove(1);
         }
@@ -108,13 +163,17 @@ impl Rule {
             step.at = step.at.max(committed_at);
         }
     }
+}
 
-    pub(crate) fn note_crossed(&mut self, limits: impl IntoIterator<Item = ClassLimit>) {
-        for new in limits {
-            match self.crossed.iter_mut().find(|old| old.classes == new.classes) {
-                Some(old) => old.limit = old.limit.tighter(new.limit),
-                None => self.crossed.push(new),
-            }
+/// Adds limits to those that a flood has crossed, keeping the tightest for each set of classes.
+pub(crate) fn add_crossed<'a>(
+    crossed: &mut Vec<ClassLimit>,
+    limits: impl IntoIterator<Item = &'a ClassLimit>,
+) {
+    for new in limits {
+        match crossed.iter_mut().find(|old| old.classes == new.classes) {
+            Some(old) => old.limit = old.limit.tighter(new.limit),
+            None => crossed.push(*new),
         }
     }
 }
@@ -141,9 +200,13 @@ pub enum Origin {
 pub enum Unblocked {
     AlertOnly,
     Paused,
-    Suppressed { until: Time },
+    Suppressed {
+        until: Time,
+    },
     Forbidden(Forbidden),
     Budget,
+    /// The flood crossed only a limit that nobody chose.
+    BuiltInLimit,
 }
 
 impl fmt::Display for Unblocked {
@@ -154,6 +217,9 @@ impl fmt::Display for Unblocked {
             Self::Suppressed { .. } => f.write_str("an operator withdrew its rule"),
             Self::Forbidden(why) => why.fmt(f),
             Self::Budget => f.write_str("the rule budget is spent, and no neighbours can share a rule"),
+            Self::BuiltInLimit => f.write_str(
+                "nobody chose the limit that it crossed; set one in the customer file or under [limits]",
+            ),
         }
     }
 }
@@ -235,15 +301,12 @@ pub enum EndedBy {
     Plan(Unblocked),
     /// This rule took its place: a cover for a rule, or any rule for an alert.
     Replaced(RuleId),
-    /// The long hold ran out. Only earlier versions ended a rule for that.
-    Unseen,
 }
 
 impl fmt::Display for EndedBy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Quiet => f.write_str("the flood was over"),
-            Self::Unseen => f.write_str("the long hold ran out, and the edges could not count the flood"),
             Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),

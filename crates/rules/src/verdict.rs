@@ -1,11 +1,14 @@
-//! What a crossing calls for. Deciders ask before they propose, and the ledger asks again when it applies.
+//! What a proved flood calls for. Only deciders judge: the log holds what they decided.
 
-use floodwall_model::{Crossing, Plan, Time};
+use std::sync::Arc;
+
+use floodwall_model::{ClassSet, Crossing, Plan, Time};
 use ipnet::IpNet;
 
-use crate::budget::Span;
+use crate::flood::Flood;
+use crate::ledger::Past;
 use crate::policy::{self, Permit};
-use crate::{Ledger, Origin, Unblocked, budget};
+use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
 
 /// Evidence that arrived longer ago than this starts no rule.
 const FRESH_MS: i64 = 10_000;
@@ -20,83 +23,116 @@ pub fn is_fresh(arrived_at: Time, now: Time) -> bool {
 #[derive(Debug)]
 pub(crate) enum Verdict<'a> {
     Nothing,
+    /// A new rule, if the budget has a place for it.
     Start(Permit<'a>),
-    /// Widen the rule on this target: the crossing's own, or the cover that holds it.
-    Widen(IpNet),
-    /// The budget is spent. Looking for room takes a pass over every rule, which is left to the ledger.
-    Crowded,
+    /// Widen this rule: the target's own, or the cover that holds it.
+    Widen(&'a Arc<Rule>),
     Alert(Unblocked),
 }
 
-impl Ledger {
-    pub(crate) fn judge<'a>(
-        &self,
-        crossing: &Crossing,
-        plan: &'a Plan,
-        span: Span,
-        now: Time,
-    ) -> Verdict<'a> {
-        let target = crossing.target;
-        if !is_fresh(crossing.arrived_at, now)
-            || crossing.classes.is_empty()
-            || self.predates_end(crossing, now)
+impl Verdict<'_> {
+    pub(crate) fn blocks(&self) -> bool {
+        matches!(self, Self::Start(_) | Self::Widen(_))
+    }
+}
+
+pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
+    let (Context { ledger, plan, now, .. }, target) = (context, flood.target());
+    // A rule that ended on quiet had no fresh evidence behind it, so any that there is shows its flood to be back.
+    let last_end = ledger.past(target).filter(|past| past.quiet_after.is_none());
+    let Some(proved_under) = context.plans.version(flood.evidence.plan) else { return Verdict::Nothing };
+    let rule = ledger.answering(target);
+    if !flood.is_alive(context)
+        || last_end.is_some_and(|past| predates_end(flood.arrived_at, past, now))
+        || rule.is_some_and(|rule| !flood.gets_past(rule.matched()))
+    {
+        return Verdict::Nothing;
+    }
+    let why = match policy::permit(plan, target) {
+        Err(why) => Unblocked::Forbidden(why),
+        Ok(_) if flood.evidence.built_in => Unblocked::BuiltInLimit,
+        // A limit from one plan never blocks under another's policy, so both plans must allow it.
+        Ok(permit) => match (alert_only(plan, &permit))
+            .or_else(|| (proved_under.version != plan.version).then(|| obstacle(proved_under, target))?)
+            .or_else(|| ledger.operators_obstacle(target, now))
         {
-            return Verdict::Nothing;
-        }
-        let permit = match policy::permit(plan, target) {
-            Ok(permit) => permit,
-            Err(why) => return self.alert_verdict(target, Unblocked::Forbidden(why)),
-        };
-        let unblocked = self.unblocked(&permit, plan, now);
+            Some(why) => why,
+            None => return rule.map_or(Verdict::Start(permit), Verdict::Widen),
+        },
+    };
+    if ledger.has_alert(target, why) { Verdict::Nothing } else { Verdict::Alert(why) }
+}
 
-        if let Some(rule) = self.answering(target) {
-            let matches = rule.matched();
-            // Replicas can name different classes for one flood. Only one that knew of the rule can say
-            // that the rule is not enough. Aggregators do not judge a target against its cover.
-            let informed =
-                rule.target() != target || rule.is_lifted() || crossing.matched.as_matched() == matches;
-            if informed && !crossing.classes.without(matches).is_empty() {
-                return unblocked
-                    .map_or(Verdict::Widen(rule.target()), |why| self.alert_verdict(target, why));
-            }
-            return Verdict::Nothing;
-        }
-        if let Some(why) = unblocked {
-            return self.alert_verdict(target, why);
-        }
-        if self.rules().len() < plan.policy.budget as usize {
-            return Verdict::Start(permit);
-        }
-        // The ledger has looked everywhere for this one. Only a new neighbour could have changed that.
-        let was_tried =
-            self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(Unblocked::Budget));
-        if was_tried && !budget::has_neighbour(self, plan, target, span, now) {
-            Verdict::Nothing
-        } else {
-            Verdict::Crowded
+/// Whether evidence is from before a rule's end.
+pub(crate) fn predates_end(arrived_at: Time, past: &Past, now: Time) -> bool {
+    arrived_at <= past.ended_at && past.ended_at.ms_since(now) < SKEW_MS
+}
+
+/// Why a plan allows no automatic rule on a target.
+pub(crate) fn obstacle(plan: &Plan, target: IpNet) -> Option<Unblocked> {
+    policy::permit(plan, target)
+        .map_or_else(|why| Some(Unblocked::Forbidden(why)), |permit| alert_only(plan, &permit))
+}
+
+fn alert_only(plan: &Plan, permit: &Permit<'_>) -> Option<Unblocked> {
+    (plan.policy.alert_only || permit.row.alert_only).then_some(Unblocked::AlertOnly)
+}
+
+impl Ledger {
+    /// The pause or the suppression that keeps a target from being blocked.
+    pub(crate) fn operators_obstacle(&self, target: IpNet, now: Time) -> Option<Unblocked> {
+        let until = self.past(target).map(|past| past.suppressed_until).filter(|until| *until > now);
+        self.is_paused().then_some(Unblocked::Paused).or(until.map(|until| Unblocked::Suppressed { until }))
+    }
+
+    pub(crate) fn has_alert(&self, target: IpNet, why: Unblocked) -> bool {
+        self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(why))
+    }
+}
+
+impl Decision {
+    pub(crate) fn start(
+        ledger: &Ledger,
+        permit: &Permit<'_>,
+        classes: ClassSet,
+        evidence: &Crossing,
+        floods: Floods,
+        now: Time,
+    ) -> Self {
+        Self::Start {
+            filter: permit.filter(ledger.next_id(permit.target), classes, None),
+            customer: permit.row.customer.clone(),
+            evidence: evidence.clone(),
+            hold_seconds: ledger.next_hold(permit.target, now),
+            floods,
         }
     }
 
-    fn predates_end(&self, crossing: &Crossing, now: Time) -> bool {
-        self.past(crossing.target)
-            .is_some_and(|past| crossing.arrived_at <= past.ended_at && past.ended_at.ms_since(now) < SKEW_MS)
+    pub(crate) fn widen(rule: &Rule, classes: ClassSet, floods: Floods) -> Self {
+        Self::Widen { target: rule.target(), id: rule.id().clone(), classes, floods }
     }
 
-    fn unblocked(&self, permit: &Permit<'_>, plan: &Plan, now: Time) -> Option<Unblocked> {
-        let until = self.past(permit.target).map(|past| past.suppressed_until).filter(|until| *until > now);
-        if plan.policy.alert_only || permit.row.alert_only {
-            Some(Unblocked::AlertOnly)
-        } else if self.is_paused() {
-            Some(Unblocked::Paused)
-        } else {
-            until.map(|until| Unblocked::Suppressed { until })
+    /// Starts a cover, or makes one of the rule that already has its target.
+    pub(crate) fn cover(
+        ledger: &Ledger,
+        permit: &Permit<'_>,
+        classes: ClassSet,
+        evidence: &Crossing,
+        floods: Floods,
+        now: Time,
+    ) -> Self {
+        match ledger.rule(permit.target) {
+            Some(rule) => Self::widen(rule, classes, floods),
+            None => Self::start(ledger, permit, classes, evidence, floods, now),
         }
     }
 
-    fn alert_verdict(&self, target: IpNet, why: Unblocked) -> Verdict<'static> {
-        match self.alert(target) {
-            Some(alert) if alert.origin == Origin::Alert(why) => Verdict::Nothing,
-            _ => Verdict::Alert(why),
+    pub(crate) fn alert(evidence: &Crossing, why: Unblocked, plan: &Plan) -> Self {
+        let row = plan.customers.covering(evidence.target).map(|id| plan.customers.row(id));
+        Self::Alert {
+            customer: row.map(|row| row.customer.clone()).unwrap_or_default(),
+            evidence: evidence.clone(),
+            why,
         }
     }
 }

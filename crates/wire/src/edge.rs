@@ -18,6 +18,8 @@ pub struct EdgeReport {
     pub trouble: Option<String>,
     /// Set while some filters do not fit the edge: how many rules do.
     pub room_for: Option<u32>,
+    /// A provisional filter has waited for its commit for longer than that should take.
+    pub has_overdue_filters: bool,
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,

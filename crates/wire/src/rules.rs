@@ -1,28 +1,51 @@
 //! From every controller to the other nodes.
 
 use floodwall_model::{Filter, RuleId, Time};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// The committed rule set, or a change to it. Any controller may send it; the highest version wins.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// A change names every rule that it touches, even one that came and went. So it can be applied to any version from
+/// `since` on, whichever controller brought that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleUpdate {
     pub version: u64,
-    /// The version that this changes. `None` if `put` is the whole set.
+    /// `None` if `put` is the whole set. A pause or a new plan always comes with the whole set.
     pub since: Option<u64>,
     pub put: Vec<Filter>,
-    pub remove: Vec<RuleId>,
+    pub remove: Vec<Removal>,
+    /// When a leader last had no rule left to commit. A provisional filter that was overdue by then has none coming.
+    pub settled_at: Time,
+}
+
+impl RuleUpdate {
+    /// Whether it can be applied to a copy that has this version, or to no copy. A change can slip into a new
+    /// connection ahead of the whole set, which then follows.
+    pub fn follows_on(&self, version: Option<u64>) -> bool {
+        self.since <= version && version <= Some(self.version)
+    }
+}
+
+/// A rule that has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub target: IpNet,
+    pub id: RuleId,
+    /// The first version without it.
+    pub version: u64,
 }
 
 /// Filters that a controller expects to be committed, sent straight to the enforcers.
 ///
-/// They carry their final ids. An enforcer removes one that is not committed soon.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// They carry their final ids. One for a target that has a filter adds to what that matches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
     /// The version of the rule set against which they were judged.
     pub version: u64,
-    /// When the oldest evidence behind them reached a collector.
+    /// When the oldest evidence behind them reached a collector. A filter that is only sent again counts as new.
     pub arrived_at: Time,
     pub filters: Vec<Filter>,
-    /// Filters of committed rules that are about to match more.
-    pub widened: Vec<Filter>,
+    /// Filters for large floods, which may take the last tenth of the budget.
+    pub large: Vec<Filter>,
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use floodwall_consensus::{Charter, Consensus, Machine, Unavailable};
 use floodwall_model::{Customers, Plan, Policy, Role};
-use floodwall_node::Uplink;
 use floodwall_node::memory::{DiskImage, World, member};
+use floodwall_node::{Disk, Uplink};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,7 @@ pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) controllers: Vec<&'static str>,
     pub(crate) members: BTreeMap<&'static str, Consensus<List>>,
+    pub(crate) disks: BTreeMap<&'static str, Disk>,
     charter: Charter,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
 }
@@ -43,7 +44,14 @@ impl Cluster {
         let (customers, policy) = (Customers::from(Vec::new()), Policy::default());
         let plan = Plan { version: 0, from: 0, customers, shards: 1, members: members.clone(), policy };
         let (world, charter) = (World::new(seed, members), Charter::of(&plan));
-        Self { world, controllers, members: BTreeMap::new(), charter, tasks: BTreeMap::new() }
+        Self {
+            world,
+            controllers,
+            members: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            charter,
+            tasks: BTreeMap::new(),
+        }
     }
 
     /// Everything runs, and there is a leader.
@@ -73,6 +81,7 @@ impl Cluster {
         }
         let (member, run) = Consensus::open(&mut env, self.charter.clone()).await.unwrap();
         self.members.insert(name, member.clone());
+        self.disks.insert(name, env.disk.clone());
         tasks.spawn(async { panic!("{}", run.await) });
         tasks.spawn(async move {
             loop {

@@ -81,11 +81,10 @@ async fn flood_that_ended_while_there_was_no_majority_leaves_no_rule() {
     cluster.kill(second);
     cluster.flood(host(7));
     sleep(Duration::from_secs(10)).await;
-    assert_eq!(cluster.filters(), [].into());
     cluster.start(first).await;
     cluster.start(second).await;
-    sleep(Duration::from_secs(5)).await;
-    assert_eq!(cluster.rules(leader).await.unwrap(), [].into());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!((cluster.rules(leader).await.unwrap(), cluster.filters()), Default::default());
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,21 +147,92 @@ async fn drops_at_an_edge_that_cannot_reach_the_leader_hold_the_rule_while_they_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flood_that_outlasts_a_stuck_commit_is_blocked_again_as_soon_as_it_shows() {
-    let cluster = Cluster::running(1).await;
-    CONTROLLERS.into_iter().for_each(|name| cluster.world.set_disk_latency(name, Duration::from_secs(40)));
-    let mut gaps = Vec::new();
-    for _ in 0..4 {
+async fn a_filter_stays_through_stuck_commits_and_is_then_listed_under_its_id() {
+    for full_disks in [0, 2, 3] {
+        let cluster = Cluster::running(1).await;
+        let roles = cluster.roles();
+        let set_stuck = |is_stuck: bool| {
+            for (place, name) in roles.into_iter().rev().enumerate() {
+                cluster.world.set_disk_full(name, is_stuck && place < full_disks);
+                let latency = if is_stuck && full_disks == 0 { 15 } else { 0 };
+                cluster.world.set_disk_latency(name, Duration::from_secs(latency));
+            }
+        };
+        set_stuck(true);
         cluster.flood(host(7));
-        gaps.push(cluster.time_to_filter(host(7)).await);
-        let began = tokio::time::Instant::now();
-        while cluster.filters().contains_key(&host(7)) {
-            assert!(began.elapsed() < Duration::from_secs(10), "a filter with no rule must go");
-            sleep(Duration::from_millis(10)).await;
+        assert!(cluster.time_to_filter(host(7)).await < Duration::from_millis(20));
+        cluster.assert_filters_stay(12).await;
+        if full_disks > 0 {
+            assert!(CONTROLLERS.iter().all(|name| !cluster.monitors[name].is_ready()), "{full_disks} disks");
         }
-        sleep(Duration::from_millis(20)).await;
+        cluster.flood(host(8));
+        assert!(cluster.time_to_filter(host(8)).await < Duration::from_millis(20));
+        cluster.assert_filters_stay(20).await;
+        set_stuck(false);
+        cluster.assert_filters_stay(30).await;
+        assert_eq!(cluster.rules("c0").await.unwrap(), cluster.filters());
+        assert!(CONTROLLERS.iter().all(|name| cluster.monitors[name].is_ready()));
     }
-    assert!(gaps.iter().all(|gap| *gap < Duration::from_millis(20)), "{gaps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_of_three_machines_that_return_from_a_power_cut_block_without_voting() {
+    for (absent, is_edge_wiped) in [(0, false), (1, false), (2, true)] {
+        let mut cluster = Cluster::running(1).await;
+        cluster.flood(host(6));
+        sleep(Duration::from_secs(3)).await;
+        CONTROLLERS.into_iter().chain(REPLICAS).for_each(|name| cluster.kill(name));
+        if is_edge_wiped {
+            cluster.kill(EDGE);
+            cluster.world.restore_disk(EDGE, cluster.disk_with_only_plans(EDGE));
+            cluster.start(EDGE).await;
+        }
+        for machine in (0..3).filter(|machine| *machine != absent) {
+            cluster.start(CONTROLLERS[machine]).await;
+            cluster.start(REPLICAS[machine]).await;
+        }
+        sleep(Duration::from_secs(3)).await;
+        for target in [host(6), host(7)] {
+            cluster.flood(target);
+            assert!(cluster.time_to_filter(target).await < Duration::from_millis(20));
+        }
+        cluster.assert_filters_stay(45).await;
+        assert!(cluster.controllers.values().all(|controller| controller.leader().is_none()));
+
+        cluster.start(CONTROLLERS[absent]).await;
+        cluster.assert_filters_stay(20).await;
+        assert_eq!(cluster.rules("c0").await.unwrap(), cluster.filters());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_missed_a_pause_blocks_nothing_after_a_power_cut_and_nor_does_one_alone() {
+    for is_paused in [true, false] {
+        let mut cluster = Cluster::running(1).await;
+        let [leader, first, behind] = cluster.roles();
+        [behind, EDGE].into_iter().for_each(|name| cluster.kill(name));
+        cluster.controllers[leader].command(Command::Pause(is_paused)).await.unwrap();
+        CONTROLLERS.into_iter().chain(REPLICAS).for_each(|name| cluster.kill(name));
+        for name in [behind, EDGE].into_iter().chain(REPLICAS).chain(is_paused.then_some(first)) {
+            cluster.start(name).await;
+        }
+        sleep(Duration::from_secs(5)).await;
+        cluster.flood(host(7));
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.filters(), [].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_only_followers_hear_of_is_committed_with_no_gap_at_the_edge() {
+    let cluster = Cluster::running(1).await;
+    let [leader, ..] = cluster.roles();
+    REPLICAS.into_iter().for_each(|replica| cluster.world.cut(replica, leader));
+    sleep(Duration::from_secs(5)).await;
+    cluster.flood(host(7));
+    cluster.time_to_filter(host(7)).await;
+    cluster.assert_filters_stay(15).await;
+    assert_eq!(cluster.rules(leader).await.unwrap(), cluster.filters());
 }
 
 #[tokio::test(start_paused = true)]

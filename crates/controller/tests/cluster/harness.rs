@@ -6,7 +6,7 @@ use floodwall_model::{
     Action, Class, ClassLimit, ClassSet, Crossing, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
     RuleId, Volume,
 };
-use floodwall_node::memory::{World, member};
+use floodwall_node::memory::{DiskImage, World, member};
 use floodwall_node::{Monitor, Net, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -171,6 +171,23 @@ impl Cluster {
                 context.ledger.rules().map(|rule| (rule.target(), rule.id().clone())).collect()
             })
             .await
+    }
+
+    pub(crate) async fn assert_filters_stay(&self, seconds: u32) {
+        let filters = self.filters();
+        for hundredth in 0..seconds * 100 {
+            sleep(Duration::from_millis(10)).await;
+            assert_eq!(self.filters(), filters, "after {hundredth}0 ms");
+        }
+    }
+
+    pub(crate) fn disk_with_only_plans(&self, name: &str) -> DiskImage {
+        let (mut image, whole) = (DiskImage::default(), self.world.disk_image(name));
+        whole
+            .files()
+            .filter(|(file, _)| *file == "plans")
+            .for_each(|(file, bytes)| image.insert(file, &bytes));
+        image
     }
 
     /// How long it takes from now until the edge has a filter for the target.

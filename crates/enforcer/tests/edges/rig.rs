@@ -10,7 +10,7 @@ use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
-use floodwall_wire::rules::Provisional;
+use floodwall_wire::rules::{Provisional, Removal, RuleUpdate};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -147,17 +147,41 @@ impl Rig {
         self.controllers[controller].send(Box::new(|downlink| downlink.publish_rules(set))).unwrap();
     }
 
-    pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
-        let arrived_at = self.world.now().plus_ms(-age_ms);
-        self.send(Provisional { version, arrived_at, filters: vec![filter], widened: vec![] });
+    /// Every controller sends a change, in which the `ended` targets' rules end.
+    pub(crate) fn change(
+        &self,
+        versions: std::ops::Range<u64>,
+        put: &[Filter],
+        ended: &[&str],
+        settled_at: Time,
+    ) {
+        let (since, version) = (Some(versions.start), versions.end);
+        let removal =
+            |target: &&str| Removal { target: net(target), id: filter(target, &[]).rule_id, version };
+        let update = RuleUpdate {
+            version,
+            since,
+            put: put.into(),
+            remove: ended.iter().map(removal).collect(),
+            settled_at,
+        };
+        for controller in &self.controllers {
+            let update = update.clone();
+            controller.send(Box::new(|downlink| downlink.publish_rules(update))).unwrap();
+        }
     }
 
-    pub(crate) fn widen(&self, version: u64, filter: Filter) {
+    pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
+        let arrived_at = self.world.now().plus_ms(-age_ms);
+        self.send(Provisional { version, arrived_at, filters: vec![filter], large: vec![] });
+    }
+
+    pub(crate) fn push_large(&self, version: u64, filter: Filter) {
         self.send(Provisional {
             version,
             arrived_at: self.world.now(),
             filters: vec![],
-            widened: vec![filter],
+            large: vec![filter],
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Class, Filter, Volume};
+use floodwall_model::{Class, Filter, Time, Volume};
 use floodwall_node::memory::{Conditions, DiskImage};
 
 use crate::rig::*;
@@ -112,24 +112,24 @@ async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_filter_stays_if_committed_and_is_gone_within_ten_seconds_if_not_until_there_is_newer_evidence()
- {
+async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_a_leader_settles_without_it() {
     let rig = holding(1, &[]).await;
+    let is_overdue = || rig.reports.lock().unwrap().last().unwrap().has_overdue_filters;
+    let before_the_filters = rig.world.now();
     [A, B].into_iter().for_each(|target| rig.push(1, 0, filter(target, &[])));
-    wait_ms(100).await;
+    wait_ms(2000).await;
     let ahead = rig.handle.filters();
-    assert_eq!(ahead.len(), 2);
-    rig.install(2, &[filter(A, &[])]).await;
-    let mut newest = rig.world.now();
-    for second in 1..30 {
-        if rig.targets() == [A, B] {
-            newest = rig.world.now();
-        }
-        rig.push(2, rig.world.now().ms_since(newest), filter(B, &[]));
-        wait_ms(900).await;
-        assert!(second < 10 || rig.handle.filters() == ahead[..1], "after {second} repeats");
-    }
-    rig.push(2, 0, filter(B, &[]));
+    assert!(ahead.len() == 2 && !is_overdue());
+    wait_ms(120_000).await;
+    assert!(rig.handle.filters() == ahead && is_overdue());
+
+    rig.change(1..2, &[], &[], before_the_filters);
+    wait_ms(100).await;
+    assert_eq!(rig.handle.filters(), ahead, "a settlement that was stuck knows nothing of them");
+    rig.change(2..3, &[filter(A, &[])], &[], rig.world.now());
+    wait_ms(1500).await;
+    assert!(rig.handle.filters() == ahead[..1] && !is_overdue());
+    rig.push(3, 0, filter(B, &[]));
     wait_ms(10).await;
     assert_eq!(rig.targets(), [A, B]);
 }
@@ -141,7 +141,7 @@ async fn a_provisional_filter_is_refused_if_stale_forbidden_or_overtaken() {
     rig.push(RESTRICTED - 1, 0, filter(B, &[]));
     rig.push(RESTRICTED + 5, 11_000, filter(B, &[]));
     rig.push(RESTRICTED + 5, 0, filter("192.0.2.1/32", &[]));
-    rig.push(RESTRICTED + 5, 0, filter(A, &[]));
+    rig.push(RESTRICTED + 5, 0, filter(A, &[Class::Ntp]));
     wait_ms(500).await;
     assert_eq!(rig.handle.filters(), before);
 
@@ -153,13 +153,18 @@ async fn a_provisional_filter_is_refused_if_stale_forbidden_or_overtaken() {
 /// As when a leader dies between a commit and telling the other controllers.
 #[tokio::test(start_paused = true)]
 async fn a_provisional_filter_from_before_a_withdrawal_is_refused_only_for_that_target() {
-    for (restrictions, installed) in [(1, &[B][..]), (2, &[])] {
+    for (is_whole, installed) in [(false, &[B][..]), (true, &[])] {
         let rig = holding(1, &[A]).await;
-        rig.install(restrictions * RESTRICTED, &[]).await;
+        if is_whole {
+            rig.commit(RESTRICTED, &[]);
+        } else {
+            rig.change(1..RESTRICTED, &[], &[A], Time::default());
+        }
+        wait_ms(100).await;
         rig.push(1, 0, filter(A, &[]));
         rig.push(1, 0, filter(B, &[]));
         wait_ms(500).await;
-        assert_eq!(rig.targets(), installed, "the second of {restrictions} may have been a pause");
+        assert_eq!(rig.targets(), installed, "a whole set may stand for a pause");
     }
 }
 
@@ -200,14 +205,43 @@ async fn a_provisional_filter_is_not_lifted_for_a_slow_commit_or_one_that_waits_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_that_comes_just_after_its_provisional_filter_lapsed_puts_it_back_at_once() {
-    let rig = holding(1, &[]).await;
-    rig.push(1, 0, filter(A, &[]));
-    wait_ms(9300).await;
-    assert!(rig.targets().is_empty());
-    rig.commit(2, &[filter(A, &[])]);
-    wait_ms(50).await;
-    assert_eq!(rig.targets(), [A]);
+async fn a_filter_for_a_flood_that_is_back_takes_over_from_the_rule_that_ends_with_no_gap() {
+    let rig = holding(1, &[A]).await;
+    let next = Filter { rule_id: "next".into(), ..filter(A, &[Class::Udp]) };
+    rig.push(RESTRICTED, 0, next.clone());
+    wait_ms(10).await;
+    rig.change(1..RESTRICTED, &[], &[A], Time::default());
+    wait_ms(100).await;
+    assert_eq!(*rig.handle.filters()[0].filter, next);
+}
+
+#[tokio::test(start_paused = true)]
+async fn committed_and_provisional_filters_together_keep_to_the_budget_and_its_last_tenth() {
+    let mut rig = holding(1, &[]).await;
+    rig.replan(|policy| policy.budget = 10);
+    wait_ms(500).await;
+    let hosts =
+        |subnet: u8, count: u8| (0..count).map(move |n| filter(&format!("10.0.{subnet}.{n}/32"), &[]));
+    hosts(2, 12).for_each(|filter| rig.push(1, 0, filter));
+    wait_ms(100).await;
+    assert_eq!(rig.targets().len(), 9);
+    hosts(3, 2).for_each(|filter| rig.push_large(1, filter));
+    wait_ms(100).await;
+    assert_eq!(
+        (rig.targets().len(), &rig.targets()[8..]),
+        (10, &["10.0.3.0/32".into(), "10.0.3.1/32".into()][..])
+    );
+
+    // The leader chose other floods, and a cover for some of these.
+    let committed: Vec<_> = hosts(4, 5).chain([filter("10.0.2.0/29", &[])]).collect();
+    rig.change(1..7, &committed, &[], Time::default());
+    wait_ms(100).await;
+    let held = rig.targets();
+    assert_eq!(held[..4], ["10.0.2.0/29", "10.0.2.8/32", "10.0.3.0/32", "10.0.3.1/32"]);
+    assert_eq!(held.len(), 9);
+    rig.change(7..10, &hosts(5, 3).collect::<Vec<_>>(), &[], Time::default());
+    wait_ms(100).await;
+    assert_eq!((rig.targets().len(), &*rig.targets()[1]), (10, "10.0.3.1/32"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -228,19 +262,22 @@ async fn a_controller_that_was_away_is_told_when_the_versions_that_it_missed_wer
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_widening_lapses_back_to_the_committed_filter_and_goes_with_its_rule() {
+async fn a_provisional_widening_outlasts_a_narrower_commit_and_goes_with_its_rule_or_a_settlement() {
     let rig = holding(1, &[A, B]).await;
-    let before = rig.handle.filters();
-    for target in [A, B, "10.0.0.9/32"] {
-        rig.widen(1, filter(target, &[Class::Syn]));
+    let held = || rig.handle.filters().iter().map(|held| (*held.filter).clone()).collect::<Vec<_>>();
+    for (target, class) in [(A, Class::Syn), (A, Class::Icmp), (B, Class::Syn)] {
+        rig.push(1, 0, filter(target, &[class]));
     }
     wait_ms(100).await;
-    let held: Vec<_> = rig.handle.filters().iter().map(|held| (*held.filter).clone()).collect();
-    assert_eq!(held, [A, B].map(|target| filter(target, &[Class::Udp, Class::Syn])));
-    rig.install(RESTRICTED, &[filter(A, &[Class::Udp])]).await;
-    assert_eq!(rig.targets(), [A]);
-    wait_ms(9000).await;
-    assert_eq!(rig.handle.filters(), before[..1]);
+    let widest = filter(A, &[Class::Udp, Class::Syn, Class::Icmp]);
+    assert_eq!(held(), [widest.clone(), filter(B, &[Class::Udp, Class::Syn])]);
+    let narrower = [filter(A, &[Class::Udp, Class::Syn])];
+    rig.change(1..RESTRICTED, &narrower, &[B], Time::default());
+    wait_ms(30_000).await;
+    assert_eq!(held(), [widest]);
+    rig.change(RESTRICTED..RESTRICTED + 1, &[], &[], rig.world.now());
+    wait_ms(100).await;
+    assert_eq!(held(), narrower);
 }
 
 #[tokio::test(start_paused = true)]
@@ -250,7 +287,7 @@ async fn a_lifted_filter_leaves_the_edge_and_comes_back_ahead_of_its_commit() {
     rig.install(1, std::slice::from_ref(&whole)).await;
     rig.install(2, &[Filter { classes: Default::default(), ..whole.clone() }]).await;
     assert_eq!(rig.handle.filters(), []);
-    rig.widen(2, whole.clone());
+    rig.push(2, 0, whole.clone());
     wait_ms(10).await;
     assert_eq!(*rig.handle.filters()[0].filter, whole);
 }

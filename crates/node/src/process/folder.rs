@@ -126,8 +126,30 @@ impl Storage for Folder {
 mod tests {
     use super::*;
 
+    /// Whether this process runs only the calling test. If not, the test is run in one that does.
+    ///
+    /// A panic anywhere in a process marks the databases of all its folders, so tests that panic cannot share one.
+    fn is_alone() -> bool {
+        const ALONE: &str = "FLOODWALL_TEST_ALONE";
+        if std::env::var_os(ALONE).is_some() {
+            return true;
+        }
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let run = command
+            .args(["--exact", std::thread::current().name().unwrap()])
+            .env(ALONE, "")
+            .output()
+            .unwrap();
+        let report = String::from_utf8_lossy(&run.stdout);
+        assert!(report.contains("ok. 1 passed"), "{report}");
+        false
+    }
+
     #[tokio::test]
     async fn a_database_is_checked_whole_as_it_is_opened_and_the_archive_only_after_a_panic() {
+        if !is_alone() {
+            return;
+        }
         const TABLE: redb::TableDefinition<u8, &str> = redb::TableDefinition::new("table");
         let place = tempfile::tempdir().unwrap();
         let folder = Folder::lock(place.path().into()).await.unwrap();
@@ -156,6 +178,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_database_that_panics_as_it_is_opened_does_so_only_once() {
+        if !is_alone() {
+            return;
+        }
         let place = tempfile::tempdir().unwrap();
         let folder = Folder::lock(place.path().into()).await.unwrap();
         let path = place.path().join("rotten.redb");

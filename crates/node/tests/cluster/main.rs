@@ -18,10 +18,12 @@ use tokio::task::JoinHandle;
 
 const CONTROLLERS: [&str; 3] = ["ctl-a", "ctl-b", "ctl-c"];
 const EDGES: [&str; 3] = ["edge-1", "edge-2", "edge-3"];
+const COLLECTOR: &str = "collector";
 
 fn members() -> Vec<Member> {
     let controllers = CONTROLLERS.map(|name| member(name, Role::Controller, None));
-    [controllers, EDGES.map(|name| member(name, Role::Enforcer, None))].concat()
+    let edges = EDGES.map(|name| member(name, Role::Enforcer, None));
+    [&controllers[..], &edges, &[member(COLLECTOR, Role::Collector, None)]].concat()
 }
 
 fn plan(version: u64, from: i64, members: Vec<Member>) -> Arc<Plan> {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::{CONTROLLERS, Cluster, EDGES, wait_ms};
+use crate::{COLLECTOR, CONTROLLERS, Cluster, wait_ms};
 
 /// Sets by version, in which a few rules come, change and go.
 fn history(rng: &mut StdRng, versions: u64) -> Vec<RuleSet> {
@@ -40,7 +40,7 @@ async fn nodes_see_only_committed_sets_in_rising_order_though_controllers_skip_l
         cluster
             .world
             .set_conditions(Conditions { jitter: Duration::from_millis(30), ..Conditions::default() });
-        cluster.start_all();
+        cluster.start(&[&CONTROLLERS[..], &[COLLECTOR]].concat());
         for committed in 0..history.len() {
             let controller = *CONTROLLERS.choose(&mut rng).unwrap();
             match rng.random_range(0..60) {
@@ -57,12 +57,10 @@ async fn nodes_see_only_committed_sets_in_rising_order_though_controllers_skip_l
         let last = history.last().unwrap().clone();
         cluster.order("ctl-b", |downlink| downlink.publish_rules(last));
         wait_ms(4000).await;
-        for edge in EDGES {
-            let seen = cluster.seen(edge).rules;
-            assert!(seen.is_sorted_by(|a, b| a.version < b.version), "seed {seed}");
-            assert!(seen.iter().all(|set| **set == history[set.version as usize]), "seed {seed}");
-            assert_eq!(seen.last().map(|set| set.version), Some(299), "seed {seed}");
-        }
-        [CONTROLLERS, EDGES].concat().iter().for_each(|name| cluster.crash(name));
+        let seen = cluster.seen(COLLECTOR).rules;
+        assert!(seen.is_sorted_by(|a, b| a.version < b.version), "seed {seed}");
+        assert!(seen.iter().all(|set| **set == history[set.version as usize]), "seed {seed}");
+        assert_eq!(seen.last().map(|set| set.version), Some(299), "seed {seed}");
+        CONTROLLERS.iter().chain([&COLLECTOR]).for_each(|name| cluster.crash(name));
     }
 }

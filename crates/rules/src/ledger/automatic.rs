@@ -1,46 +1,83 @@
-//! The transitions that evidence causes.
+//! The transitions that controllers decide on.
 
 use std::sync::Arc;
 
 use floodwall_model::{ClassSet, Crossing, Filter, Plan, RuleId, Time};
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 
-use crate::budget::Span;
-use crate::verdict::Verdict;
-use crate::{Change, EndedBy, EventKind, Ledger, Origin, Rule, Step, Unblocked, budget, policy};
+use crate::rule::add_crossed;
+use crate::{Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked};
 
 const HOLD_SECONDS: u32 = 60;
 /// A flood that is back this soon after a withdrawal doubles the hold, up to the longest.
 const SOON_MS: i64 = 300_000;
 const LONGEST_HOLD_SECONDS: u32 = 480;
-/// The most alerts at once. At the bound, a new one takes the place of the oldest.
-const ALERTS: usize = 20_000;
-/// The most covers that one `Fit` makes. Each takes a pass over all rules.
-const COVERS: usize = 250;
+/// The most alerts at once. At the bound, the oldest tenth give way to new ones.
+pub(crate) const ALERTS: usize = 100_000;
 
 impl Ledger {
-    pub(super) fn answer_each(&mut self, crossings: &[Crossing], span: Span, at: Time, plan: &Plan) {
-        crossings.iter().for_each(|crossing| self.answer(crossing, span, at, plan));
+    /// The quiet seconds that end a rule which starts on `target` now.
+    pub(crate) fn next_hold(&self, target: IpNet, now: Time) -> u32 {
+        let returned = self.past(target).filter(|past| now.ms_since(past.ended_at) < SOON_MS);
+        returned
+            .and_then(|past| past.quiet_after)
+            .map_or(HOLD_SECONDS, |hold| LONGEST_HOLD_SECONDS.min(hold * 2))
     }
 
-    fn answer(&mut self, crossing: &Crossing, span: Span, at: Time, plan: &Plan) {
-        match self.judge(crossing, plan, span, at) {
-            Verdict::Nothing => {}
-            Verdict::Start(permit) => {
-                let filter = permit.filter(self.next_id(permit.target), crossing.classes, None);
-                self.start(self.automatic(filter, Origin::Automatic, crossing, plan, at));
+    pub(super) fn decide(&mut self, Decisions { judged, list, settles }: &Decisions, at: Time, plan: &Plan) {
+        if *judged < self.barrier {
+            return;
+        }
+        let standing: Vec<_> = list.iter().filter(|decision| self.stands(decision, *judged, at)).collect();
+        for decision in standing {
+            let takes_place = matches!(decision, Decision::Start { floods, .. } if floods.rules.is_empty());
+            if !takes_place || self.rules.len() < plan.policy.budget as usize {
+                self.carry_out(decision, at);
             }
-            Verdict::Widen(target) => self.widen(target, crossing, at),
-            Verdict::Crowded => match budget::cover(self, plan, crossing.target, span, at) {
-                Some(cover) => {
-                    self.cover(cover, Some(crossing), at, plan);
-                    // The cover either holds the target or left one rule fewer, so this ends.
-                    self.answer(crossing, span, at, plan);
-                }
-                None => self.raise(crossing, Unblocked::Budget, at, plan),
-            },
-            Verdict::Alert(why) => self.raise(crossing, why, at, plan),
+        }
+        if *settles {
+            self.settled_at = at;
+            self.version += 1;
+        }
+    }
+
+    /// Whether all that a decision touches is as it was in the version that it was `judged` against.
+    fn stands(&self, decision: &Decision, judged: u64, at: Time) -> bool {
+        let is_unchanged = |target: &IpNet| {
+            self.answering(*target).is_none_or(|rule| rule.version <= judged)
+                && self.past(*target).is_none_or(|past| past.generation <= judged)
+        };
+        let may_cover = |target: &IpNet, floods: &Floods| {
+            is_unchanged(target)
+                && floods.rules.iter().all(is_unchanged)
+                && !self.has_suppression_in(*target, at)
+        };
+        match decision {
+            Decision::Start { filter, floods, .. } if floods.is_cover => may_cover(&filter.target, floods),
+            Decision::Start { filter, .. } => is_unchanged(&filter.target),
+            Decision::Widen { target, floods, .. } if floods.is_cover => may_cover(target, floods),
+            Decision::Widen { target, id, classes, .. } => self.rule(*target).is_some_and(|rule| {
+                rule.id() == id && (rule.is_lifted() || !classes.without(rule.matched()).is_empty())
+            }),
+            Decision::Alert { evidence, .. } => is_unchanged(&evidence.target),
+        }
+    }
+
+    pub(super) fn carry_out(&mut self, decision: &Decision, at: Time) {
+        match decision {
+            Decision::Start { filter, customer, evidence, hold_seconds, floods } => {
+                let origin = if floods.is_cover { Origin::Cover } else { Origin::Automatic };
+                let mut rule = Rule::proved(filter.clone(), customer.clone(), origin, evidence, at);
+                rule.hold_seconds = Some(*hold_seconds);
+                add_crossed(&mut rule.crossed, &floods.crossed);
+                self.start(rule);
+                self.take_on(floods, &filter.rule_id, at);
+            }
+            Decision::Widen { target, id, classes, floods } => {
+                self.widen(*target, *classes, floods, at);
+                self.take_on(floods, id, at);
+            }
+            Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
         }
     }
 
@@ -55,7 +92,7 @@ impl Ledger {
         }
     }
 
-    /// Makes a change that lies wholly in the timeline, to each rule that is still as it was named.
+    /// Lifts or restores the filter of each rule that is still as it was named.
     pub(super) fn note_each(&mut self, named: &[(IpNet, RuleId, u64)], at: Time, change: &Change) {
         for (target, id, version) in named {
             if self.rule(*target).is_some_and(|rule| rule.id() == id && rule.version == *version) {
@@ -64,118 +101,65 @@ impl Ledger {
         }
     }
 
-    pub(super) fn fit(&mut self, rules: u32, at: Time, plan: &Plan) {
-        for _ in 0..COVERS {
-            let Some(cover) = budget::cover_to_fit(self, plan, rules, at) else { return };
-            self.cover(cover, None, at, plan);
-        }
-    }
-
-    fn widen(&mut self, target: IpNet, crossing: &Crossing, at: Time) {
+    fn widen(&mut self, target: IpNet, classes: ClassSet, floods: &Floods, at: Time) {
         let Some(rule) = self.rule(target) else { return };
-        let (id, added) = (rule.id().clone(), crossing.classes.as_matched().without(rule.filter.classes));
-        let change = if added.is_empty() { Change::Restored } else { Change::Widened { added } };
+        let added = classes.as_matched().without(rule.filter.classes);
+        let change =
+            if added.is_empty() && !floods.is_cover { Change::Restored } else { Change::Widened { added } };
         self.change(target, at, change, |rule| {
             rule.filter.classes = rule.filter.classes | added;
-            rule.note_crossed([crossing.limit]);
+            add_crossed(&mut rule.crossed, &floods.crossed);
+            if floods.is_cover {
+                rule.origin = Origin::Cover;
+            }
         });
-        self.end_alert(crossing.target, at, EndedBy::Replaced(id));
     }
 
-    /// Replaces the automatic rules that a row has inside `cover` with one, in a single step.
-    fn cover(&mut self, cover: IpNet, crossing: Option<&Crossing>, at: Time, plan: &Plan) {
-        let permit = policy::permit(plan, cover).expect("a cover is chosen only if it is permitted");
-        let row = plan.customers.covering(cover);
-        let is_member = |target: IpNet| cover.contains(&target) && plan.customers.covering(target) == row;
-        let inside = self.rules_in(cover..).take_while(|rule| cover.contains(&rule.target()));
-        let members: Vec<_> = inside
-            .filter(|rule| budget::is_automatic(&rule.origin) && is_member(rule.target()))
-            .cloned()
-            .collect();
-        let joining = crossing.filter(|crossing| is_member(crossing.target));
-
-        let classes = members.iter().map(|rule| rule.filter.classes).chain(joining.map(|it| it.classes));
-        let classes = classes.fold(ClassSet::NONE, |all, classes| all | classes).as_matched();
-        let crossed = members.iter().flat_map(|rule| rule.crossed.clone()).chain(joining.map(|it| it.limit));
-        let id = match self.rule(cover).map(|rule| (rule.id().clone(), classes.without(rule.filter.classes)))
-        {
-            Some((id, added)) => {
-                self.change(cover, at, Change::Widened { added }, |rule| {
-                    rule.origin = Origin::Cover;
-                    rule.filter.classes = classes;
-                    rule.note_crossed(crossed);
-                });
-                id
-            }
-            None => {
-                let evidence = joining.or(members.first().and_then(|rule| rule.evidence.as_ref()));
-                let evidence = evidence.expect("a cover has members, and automatic rules have evidence");
-                let filter = permit.filter(self.next_id(cover), classes, None);
-                let mut rule = self.automatic(filter, Origin::Cover, evidence, plan, at);
-                rule.note_crossed(crossed);
-                self.start(rule).id().clone()
-            }
-        };
-        for member in members.iter().filter(|rule| rule.target() != cover) {
-            self.end(member.target(), at, EndedBy::Replaced(id.clone()));
+    /// Ends the rules and alerts for which rule `id` now stands. Edges see that and the rule's own change as one.
+    fn take_on(&mut self, floods: &Floods, id: &RuleId, at: Time) {
+        for target in &floods.rules {
+            self.end(*target, at, EndedBy::Replaced(id.clone()));
         }
-        if let Some(crossing) = joining {
-            self.end_alert(crossing.target, at, EndedBy::Replaced(id));
+        for target in &floods.alerts {
+            self.end_alert(*target, at, EndedBy::Replaced(id.clone()));
         }
     }
 
-    fn raise(&mut self, crossing: &Crossing, why: Unblocked, at: Time, plan: &Plan) {
-        if let Some(shared) = self.alerts.get_mut(&crossing.target) {
-            let alert = Arc::make_mut(shared);
-            alert.origin = Origin::Alert(why);
-            alert.note(at, Change::Unblocked(why));
-            return self.journal.record(EventKind::Change, at, shared);
+    fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
+        if let Some(shared) = self.alerts.get_mut(&evidence.target) {
+            if shared.origin != Origin::Alert(why) {
+                let alert = Arc::make_mut(shared);
+                alert.origin = Origin::Alert(why);
+                alert.note(at, Change::Unblocked(why));
+                self.journal.record(EventKind::Change, at, shared);
+            }
+            return;
         }
         self.alerts_raised += 1;
         let filter = Filter {
             rule_id: format!("a{}", self.alerts_raised).into(),
-            target: crossing.target,
-            classes: crossing.classes.as_matched(),
+            target: evidence.target,
+            classes: evidence.classes.as_matched(),
             except: Vec::new(),
             action: Default::default(),
             mitigation: Default::default(),
         };
-        let mut alert = self.automatic(filter, Origin::Alert(why), crossing, plan, at);
+        let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);
         alert.note(at, Change::Unblocked(why));
-        if self.alerts.len() == ALERTS
-            && let Some(oldest) = self.alerts().min_by_key(|alert| alert.acknowledged_at)
-        {
-            self.end_alert(oldest.target(), at, EndedBy::Replaced(alert.id().clone()));
+        if self.alerts.len() >= ALERTS {
+            self.end_oldest_alerts(ALERTS / 10, alert.id(), at);
         }
         let alert = Arc::new(alert);
         self.journal.record(EventKind::Start, at, &alert);
-        self.alerts.insert(crossing.target, alert);
+        self.alerts.insert(evidence.target, alert);
     }
 
-    fn automatic(&self, filter: Filter, origin: Origin, evidence: &Crossing, plan: &Plan, at: Time) -> Rule {
-        let returned = self.past(filter.target).filter(|past| at.ms_since(past.ended_at) < SOON_MS);
-        let hold = returned.and_then(|past| past.quiet_after).map_or(HOLD_SECONDS, |hold| hold * 2);
-        let row = plan.customers.covering(filter.target).map(|id| plan.customers.row(id));
-        let acknowledged_at = at.max(evidence.detected_at);
-        Rule {
-            filter,
-            customer: row.map(|row| row.customer.clone()).unwrap_or_default(),
-            origin,
-            evidence: Some(evidence.clone()),
-            crossed: vec![evidence.limit],
-            detail: Detail::default(),
-            detected_at: evidence.detected_at,
-            acknowledged_at,
-            installed_at: None,
-            hold_seconds: Some(hold.min(LONGEST_HOLD_SECONDS)),
-            first_version: 0,
-            version: 0,
-            timeline: vec![
-                Step { at: evidence.detected_at, change: Change::Detected },
-                Step { at: acknowledged_at, change: Change::Acknowledged },
-            ],
-            ending: None,
+    fn end_oldest_alerts(&mut self, count: usize, successor: &RuleId, at: Time) {
+        let mut alerts: Vec<_> = self.alerts().map(|alert| (alert.acknowledged_at, alert.target())).collect();
+        alerts.sort_unstable();
+        for (_, target) in alerts.into_iter().take(count) {
+            self.end_alert(target, at, EndedBy::Replaced(successor.clone()));
         }
     }
 }

@@ -2,14 +2,29 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Plan, Time};
-use floodwall_wire::delta::Detail;
+use floodwall_model::{Action, Filter, Plan, Time};
 use ipnet::IpNet;
 
-use crate::{Block, Change, EndedBy, Ledger, Origin, Refusal, Rule, Step, Withdrawal, budget, policy};
+use crate::{Block, Change, EndedBy, Ledger, Origin, Refusal, Rule, Withdrawal, policy};
 
 impl Ledger {
+    /// Refuses to weaken another operator's rule, which only an explicit replacement may do.
     pub(super) fn block(&mut self, block: &Block, at: Time, plan: &Plan) -> Result<Arc<Rule>, Refusal> {
+        if let Some(rule) = self.rule(block.target.trunc())
+            && let Origin::Operator { by, .. } = &rule.origin
+            && let Ok(permit) = policy::permit(plan, block.target)
+            && !stops_all_of(&permit.filter(rule.id().clone(), block.classes, block.action), &rule.filter)
+        {
+            return Err(Refusal::WouldUnblock {
+                target: rule.target(),
+                id: rule.id().clone(),
+                by: by.clone(),
+            });
+        }
+        self.replace(block, at, plan)
+    }
+
+    pub(super) fn replace(&mut self, block: &Block, at: Time, plan: &Plan) -> Result<Arc<Rule>, Refusal> {
         let permit =
             policy::permit(plan, block.target).map_err(|why| Refusal::Forbidden(block.target, why))?;
         if block.classes.is_empty() {
@@ -20,8 +35,8 @@ impl Ledger {
 
         let taken_over = self.change(permit.target, at, Change::TakenOver { by: block.by.clone() }, |rule| {
             // Taking a rule over must not let its flood through.
-            let automatic = budget::is_automatic(&rule.origin);
-            let classes = if automatic { block.classes | rule.filter.classes } else { block.classes };
+            let classes =
+                if rule.is_automatic() { block.classes | rule.filter.classes } else { block.classes };
             rule.filter = permit.filter(rule.id().clone(), classes, block.action);
             rule.origin = origin.clone();
             rule.hold_seconds = None;
@@ -35,22 +50,8 @@ impl Ledger {
         if let Some(past) = self.past.get_mut(&permit.target) {
             past.suppressed_until = Time::default();
         }
-        Ok(self.start(Rule {
-            filter: permit.filter(self.next_id(permit.target), block.classes, block.action),
-            customer: permit.row.customer.clone(),
-            origin,
-            evidence: None,
-            crossed: Vec::new(),
-            detail: Detail::default(),
-            detected_at: at,
-            acknowledged_at: at,
-            installed_at: None,
-            hold_seconds: None,
-            first_version: 0,
-            version: 0,
-            timeline: vec![Step { at, change: Change::Acknowledged }],
-            ending: None,
-        }))
+        let filter = permit.filter(self.next_id(permit.target), block.classes, block.action);
+        Ok(self.start(Rule::new(filter, permit.row.customer.clone(), origin, at)))
     }
 
     pub(super) fn withdraw(&mut self, withdrawal: &Withdrawal, at: Time) -> Result<Arc<Rule>, Refusal> {
@@ -71,4 +72,12 @@ impl Ledger {
         self.version += 1;
         Ok(())
     }
+}
+
+fn stops_all_of(new: &Filter, old: &Filter) -> bool {
+    let passed_bps = |filter: &Filter| match filter.action {
+        Action::Drop => 0,
+        Action::RateLimit { bps } => bps,
+    };
+    old.classes.without(new.classes).is_empty() && passed_bps(new) <= passed_bps(old)
 }

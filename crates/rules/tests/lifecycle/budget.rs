@@ -1,7 +1,11 @@
 //! More floods than the routers have room for.
 
-use floodwall_model::{Class, ClassSet};
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use floodwall_model::{Class, ClassSet, Crossing};
 use floodwall_rules::*;
+use ipnet::IpNet;
 
 use crate::rig::*;
 
@@ -75,15 +79,6 @@ fn hosts_of_different_subnets_share_a_cover_only_when_no_subnet_has_two_rules() 
 }
 
 #[test]
-fn an_answer_that_the_first_release_logged_still_stops_at_the_subnet() {
-    let mut rig = with_budget(1, &["10.0.4.1/32"]);
-    let crossings = vec![rig.crossing("10.0.7.1/32", Class::Ntp)];
-    let logged = postcard::to_stdvec(&(0_u8, crossings)).unwrap();
-    rig.apply(postcard::from_bytes(&logged).unwrap()).unwrap();
-    assert_eq!(rig.targets(), ["10.0.4.1/32"]);
-}
-
-#[test]
 fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_carpet_for_as_long_as_it_lasts()
 {
     for (dropped, ends) in [(3 * LIMIT, true), (200 * LIMIT, false)] {
@@ -116,15 +111,91 @@ fn a_nested_rows_rule_between_two_neighbours_does_not_keep_them_from_sharing() {
     assert_eq!(rig.rule("10.0.0.0/22").filter.except, [net("10.0.1.128/25")]);
 }
 
-#[test]
-fn an_answer_that_the_second_release_logged_still_pairs_only_adjacent_rules() {
-    let mut rig = with_budget(2, &["10.0.1.1/32", "10.0.1.129/32"]);
-    let crossings = vec![rig.crossing("10.0.3.1/32", Class::Ntp)];
-    let logged = postcard::to_stdvec(&(12_u8, crossings)).unwrap();
-    rig.apply(postcard::from_bytes(&logged).unwrap()).unwrap();
-    assert_eq!(rig.unblocked("10.0.3.1/32"), Some(Origin::Alert(Unblocked::Budget)));
+fn large(rig: &Rig, target: &str) -> Crossing {
+    Crossing { traffic: vec![(Class::Udp, packets(10 * LIMIT))], ..rig.crossing(target, Class::Udp) }
+}
 
+/// A rig with `count` rows of /22 from 11.0.0.0 on.
+fn with_rows(count: u32, budget: u32) -> Rig {
+    let mut rig = with_budget(budget, &[]);
+    let rows: Vec<_> = (0..count).map(|n| row("acme", &format!("{}/22", address(n, 0)))).collect();
+    rig.replan(|plan| plan.customers = rows.into());
+    rig
+}
+
+fn address(row: u32, host: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits((11 << 24) + row * 1024 + host)
+}
+
+fn host(row: u32, host: u32) -> String {
+    format!("{}/32", address(row, host))
+}
+
+#[test]
+fn the_last_tenth_of_the_budget_goes_only_to_floods_at_ten_times_their_limit() {
+    let mut rig = with_rows(30, 20);
+    (0..20).for_each(|row| rig.hear(rig.crossing(&host(row, 1), Class::Udp)));
+    assert_eq!(rig.provisional().len(), 18);
+    rig.lead();
+    assert_eq!((rig.ledger.rules().len(), rig.ledger.alerts().len()), (18, 2));
+
+    // One of them was proved before it had shown its size.
+    for row in [19, 20, 21] {
+        rig.hear(large(&rig, &host(row, 1)));
+    }
+    assert_eq!(rig.provisional().len(), 2);
+    rig.lead();
+    let alerts: Vec<_> = rig.ledger.alerts().map(|alert| alert.target().to_string()).collect();
+    assert_eq!((rig.ledger.rules().len(), alerts), (20, vec![host(18, 1), host(21, 1)]));
+}
+
+#[test]
+fn fifty_thousand_victims_each_get_a_filter_where_covers_fit_and_an_alert_otherwise() {
+    for (rows, blocked_rows) in [(2000, 2000), (5000, 2700), (50_000, 2700)] {
+        let mut rig = with_rows(rows + 1, 3000);
+        let victims: Vec<_> = (0..50_000).map(|n| host(n % rows, n / rows * 37 + 5)).collect();
+        let mut entries = 0;
+        for wave in victims.chunks(10_000) {
+            wave.iter().for_each(|victim| rig.hear(rig.crossing(victim, Class::Udp)));
+            rig.stall(100);
+            let commands = rig.propose();
+            entries += commands.len();
+            commands.into_iter().for_each(|command| drop(rig.apply(command)));
+            assert!(rig.ledger.rules().len() <= 2700);
+        }
+        let filters: BTreeSet<_> = rig.ledger.filters().map(|filter| filter.target).collect();
+        let is_blocked =
+            |victim: IpNet| filters.range(..=victim).next_back().is_some_and(|it| it.contains(&victim));
+        let blocked = victims.iter().filter(|victim| is_blocked(net(victim))).count();
+        assert_eq!(blocked, 50_000 / rows as usize * blocked_rows, "{rows} rows");
+        assert_eq!((rig.ledger.alerts().len(), entries), (50_000 - blocked, 5), "{rows} rows");
+
+        rig.hear(large(&rig, &host(rows, 9)));
+        assert_eq!(rig.provisional().len(), 1);
+    }
+}
+
+#[test]
+fn a_cover_keeps_what_its_members_are_widened_to_in_the_same_commit() {
+    let mut rig = with_budget(1, &["10.0.0.4/32"]);
+    rig.hear(rig.crossing("10.0.0.4/32", Class::Syn));
+    rig.flood("10.0.0.5/32", Class::Ntp);
+    assert_eq!(rig.rule("10.0.0.4/31").filter.classes, ClassSet::from_iter([Class::Ntp, Class::Syn]));
+}
+
+#[test]
+fn a_lowered_budget_is_met_by_covers_and_then_by_ending_the_smallest_floods_rules() {
+    let mut rig = with_rows(3, 10);
+    [host(0, 2), host(0, 3), host(1, 1)].iter().for_each(|target| rig.flood(target, Class::Udp));
+    rig.hear(large(&rig, &host(2, 1)));
+    rig.lead();
+    rig.replan(|plan| plan.policy.budget = 3);
+    rig.lead();
+    assert_eq!(rig.targets(), ["11.0.0.2/31".into(), host(1, 1), host(2, 1)]);
+    rig.replan(|plan| plan.policy.budget = 1);
+    rig.lead();
+    assert_eq!(rig.targets(), [host(2, 1)]);
     rig.pass(1, &Second::quiet());
-    rig.flood("10.0.3.1/32", Class::Ntp);
-    assert_eq!(rig.unblocked("10.0.3.1/32"), None);
+    rig.flood(&host(1, 1), Class::Udp);
+    assert_eq!(rig.unblocked(&host(1, 1)), Some(Origin::Alert(Unblocked::Budget)));
 }

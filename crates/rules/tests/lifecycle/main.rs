@@ -2,7 +2,9 @@
 
 mod budget;
 mod operator;
+mod provisional;
 mod quiet;
+mod released;
 mod replication;
 mod rig;
 mod start;

@@ -1,6 +1,6 @@
 //! Operators' own rules and withdrawals.
 
-use floodwall_model::{Class, ClassSet};
+use floodwall_model::{Action, Class, ClassSet, Protocol};
 use floodwall_rules::policy::Forbidden;
 use floodwall_rules::*;
 
@@ -72,4 +72,28 @@ fn alert_only_ends_automatic_rules_and_leaves_operators() {
     rig.apply(block("10.0.3.0/24")).unwrap();
     rig.replan(|plan| plan.policy.alert_only = true);
     assert_eq!(rig.targets(), ["10.0.3.0/24"]);
+}
+
+#[test]
+fn a_second_operators_rule_may_add_to_the_first_and_narrows_it_only_as_a_replacement() {
+    let by_bob = |classes: ClassSet, action| Block {
+        target: net(VICTIM),
+        classes,
+        action,
+        by: "bob".into(),
+        comment: String::new(),
+    };
+    let (udp, icmp) = (Protocol::Udp.classes(), Protocol::Icmp.classes());
+    let mut rig = Rig::new();
+    let first =
+        rig.apply(Command::Block(Block { by: "alice".into(), ..by_bob(udp, None) })).unwrap().unwrap();
+    let refusal = Refusal::WouldUnblock { target: net(VICTIM), id: first.id().clone(), by: "alice".into() };
+    for weaker in [by_bob(icmp, None), by_bob(ClassSet::ALL, Some(Action::RateLimit { bps: 1 }))] {
+        assert_eq!(rig.apply(Command::Block(weaker)), Err(refusal.clone()));
+        assert_eq!(rig.rule(VICTIM), first);
+    }
+    rig.apply(Command::Block(by_bob(udp | icmp, None))).unwrap();
+    assert_eq!(rig.rule(VICTIM).filter.classes, udp | icmp);
+    rig.apply(Command::Replace(by_bob(icmp, None))).unwrap();
+    assert_eq!((rig.rule(VICTIM).id(), rig.rule(VICTIM).filter.classes), (first.id(), icmp));
 }

@@ -291,7 +291,7 @@ fn a_flood_behind_an_edge_that_cannot_count_keeps_one_rule_and_is_looked_at_ever
         assert_eq!(rig.views()[0].state, State::Pending);
 
         rig.hear(rig.crossing(VICTIM, Class::Udp));
-        assert_eq!(rig.provisionally_widened(), std::slice::from_ref(&filter));
+        assert_eq!(rig.provisional(), std::slice::from_ref(&filter));
         rig.lead();
         assert!(rig.ledger.filters().eq([filter.clone()]));
     }
@@ -377,7 +377,7 @@ fn a_controller_that_hears_of_a_rule_late_does_not_know_which_silent_edges_have_
     let (mut rig, cut_off) = (Rig::new(), Second::quiet().dropped([None, None]));
     rig.pass(7, &cut_off);
     let mut elsewhere = rig.ledger.clone();
-    let answer = floodwall_rules::Command::Answer(vec![rig.crossing(VICTIM, Class::Udp)]);
+    let answer = rig.decided_elsewhere(vec![rig.crossing(VICTIM, Class::Udp)]).unwrap();
     elsewhere.apply(&answer, rig.now, &rig.plan).unwrap();
     rig.pass(30, &cut_off);
     rig.ledger = elsewhere;

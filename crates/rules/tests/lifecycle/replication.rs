@@ -23,13 +23,14 @@ proptest! {
         let mut rig = Rig::new();
         rig.replan(|plan| plan.policy.budget = budget);
         let mut targets_by_id = BTreeMap::new();
+        let mut copies: Vec<(u64, BTreeMap<_, _>)> = Vec::new();
         for (kind, target, class) in steps {
             rig.now = rig.now.plus_ms(700);
             let command = match (kind, rig.ledger.rule(net(&target))) {
                 (0, _) => block(&target),
                 (1 | 2, Some(rule)) => withdraw(rule, u32::from(kind - 1) * 5),
                 (3, _) => Command::Pause(class == Class::Tcp),
-                _ => Command::Answer(vec![rig.crossing(&target, class)]),
+                _ => rig.decided_elsewhere(vec![rig.crossing(&target, class)]).unwrap_or(Command::Describe(vec![])),
             };
             let mut restored: Ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
             let before: (u64, Vec<Filter>) = (restored.version(), restored.filters().collect());
@@ -43,8 +44,20 @@ proptest! {
                 prop_assert!(restored.history().all(|ended| *ended.id() != filter.rule_id));
                 prop_assert_eq!(&policy::permit(&rig.plan, filter.target).unwrap().except, &filter.except);
             }
-            if let Command::Answer(crossings) = command {
-                let flooded = crossings[0].target;
+
+            // A change applies to any copy from its first version on.
+            copies.push((restored.version(), restored.filters().map(|it| (it.rule_id.clone(), it)).collect()));
+            let first = copies.len().saturating_sub(usize::from(kind));
+            let update = restored.update(copies.get(first).map(|(version, _)| *version));
+            for (_, copy) in &copies[first..] {
+                let mut copy = if update.since.is_some() { copy.clone() } else { BTreeMap::new() };
+                update.remove.iter().for_each(|removal| drop(copy.remove(&removal.id)));
+                copy.extend(update.put.iter().map(|filter| (filter.rule_id.clone(), filter.clone())));
+                prop_assert_eq!(&copy, &copies[copies.len() - 1].1);
+            }
+
+            if matches!(command, Command::Decide(_) | Command::Describe(_)) {
+                let flooded = net(&target);
                 let is_blocked = restored.filters().any(|filter| {
                     filter.target.contains(&flooded)
                         && filter.classes.contains(class)

@@ -108,6 +108,7 @@ pub(crate) struct Rig {
     pub(crate) ledger: Ledger,
     pub(crate) decider: Decider,
     pub(crate) plan: Plan,
+    plans: Plans,
     pub(crate) now: Time,
     instant: Instant,
     /// The seconds whose readings are on their way.
@@ -116,7 +117,14 @@ pub(crate) struct Rig {
 
 macro_rules! context {
     ($rig:expr) => {
-        Context { ledger: &$rig.ledger, plan: &$rig.plan, now: $rig.now, instant: $rig.instant }
+        Context {
+            ledger: &$rig.ledger,
+            plan: &$rig.plan,
+            plans: &$rig.plans,
+            is_tentative: false,
+            now: $rig.now,
+            instant: $rig.instant,
+        }
     };
 }
 
@@ -140,7 +148,9 @@ impl Rig {
             policy: Policy::default(),
         };
         let (ledger, decider, late) = Default::default();
-        let mut rig = Self { ledger, decider, plan, now: Time(1_800_000_000_000), instant: Instant(1), late };
+        let plans = Plans::new(Arc::new(plan.clone()));
+        let mut rig =
+            Self { ledger, decider, plan, plans, now: Time(1_800_000_000_000), instant: Instant(1), late };
         rig.pass(5, &Second::quiet());
         rig
     }
@@ -155,7 +165,9 @@ impl Rig {
     pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Plan)) {
         edit(&mut self.plan);
         self.plan.version += 1;
+        self.plans.push(Arc::new(self.plan.clone()));
         self.ledger.apply_plan(&self.plan, self.now);
+        self.decider.handle_commit(context!(self));
     }
 
     pub(crate) fn apply(&mut self, command: Command) -> Result<Option<Arc<Rule>>, Refusal> {
@@ -171,7 +183,7 @@ impl Rig {
             target: net(target),
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: limit(LIMIT) },
-            plan: 1,
+            plan: self.plan.version,
             built_in: false,
             span_end: self.now,
             traffic: vec![(class, packets(2 * LIMIT))],
@@ -195,18 +207,39 @@ impl Rig {
         self.lead();
     }
 
+    /// What the leader wants committed.
+    pub(crate) fn propose(&mut self) -> Vec<Command> {
+        self.decider.poll_commands(context!(self))
+    }
+
+    /// What it would want committed as a follower.
+    pub(crate) fn overdue(&self) -> Option<Command> {
+        self.decider.poll_overdue(context!(self))
+    }
+
+    /// What another controller, which has heard only this, would want committed.
+    pub(crate) fn decided_elsewhere(&self, crossings: Vec<Crossing>) -> Option<Command> {
+        let mut other = Decider::default();
+        other.handle_evidence(&"replica-0".into(), Evidence::Crossings(crossings), context!(self));
+        other.poll_commands(context!(self)).pop()
+    }
+
+    /// Time passes, and nothing is committed or heard.
+    pub(crate) fn stall(&mut self, ms: i64) {
+        self.now = self.now.plus_ms(ms);
+        self.instant = self.instant + std::time::Duration::from_millis(ms as u64);
+        self.decider.handle_tick(context!(self));
+    }
+
     pub(crate) fn lead(&mut self) {
-        for command in self.decider.poll_commands(context!(self)) {
+        for command in self.propose() {
             self.apply(command).unwrap();
         }
     }
 
     pub(crate) fn provisional(&mut self) -> Vec<Filter> {
-        self.decider.poll_provisional(context!(self)).map_or(Vec::new(), |provisional| provisional.filters)
-    }
-
-    pub(crate) fn provisionally_widened(&mut self) -> Vec<Filter> {
-        self.decider.poll_provisional(context!(self)).map_or(Vec::new(), |provisional| provisional.widened)
+        let provisional = self.decider.poll_provisional(context!(self)).unwrap_or_default();
+        [provisional.filters, provisional.large].concat()
     }
 
     pub(crate) fn rule(&self, target: &str) -> Arc<Rule> {

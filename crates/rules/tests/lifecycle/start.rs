@@ -1,6 +1,6 @@
 //! From a crossing to a rule, or to an alert.
 
-use floodwall_model::{Class, ClassSet, Protocol};
+use floodwall_model::{Class, ClassSet, Crossing, Protocol};
 use floodwall_rules::policy::Forbidden;
 use floodwall_rules::*;
 
@@ -9,8 +9,14 @@ use crate::rig::*;
 #[test]
 fn three_replicas_that_name_different_classes_start_one_rule_and_do_not_widen_it() {
     let mut rig = Rig::new();
-    let crossings = [Class::Ntp, Class::Udp, Class::Tcp].map(|class| rig.crossing(VICTIM, class));
-    rig.apply(Command::Answer(crossings.to_vec())).unwrap();
+    let traffic =
+        vec![(Class::Ntp, packets(2 * LIMIT)), (Class::Udp, packets(400)), (Class::Tcp, packets(400))];
+    let crossings = [Class::Ntp, Class::Udp, Class::Tcp]
+        .map(|class| Crossing { traffic: traffic.clone(), ..rig.crossing(VICTIM, class) });
+    crossings[..2].iter().for_each(|crossing| rig.hear(crossing.clone()));
+    rig.lead();
+    rig.hear(crossings[2].clone());
+    rig.lead();
     assert_eq!(rig.targets(), [VICTIM]);
     assert_eq!(rig.rule(VICTIM).filter.classes, Class::Ntp.into());
 }
@@ -57,7 +63,8 @@ fn evidence_from_before_a_withdrawal_starts_nothing_and_later_evidence_does() {
     rig.pass(1, &Second::quiet());
     rig.apply(withdraw(&first, 0)).unwrap();
     rig.pass(1, &Second::quiet());
-    rig.apply(Command::Answer(vec![replayed])).unwrap();
+    rig.hear(replayed);
+    rig.lead();
     assert!(rig.targets().is_empty());
     rig.flood(VICTIM, Class::Udp);
     assert_ne!(rig.rule(VICTIM).id(), first.id());
@@ -242,4 +249,45 @@ fn a_rule_is_described_by_its_flood_and_not_by_the_traffic_before_it() {
     rig.pass(1, &Second::seen(&[(Class::Ntp, 2000)]));
     rig.pass(5, &Second::seen(&[(Class::Tcp, 300)]));
     assert_eq!(rig.rule(VICTIM).detail.source_ports, [(123, packets(2000))]);
+}
+
+#[test]
+fn a_limit_from_one_plan_never_blocks_under_the_policy_of_the_next() {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.policy.alert_only = true);
+    let under_old_limits = rig.crossing(VICTIM, Class::Udp);
+    rig.hear(under_old_limits.clone());
+    rig.replan(|plan| plan.policy.alert_only = false);
+    rig.hear(under_old_limits);
+    assert_eq!(rig.provisional(), []);
+    rig.lead();
+    assert_eq!((rig.targets(), rig.unblocked(VICTIM)), (vec![], Some(Origin::Alert(Unblocked::AlertOnly))));
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.targets(), [VICTIM]);
+}
+
+#[test]
+fn a_limit_that_nobody_chose_raises_an_alert_and_neither_starts_nor_widens_a_rule() {
+    let mut rig = Rig::new();
+    for (class, classes) in [(Class::Udp, None), (Class::Tcp, Some(Protocol::Udp.classes()))] {
+        rig.hear(Crossing { built_in: true, ..rig.crossing(VICTIM, class) });
+        assert_eq!(rig.provisional(), []);
+        rig.lead();
+        assert_eq!(rig.unblocked(VICTIM), Some(Origin::Alert(Unblocked::BuiltInLimit)));
+        assert_eq!(rig.ledger.rule(net(VICTIM)).map(|rule| rule.filter.classes), classes);
+        rig.flood(VICTIM, Class::Udp);
+    }
+}
+
+#[test]
+fn a_rule_that_follows_an_alert_is_dated_from_the_proof_that_started_it() {
+    let mut rig = Rig::new();
+    rig.apply(Command::Pause(true)).unwrap();
+    let first_proved = rig.now;
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(40, &Second::quiet());
+    rig.apply(Command::Pause(false)).unwrap();
+    rig.hear(Crossing { detected_at: first_proved, ..rig.crossing(VICTIM, Class::Udp) });
+    rig.lead();
+    assert_eq!(rig.rule(VICTIM).detected_at, rig.now);
 }

@@ -1,0 +1,124 @@
+//! A flood that has been proved and that the ledger does not answer yet: all of its crossings, merged.
+
+use std::time::Duration;
+
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Instant, RuleId, Time};
+use ipnet::IpNet;
+
+use crate::rule::add_crossed;
+use crate::{Context, Floods, Ledger, is_fresh};
+
+/// A decision must enter the log within this long, so that its evidence is still fresh then.
+pub const PROPOSE_WITHIN: Duration = Duration::from_secs(1);
+/// A flood of this many times its limit is large. Crossings hold lower bounds, so ten times must pass.
+const LARGE: f64 = 9.5;
+/// A provisional filter may hide its flood from the export. It is still committed up to this long after the last
+/// crossing or drop, which is as long as its rule would have stood.
+const PROVISIONAL_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(crate) struct Flood {
+    /// The first proof, so that `detected_at` is the earliest.
+    pub(crate) evidence: Crossing,
+    /// What its rule must match.
+    pub(crate) classes: ClassSet,
+    /// A later crossing has added to `classes`.
+    has_grown: bool,
+    crossed: Vec<ClassLimit>,
+    /// When the newest record behind any of its crossings arrived.
+    pub(crate) arrived_at: Time,
+    /// The most that it has been, in multiples of its limit.
+    pub(crate) load: f64,
+    /// When a crossing or an edge's drops last showed it.
+    pub(crate) seen_at: Instant,
+    /// When this controller last considered sending its filter.
+    pub(crate) tried_at: Instant,
+    /// When this controller first sent its filter to the edges.
+    pub(crate) provisional_since: Option<Instant>,
+    /// The id that its provisional filter has, if that is for a new rule.
+    pub(crate) provisional_id: Option<RuleId>,
+}
+
+impl Flood {
+    pub(crate) fn new(evidence: Crossing, now: Instant) -> Self {
+        Self {
+            classes: evidence.classes.as_matched(),
+            has_grown: false,
+            crossed: vec![evidence.limit],
+            arrived_at: evidence.arrived_at,
+            load: load(&evidence, ClassSet::NONE),
+            seen_at: now,
+            tried_at: now,
+            provisional_since: None,
+            provisional_id: None,
+            evidence,
+        }
+    }
+
+    pub(crate) fn target(&self) -> IpNet {
+        self.evidence.target
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.load >= LARGE
+    }
+
+    /// Takes in a later crossing. `matched` is what the target's rule matches. Returns whether the flood's filter has
+    /// to be wider, or now deserves a place that it did not.
+    pub(crate) fn merge(&mut self, later: &Self, matched: ClassSet) -> bool {
+        let (was_large, grows) = (self.is_large(), later.gets_past(self.classes | matched));
+        if grows {
+            (self.classes, self.has_grown) = (self.classes | later.classes, true);
+            add_crossed(&mut self.crossed, &later.crossed);
+        }
+        self.arrived_at = self.arrived_at.max(later.arrived_at);
+        (self.load, self.seen_at) = (self.load.max(later.load), later.seen_at);
+        grows || self.is_large() != was_large
+    }
+
+    /// Whether it may still start or widen a rule.
+    pub(crate) fn is_alive(&self, context: Context<'_>) -> bool {
+        is_fresh(self.arrived_at, context.now.plus_ms(PROPOSE_WITHIN.as_millis() as i64))
+            || (self.provisional_since.is_some() && context.instant - self.seen_at < PROVISIONAL_FOR)
+    }
+
+    /// Whether a filter that matches only `matched` is too narrow for it.
+    ///
+    /// Replicas can name different classes for one flood, so a difference alone widens nothing. The evidence must
+    /// show that what the filter leaves is over the limit. What an edge already has is never taken back.
+    pub(crate) fn gets_past(&self, matched: ClassSet) -> bool {
+        let assumed = self.evidence.matched.as_matched();
+        let is_proved_against = matched.without(assumed).is_empty() && self.classes != assumed;
+        !self.classes.without(matched).is_empty()
+            && (matched.is_empty()
+                || is_proved_against
+                || load(&self.evidence, matched) > 1.0
+                || self.has_grown
+                || self.provisional_since.is_some())
+    }
+
+    /// The id of the rule that it would start. Forgetting old rules changes the next id of every other target, and
+    /// must not change one that edges have been given.
+    pub(crate) fn id(&self, ledger: &Ledger) -> RuleId {
+        let given = self.provisional_id.clone().filter(|_| ledger.past(self.target()).is_none());
+        given.unwrap_or_else(|| ledger.next_id(self.target()))
+    }
+
+    /// Adds it to the floods that a rule takes on.
+    pub(crate) fn join(&self, floods: &mut Floods, ledger: &Ledger) {
+        add_crossed(&mut floods.crossed, &self.crossed);
+        floods.alerts.extend(ledger.alert(self.target()).map(|alert| alert.target()));
+    }
+}
+
+/// The part of a crossing's traffic that is outside `matched`, in multiples of its limit.
+fn load(crossing: &Crossing, matched: ClassSet) -> f64 {
+    let counted = crossing.limit.classes.without(matched);
+    let traffic = crossing.traffic.iter().filter(|(class, _)| counted.contains(*class));
+    crossing.limit.limit.load(traffic.map(|(_, volume)| *volume).sum())
+}
+
+/// Whether a crossing shows a flood for which the last tenth of the budget is kept.
+pub(crate) fn is_large(crossing: &Crossing) -> bool {
+    load(crossing, ClassSet::NONE) >= LARGE
+}

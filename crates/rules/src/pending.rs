@@ -1,0 +1,243 @@
+//! The floods that wait for a commit, and their provisional filters.
+//!
+//! A controller that is in touch with a majority sends the edges a filter as soon as it has the evidence. From then on
+//! it answers for that filter: the flood stays here until the ledger matches all that the edges were given, however slow
+//! the commit. The leader proposes its own floods, and a follower proposes those that the leader seems not to have.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwall_model::{ClassSet, Crossing, Filter, Instant};
+use floodwall_wire::rules::Provisional;
+use ipnet::IpNet;
+
+use crate::budget::{self, Allotment};
+use crate::flood::Flood;
+use crate::ledger::ALERTS;
+use crate::verdict::{Verdict, judge};
+use crate::{Context, Decision, Floods, Unblocked};
+
+/// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// A follower proposes a filter that has been provisional for this long.
+const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
+/// The most alerts in one entry of the log.
+const ALERTS_AT_ONCE: usize = 10_000;
+/// Making covers takes a pass over all rules and floods. The next waits a millisecond for each this many, up to the
+/// longest pause, and so answers more floods at once.
+const SHARED_PER_MS: usize = 64;
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(crate) struct Pending {
+    floods: BTreeMap<IpNet, Flood>,
+    /// The floods whose filters the edges may lack.
+    unsent: BTreeSet<IpNet>,
+    /// The rules whose filters the edges may lack.
+    unconfirmed: BTreeSet<IpNet>,
+    /// The places in the budget that provisional filters hold.
+    places: usize,
+    /// The ledger's barrier when the floods were last judged.
+    barrier: u64,
+    /// No covers are made before this.
+    share_at: Instant,
+    /// Something has changed since the leader last decided.
+    has_news: bool,
+}
+
+impl Pending {
+    /// `matched` is what the rule that answers for the target matches, if there is one.
+    pub(crate) fn handle_crossing(&mut self, crossing: Crossing, matched: ClassSet, context: Context<'_>) {
+        let (new, has_space) = (Flood::new(crossing, context.instant), self.floods.len() < ALERTS);
+        let verdict = judge(&new, context);
+        if matches!(verdict, Verdict::Nothing) {
+            return;
+        }
+        let target = new.target();
+        let is_news = match self.floods.entry(target) {
+            Entry::Vacant(_) if !has_space && !new.is_large() => false,
+            Entry::Vacant(place) => {
+                place.insert(new);
+                true
+            }
+            Entry::Occupied(mut known) => match (judge(known.get(), context), verdict) {
+                (old, verdict) if old.blocks() && verdict.blocks() => {
+                    let known = known.get_mut();
+                    known.merge(&new, matched) || context.instant - known.tried_at >= RESEND_AFTER
+                }
+                (old, _) if old.blocks() => false,
+                (Verdict::Alert(old), Verdict::Alert(why)) if old == why => false,
+                _ => {
+                    known.insert(new);
+                    true
+                }
+            },
+        };
+        if is_news {
+            self.has_news = true;
+            self.unsent.insert(target);
+        }
+    }
+
+    /// An edge is dropping traffic for a target that has no rule, or cannot tell.
+    pub(crate) fn handle_drops(&mut self, target: IpNet, now: Instant) {
+        self.floods.entry(target).and_modify(|flood| flood.seen_at = now);
+    }
+
+    /// Has a rule's filter sent as a provisional one.
+    pub(crate) fn confirm(&mut self, target: IpNet) {
+        self.unconfirmed.insert(target);
+    }
+
+    /// Has every provisional filter sent again.
+    pub(crate) fn resend(&mut self) {
+        let provisional = self.floods.values().filter(|flood| flood.provisional_since.is_some());
+        self.unsent.extend(provisional.map(Flood::target));
+    }
+
+    /// Stops answering for the provisional filters. Those that no other controller commits are removed.
+    pub(crate) fn disown(&mut self) {
+        for flood in self.floods.values_mut() {
+            if flood.provisional_since.take().is_some() {
+                self.unsent.insert(flood.target());
+            }
+        }
+    }
+
+    /// Drops the floods that the ledger answers, and those whose evidence is too old.
+    pub(crate) fn sweep(&mut self, context: Context<'_>) {
+        let ledger = context.ledger;
+        self.places = 0;
+        self.floods.retain(|target, flood| match judge(flood, context) {
+            Verdict::Nothing => false,
+            Verdict::Start(_)
+                if ledger.has_alert(*target, Unblocked::Budget) && !has_room(flood, 0, context) =>
+            {
+                false
+            }
+            Verdict::Start(_) => {
+                self.places += usize::from(flood.provisional_since.is_some());
+                true
+            }
+            Verdict::Widen(_) => true,
+            Verdict::Alert(_) => {
+                flood.provisional_since = None;
+                true
+            }
+        });
+        self.unsent.retain(|target| self.floods.contains_key(target));
+        // Edges refuse what was judged before a barrier.
+        if std::mem::replace(&mut self.barrier, ledger.barrier()) != ledger.barrier() {
+            self.unsent.extend(self.floods.keys());
+        }
+        self.has_news = !self.floods.is_empty();
+    }
+
+    pub(crate) fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
+        let Context { ledger, instant, now, .. } = context;
+        let mut message =
+            Provisional { version: ledger.version(), arrived_at: now, ..Provisional::default() };
+        let rules =
+            std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|target| ledger.rule(target));
+        message.filters.extend(rules.map(|rule| rule.filter.clone()));
+        for target in std::mem::take(&mut self.unsent) {
+            let Some(flood) = self.floods.get_mut(&target) else { continue };
+            flood.tried_at = instant;
+            let is_first = flood.provisional_since.is_none();
+            let filter = match judge(flood, context) {
+                Verdict::Nothing | Verdict::Alert(_) => continue,
+                Verdict::Widen(rule) => {
+                    Filter { classes: rule.filter.classes | flood.classes, ..rule.filter.clone() }
+                }
+                Verdict::Start(permit) => {
+                    // Of the many floods that wait for a place, each controller would choose another.
+                    let is_queued = !flood.is_large() && ledger.has_alert(target, Unblocked::Budget);
+                    if is_first && (is_queued || !has_room(flood, self.places, context)) {
+                        continue;
+                    }
+                    self.places += usize::from(is_first);
+                    let id = flood.id(ledger);
+                    permit.filter(flood.provisional_id.insert(id).clone(), flood.classes, None)
+                }
+            };
+            if is_first {
+                flood.provisional_since = Some(instant);
+                message.arrived_at = message.arrived_at.min(flood.arrived_at);
+            }
+            if flood.is_large() { &mut message.large } else { &mut message.filters }.push(filter);
+        }
+        (message.filters.len() + message.large.len() > 0).then_some(message)
+    }
+
+    /// What the leader should commit. The flag is set unless floods had to be left for later.
+    pub(crate) fn decide(&mut self, is_forced: bool, context: Context<'_>) -> (Allotment, bool) {
+        if !std::mem::take(&mut self.has_news) && !is_forced {
+            return (Allotment::default(), false);
+        }
+        let (mut decisions, starts, alerts) = sort(self.floods.values(), context);
+        let (mut allotment, mut is_whole) = (Allotment::default(), true);
+        if starts.iter().all(|flood| has_room(flood, starts.len() - 1, context)) {
+            decisions.extend(starts.iter().filter_map(|flood| budget::start(flood, context)));
+        } else if context.instant < self.share_at {
+            (self.has_news, is_whole) = (true, false);
+        } else {
+            let pause =
+                Duration::from_millis(((context.ledger.rules().len() + starts.len()) / SHARED_PER_MS) as u64);
+            self.share_at = context.instant + pause.min(LONGEST_PAUSE);
+            allotment = budget::allot(&starts, &decisions, context);
+        }
+        let crowded = std::mem::take(&mut allotment.crowded_out)
+            .into_iter()
+            .map(|target| (&self.floods[&target], Unblocked::Budget));
+        let alerts = alerts
+            .into_iter()
+            .chain(crowded)
+            .filter(|(flood, why)| !context.ledger.has_alert(flood.target(), *why));
+        decisions.append(&mut allotment.decisions);
+        decisions.extend(
+            alerts
+                .take(ALERTS_AT_ONCE)
+                .map(|(flood, why)| Decision::alert(&flood.evidence, why, context.plan)),
+        );
+        (Allotment { decisions, ..allotment }, is_whole)
+    }
+
+    /// What a follower should commit: the provisional filters that the leader may never have heard of.
+    pub(crate) fn decide_overdue(&self, context: Context<'_>) -> Vec<Decision> {
+        let is_overdue =
+            |flood: &&Flood| flood.provisional_since.is_some_and(|at| context.instant - at >= OVERDUE_AFTER);
+        let (mut decisions, starts, _) = sort(self.floods.values().filter(is_overdue), context);
+        let placed = starts.iter().enumerate().filter(|(before, flood)| has_room(flood, *before, context));
+        decisions.extend(placed.filter_map(|(_, flood)| budget::start(flood, context)));
+        decisions
+    }
+}
+
+fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
+    context.ledger.rules().len() + taken < budget::places(context.plan, flood.is_large())
+}
+
+/// The widenings that floods call for, the floods that need a new rule, and those that get an alert.
+fn sort<'a>(
+    floods: impl Iterator<Item = &'a Flood>,
+    context: Context<'_>,
+) -> (Vec<Decision>, Vec<&'a Flood>, Vec<(&'a Flood, Unblocked)>) {
+    let (mut widened, mut starts, mut alerts) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for flood in floods {
+        match judge(flood, context) {
+            Verdict::Nothing => {}
+            Verdict::Start(_) => starts.push(flood),
+            Verdict::Alert(why) => alerts.push((flood, why)),
+            Verdict::Widen(rule) => {
+                let (_, classes, floods) =
+                    widened.entry(rule.target()).or_insert((rule, ClassSet::NONE, Floods::default()));
+                *classes = *classes | flood.classes;
+                flood.join(floods, context.ledger);
+            }
+        }
+    }
+    let widenings =
+        widened.into_values().map(|(rule, classes, floods)| Decision::widen(rule, classes, floods));
+    (widenings.collect(), starts, alerts)
+}

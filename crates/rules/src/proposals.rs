@@ -1,0 +1,155 @@
+//! What a decider wants committed.
+
+use std::time::Duration;
+
+use floodwall_model::{Instant, Time};
+use floodwall_wire::delta::Detail;
+
+use crate::budget::{self, Allotment};
+use crate::quiet::Look;
+use crate::{Command, Context, Decider, Decisions, Rule};
+
+/// A rule is dated from its proposal, unless its commit came more than this much later.
+const PROMPT_COMMIT_MS: i64 = 100;
+/// For how long after it learns of a rule a controller may correct that date.
+const REDATE_FOR_MS: i64 = 10_000;
+/// A new leader leaves the followers this long to propose the provisional filters that only they know of.
+const FIRST_SETTLEMENT: Duration = Duration::from_secs(3);
+const SETTLE_EVERY: Duration = Duration::from_secs(1);
+
+impl Decider {
+    pub fn handle_elected(&mut self, now: Instant) {
+        self.settle_at = now + FIRST_SETTLEMENT;
+    }
+
+    /// What the leader should propose now.
+    pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
+        let recounted = std::mem::take(&mut self.recounted);
+        let mut commands = self.decisions(recounted, context);
+        if recounted {
+            let records = [Self::datings, Self::installations, Self::descriptions, Self::peaks];
+            commands.extend(records.into_iter().filter_map(|record| record(self, context)));
+            commands.extend(self.endings(context));
+        }
+        commands
+    }
+
+    /// What a follower should propose now. That is nothing while the leader hears the same evidence.
+    pub fn poll_overdue(&self, context: Context<'_>) -> Option<Command> {
+        let list = self.pending.decide_overdue(context);
+        (!list.is_empty())
+            .then(|| Command::Decide(Decisions { judged: context.ledger.version(), list, settles: false }))
+    }
+
+    fn decisions(&mut self, recounted: bool, context: Context<'_>) -> Vec<Command> {
+        let Context { ledger, plan, instant, .. } = context;
+        let may_settle = recounted && instant >= self.settle_at && self.edges.has_overdue_filters(instant);
+        let (mut allotment, is_whole) = self.pending.decide(may_settle, context);
+        let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
+        if is_idle && ledger.rules().len() > budget::places(plan, true) {
+            allotment = budget::allot(&[], &[], context);
+        } else if let Some(room_for) = (is_idle && recounted).then(|| self.edges.room_for(instant)).flatten()
+        {
+            allotment.decisions = budget::fit(room_for as usize, context);
+        }
+        let settles = may_settle && is_whole;
+        if settles {
+            self.settle_at = instant + SETTLE_EVERY;
+        }
+        let Allotment { decisions: list, evicted, .. } = allotment;
+        let decide =
+            (settles || !list.is_empty()).then(|| Decisions { judged: ledger.version(), list, settles });
+        decide
+            .map(Command::Decide)
+            .into_iter()
+            .chain((!evicted.is_empty()).then_some(Command::Evict(evicted)))
+            .collect()
+    }
+
+    /// When a new rule was committed, if that was well after its proposal. This controller's own news may have
+    /// been slow to come, so an edge that had the rule earlier knows better, and one that was cut off knows nothing.
+    pub(crate) fn late_commit(&self, rule: &Rule, now: Time) -> Option<Time> {
+        let is_late = |at: &Time| at.ms_since(rule.acknowledged_at) > PROMPT_COMMIT_MS;
+        let watch = self.watch_of(rule).filter(|watch| !watch.is_inherited(self.since))?;
+        let is_new = rule.installed_at.is_none() && now.ms_since(watch.known_since) < REDATE_FOR_MS;
+        let known = Some(watch.known_since).filter(|at| is_new && is_late(at))?;
+        if !self.edges.were_heard_throughout(rule.acknowledged_at.epoch() - 1..known.epoch() - 1) {
+            return None;
+        }
+        Some(self.edges.first_installed_at(rule.first_version).map_or(known, |at| at.min(known)))
+            .filter(is_late)
+    }
+
+    fn datings(&self, context: Context<'_>) -> Option<Command> {
+        let late: Vec<_> = (context.ledger.rules())
+            .filter_map(|rule| Some((rule.target(), rule.id().clone(), self.late_commit(rule, context.now)?)))
+            .collect();
+        (!late.is_empty()).then_some(Command::Acknowledged(late))
+    }
+
+    fn installations(&self, context: Context<'_>) -> Option<Command> {
+        let ledger = context.ledger;
+        let version = self.edges.common_version().min(ledger.version());
+        let is_news = |rule: &Rule| (ledger.installed_version() + 1..=version).contains(&rule.version);
+        let rules: Vec<_> = ledger
+            .rules()
+            .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
+            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule.first_version)?)))
+            .collect();
+        (!rules.is_empty() || ledger.rules().any(|rule| is_news(rule)))
+            .then_some(Command::Installed { version, rules })
+    }
+
+    /// The first seconds that are read of a rule may be from before its flood, so those of the flood are waited for.
+    fn descriptions(&self, context: Context<'_>) -> Option<Command> {
+        let details: Vec<_> = (context.ledger.rules().filter(|rule| rule.detail == Detail::default()))
+            .filter_map(|rule| {
+                let watch =
+                    self.watch_of(rule).filter(|watch| watch.tally.seen.0 > rule.detected_at.epoch())?;
+                Some((rule.target(), &watch.detail))
+            })
+            .filter(|(_, detail)| **detail != Detail::default())
+            .map(|(target, detail)| (target, detail.clone()))
+            .collect();
+        (!details.is_empty()).then_some(Command::Describe(details))
+    }
+
+    fn peaks(&self, context: Context<'_>) -> Option<Command> {
+        let risen: Vec<_> = (context.ledger.rules())
+            .filter_map(|rule| Some((rule, self.watch_of(rule)?.tally.peak_drops)))
+            .filter(|(rule, dropped)| rule.peak.zip(*dropped, u64::max) != rule.peak)
+            .map(|(rule, dropped)| (rule.target(), rule.id().clone(), dropped))
+            .collect();
+        (!risen.is_empty()).then_some(Command::Peaked(risen))
+    }
+
+    fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
+        let (mut quiet, mut lift, mut restore) = (Vec::new(), Vec::new(), Vec::new());
+        for rule in context.ledger.rules().chain(context.ledger.alerts()) {
+            let named = || (rule.target(), rule.id().clone(), rule.version);
+            if rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold) {
+                quiet.push(named());
+                continue;
+            }
+            match self.watch_of(rule).and_then(|watch| watch.tally.look) {
+                // During a pause, a lifted filter could not come back.
+                Some(Look::Due) if !rule.is_lifted() && !context.ledger.is_paused() => lift.push(named()),
+                Some(Look::Blind) if rule.is_lifted() => restore.push(named()),
+                _ => {}
+            }
+        }
+        [(quiet, Command::Quiet as fn(_) -> _), (lift, Command::Lift), (restore, Command::Restore)]
+            .into_iter()
+            .filter(|(named, _)| !named.is_empty())
+            .map(|(named, command)| command(named))
+    }
+
+    /// An alert drops nothing, so it is quiet whenever no crossing comes.
+    pub(crate) fn quiet_seconds(&self, rule: &Rule, now: Instant) -> u32 {
+        if rule.is_alert() {
+            self.alerts.get(&rule.target()).map_or(0, |watch| (now - watch.crossed).as_secs() as u32)
+        } else {
+            self.watch_of(rule).map_or(0, |watch| watch.tally.quiet_seconds)
+        }
+    }
+}

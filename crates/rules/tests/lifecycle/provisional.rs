@@ -1,0 +1,136 @@
+//! Filters that go to the edges ahead of their commit.
+
+use floodwall_model::{Class, ClassSet, Crossing, Filter, Protocol};
+use floodwall_rules::*;
+
+use crate::rig::*;
+
+fn protocols(filters: &[Filter]) -> Vec<Vec<Protocol>> {
+    filters.iter().map(|filter| filter.classes.protocols().collect()).collect()
+}
+
+#[test]
+fn a_filter_widens_as_often_as_its_flood_does_while_nothing_is_committed() {
+    for is_committed in [false, true] {
+        let mut rig = Rig::new();
+        rig.hear(rig.crossing(VICTIM, Class::Tcp));
+        let first = rig.provisional();
+        if is_committed {
+            rig.lead();
+        }
+        for (class, count) in [(Class::Udp, 2), (Class::Icmp, 3)] {
+            rig.hear(rig.crossing(VICTIM, class));
+            let wider = rig.provisional();
+            assert_eq!(
+                (protocols(&wider), &wider[0].rule_id),
+                (vec![Protocol::ALL[..count].into()], &first[0].rule_id)
+            );
+        }
+        rig.lead();
+        assert_eq!(protocols(&[rig.rule(VICTIM).filter.clone()]), [&Protocol::ALL[..3]]);
+    }
+}
+
+#[test]
+fn what_edges_were_given_is_committed_after_a_narrower_rule_by_a_leader_or_a_follower() {
+    let mut rig = Rig::new();
+    let narrower = rig.decided_elsewhere(vec![rig.crossing(VICTIM, Class::Tcp)]).unwrap();
+    rig.hear(rig.crossing(VICTIM, Class::Udp));
+    rig.provisional();
+    rig.apply(narrower).unwrap();
+    assert_eq!(rig.overdue(), None);
+    rig.stall(2000);
+    let overdue = rig.overdue().unwrap();
+    assert_eq!(rig.propose().first(), Some(&overdue));
+    rig.apply(overdue).unwrap();
+    assert_eq!(protocols(&[rig.rule(VICTIM).filter.clone()]), [[Protocol::Tcp, Protocol::Udp]]);
+    assert_eq!(rig.overdue(), None);
+}
+
+#[test]
+fn a_filter_that_hides_its_flood_is_committed_however_late_while_edges_drop_for_it() {
+    for (drops, starts) in [(true, true), (false, false)] {
+        let mut rig = Rig::new();
+        rig.hear(rig.crossing(VICTIM, Class::Udp));
+        let ahead = rig.provisional();
+        for _ in 0..100 {
+            rig.stall(1000);
+            if drops {
+                rig.report_provisional_drops("edge-0", VICTIM);
+            }
+        }
+        rig.lead();
+        assert_eq!(rig.ledger.filters().collect::<Vec<_>>(), if starts { ahead } else { vec![] });
+    }
+}
+
+#[test]
+fn a_controller_that_was_cut_off_commits_no_filter_on_old_evidence() {
+    let mut rig = Rig::new();
+    rig.hear(rig.crossing(VICTIM, Class::Udp));
+    rig.provisional();
+    rig.decider.handle_out_of_touch();
+    rig.stall(11_000);
+    assert_eq!(rig.overdue(), None);
+    rig.lead();
+    assert!(rig.targets().is_empty());
+}
+
+#[test]
+fn a_decision_is_void_if_an_operator_got_there_first() {
+    type Meanwhile = fn(&mut Rig);
+    let withdrawn: Meanwhile = |rig| {
+        let rule = rig.apply(block(VICTIM)).unwrap().unwrap();
+        rig.apply(withdraw(&rule, 300)).unwrap();
+    };
+    let cases: [(Meanwhile, &[&str]); 3] = [
+        (|rig| drop(rig.apply(Command::Pause(true))), &[]),
+        (|rig| rig.replan(|plan| plan.policy.alert_only = true), &[]),
+        (withdrawn, &["10.0.0.8/32"]),
+    ];
+    for (meanwhile, targets) in cases {
+        let mut rig = Rig::new();
+        let crossings = [VICTIM, "10.0.0.8/32"].map(|target| rig.crossing(target, Class::Udp));
+        let decided = rig.decided_elsewhere(crossings.into()).unwrap();
+        meanwhile(&mut rig);
+        rig.apply(decided).unwrap();
+        assert_eq!(rig.targets(), targets);
+    }
+}
+
+/// A rule whose hold has run out, and the commands that end it.
+fn about_to_end() -> (Rig, Vec<Command>) {
+    let mut rig = Rig::flooded();
+    let rule = rig.rule(VICTIM);
+    rig.pass(62, &Second::quiet());
+    (rig, vec![Command::Quiet(vec![(rule.target(), rule.id().clone(), rule.version)])])
+}
+
+/// What a replica sends when all of a ruled target's traffic is over the limit again.
+fn flood_is_back(rig: &Rig) -> Crossing {
+    let crossing = rig.crossing(VICTIM, Class::Udp);
+    assert_eq!(crossing.classes.without(crossing.matched), ClassSet::NONE);
+    crossing
+}
+
+#[test]
+fn a_flood_that_is_back_keeps_its_rule_before_any_reading_shows_it() {
+    let (mut rig, _) = about_to_end();
+    rig.hear(flood_is_back(&rig));
+    assert!(matches!(rig.lasts(&Second::quiet()), Some(60..=64)));
+}
+
+#[test]
+fn a_flood_that_is_back_while_its_rules_end_is_being_committed_has_its_next_filter_at_once() {
+    let (mut rig, ending) = about_to_end();
+    let (ended, proposed_at) = (rig.rule(VICTIM), rig.now);
+    rig.stall(1500);
+    rig.hear(flood_is_back(&rig));
+    assert_eq!(rig.provisional(), []);
+    rig.ledger.apply(&ending[0], proposed_at, &rig.plan).unwrap();
+    rig.apply(Command::Delivered(Default::default())).unwrap();
+    let next = rig.provisional();
+    rig.lead();
+    assert_eq!(next, [rig.rule(VICTIM).filter.clone()]);
+    assert!(next[0].classes == ended.filter.classes && next[0].rule_id != *ended.id());
+}
