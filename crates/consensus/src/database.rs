@@ -151,3 +151,30 @@ pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb:
     }
     Ok(transaction.commit()?)
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use redb::backends::InMemoryBackend;
+
+    use super::*;
+    use crate::types::LeaderId;
+
+    #[test]
+    fn a_log_with_no_beginning_counts_as_damaged() {
+        let id = |index| LogId::new(LeaderId { term: 1, node_id: 0 }, index);
+        let entry = |index| Change::Append(vec![Entry { log_id: id(index), payload: EntryPayload::Blank }]);
+        let snapshot =
+            Change::Snapshot(SnapshotMeta { last_log_id: Some(id(6)), ..Default::default() }, Bytes::new());
+        for (changes, is_whole) in [
+            (vec![entry(0), entry(1)], true),
+            (vec![snapshot, Change::Purge(id(6)), entry(7)], true),
+            (vec![entry(7)], false),
+            (vec![Change::Purge(id(6))], false),
+        ] {
+            let database = Database::builder().create_with_backend(InMemoryBackend::new()).unwrap();
+            write(&database, &changes).unwrap();
+            assert_eq!(matches!(read(&database), Err(redb::Error::Corrupted(_))), !is_whole);
+        }
+    }
+}

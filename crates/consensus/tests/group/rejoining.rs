@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use floodwall_consensus::Unavailable;
+use floodwall_consensus::{Trouble, Unavailable};
 use floodwall_node::memory::DiskImage;
 use tokio::time::{Instant, sleep};
 
@@ -204,4 +204,24 @@ async fn member_that_heard_from_everyone_keeps_the_highest_ballot_when_its_holde
     cluster.world.heal();
     cluster.start(leader).await;
     assert_eq!(cluster.read_soon(deposed).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_that_is_deleted_to_make_room_on_a_full_disk_is_written_again_whole() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, full, other] = cluster.roles().await;
+    cluster.push(leader, 1).await.unwrap();
+    cluster.world.set_disk_full(full, true);
+    cluster.push(leader, 2).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.members[full].trouble(), Some(Trouble::Disk));
+    cluster.disks[full].set_aside("raft", "an operator deleted it").await.unwrap();
+    cluster.world.set_disk_full(full, false);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.members[full].trouble(), None);
+
+    // Only a disk that forgot nothing is admitted beside a dead member.
+    cluster.kill(other);
+    cluster.start(full).await;
+    assert_eq!(cluster.read_soon(full).await, [1, 2]);
 }
