@@ -121,7 +121,9 @@ impl Decider {
                 Some(watch) => watch.tally.handle_drops(index, drops.epoch, dropped),
                 None => {
                     edge.dropped_ahead.insert(dropped.target);
-                    self.pending.handle_drops(dropped.target, context.instant);
+                    if let Some(flood) = self.pending.flood_mut(dropped.target) {
+                        flood.handle_drops(drops.epoch, dropped.rate, context.instant);
+                    }
                 }
             }
         }
@@ -129,7 +131,11 @@ impl Decider {
         for target in &drops.uncounted {
             match seek(&mut watches, *target) {
                 Some(watch) => watch.tally.handle_uncounted(index, enforcer, drops.epoch),
-                None => self.pending.handle_drops(*target, context.instant),
+                None => self
+                    .pending
+                    .flood_mut(*target)
+                    .into_iter()
+                    .for_each(|flood| flood.seen_at = context.instant),
             }
         }
     }

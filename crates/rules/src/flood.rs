@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Instant, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Instant, RuleId, Time, Volume};
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -12,8 +12,8 @@ use crate::{Context, Floods, Ledger, is_fresh};
 pub const PROPOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A flood of this many times its limit is large. Crossings hold lower bounds, so ten times must pass.
 const LARGE: f64 = 9.5;
-/// A provisional filter may hide its flood from the export. It is still committed up to this long after the last
-/// crossing or drop, which is as long as its rule would have stood.
+/// A provisional filter may hide its flood from the export. It is still committed up to this long after the flood
+/// was last seen, which is as long as its rule would have stood.
 const PROVISIONAL_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -29,8 +29,10 @@ pub(crate) struct Flood {
     pub(crate) arrived_at: Time,
     /// The most that it has been, in multiples of its limit.
     pub(crate) load: f64,
-    /// When a crossing or an edge's drops last showed it.
+    /// When it was last over its limit, or an edge last could not tell.
     pub(crate) seen_at: Instant,
+    /// What the edges dropped for its provisional filter in the newest second that any has reported.
+    dropped: (Epoch, Volume),
     /// When this controller last considered sending its filter.
     pub(crate) tried_at: Instant,
     /// When this controller first sent its filter to the edges.
@@ -48,6 +50,7 @@ impl Flood {
             arrived_at: evidence.arrived_at,
             load: load(&evidence, ClassSet::NONE),
             seen_at: now,
+            dropped: Default::default(),
             tried_at: now,
             provisional_since: None,
             provisional_id: None,
@@ -74,6 +77,19 @@ impl Flood {
         self.arrived_at = self.arrived_at.max(later.arrived_at);
         (self.load, self.seen_at) = (self.load.max(later.load), later.seen_at);
         grows || self.is_large() != was_large
+    }
+
+    /// Takes in what one edge dropped in a second. Drops over the limit show the flood as well as a crossing does.
+    pub(crate) fn handle_drops(&mut self, epoch: Epoch, rate: Volume, now: Instant) {
+        if epoch > self.dropped.0 {
+            self.dropped = (epoch, Volume::ZERO);
+        }
+        if epoch == self.dropped.0 {
+            self.dropped.1 += rate;
+            if self.evidence.limit.limit.load(self.dropped.1) > 1.0 {
+                (self.arrived_at, self.seen_at) = (self.arrived_at.max(Time::start_of(epoch)), now);
+            }
+        }
     }
 
     /// Whether it may still start or widen a rule.

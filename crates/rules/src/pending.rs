@@ -80,9 +80,8 @@ impl Pending {
         }
     }
 
-    /// An edge is dropping traffic for a target that has no rule, or cannot tell.
-    pub(crate) fn handle_drops(&mut self, target: IpNet, now: Instant) {
-        self.floods.entry(target).and_modify(|flood| flood.seen_at = now);
+    pub(crate) fn flood_mut(&mut self, target: IpNet) -> Option<&mut Flood> {
+        self.floods.get_mut(&target)
     }
 
     /// Has a rule's filter sent as a provisional one.

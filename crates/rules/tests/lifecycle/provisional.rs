@@ -57,6 +57,7 @@ fn a_filter_that_hides_its_flood_is_committed_however_late_while_edges_drop_for_
             rig.stall(1000);
             if drops {
                 rig.report_provisional_drops("edge-0", VICTIM);
+                rig.report_provisional_drops("edge-1", VICTIM);
             }
         }
         rig.lead();
@@ -65,15 +66,20 @@ fn a_filter_that_hides_its_flood_is_committed_however_late_while_edges_drop_for_
 }
 
 #[test]
-fn a_controller_that_was_cut_off_commits_no_filter_on_old_evidence() {
-    let mut rig = Rig::new();
-    rig.hear(rig.crossing(VICTIM, Class::Udp));
-    rig.provisional();
-    rig.decider.handle_out_of_touch();
-    rig.stall(11_000);
-    assert_eq!(rig.overdue(), None);
-    rig.lead();
-    assert!(rig.targets().is_empty());
+fn a_controller_that_was_cut_off_commits_a_filter_only_if_the_edges_still_drop_more_than_the_limit() {
+    for edges in [&["edge-0"][..], &["edge-0", "edge-1"]] {
+        let mut rig = Rig::new();
+        rig.hear(rig.crossing(VICTIM, Class::Udp));
+        rig.provisional();
+        rig.decider.handle_out_of_touch();
+        for _ in 0..11 {
+            rig.stall(1000);
+            edges.iter().for_each(|edge| rig.report_provisional_drops(edge, VICTIM));
+        }
+        assert_eq!(rig.overdue(), None);
+        rig.lead();
+        assert_eq!(rig.targets().len(), edges.len() - 1);
+    }
 }
 
 #[test]
