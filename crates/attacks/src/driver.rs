@@ -1,0 +1,158 @@
+//! The loops that feed the recorder, save its records, and fetch what this controller missed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_controller::Tap;
+use floodwall_model::{Class, Epoch, NodeName, Role, Time, Volume};
+use floodwall_wire::Message;
+use floodwall_wire::evidence::Evidence;
+use ipnet::IpNet;
+use tokio::time::sleep;
+
+use crate::peers::Attacks;
+use crate::recorder::Attack;
+use crate::store;
+
+const LISTEN_EVERY: Duration = Duration::from_millis(100);
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+const TIDY_EVERY: Duration = Duration::from_secs(30);
+/// An alert's second is looked up at this age, and again at the second age if its window was not complete.
+const WINDOW_AGES: [i64; 2] = [3, 7];
+/// Peers are asked about the attacks that ended since they were last asked, and for this long before.
+const OVERLAP_MS: i64 = 150_000;
+/// The records share a disk with the Raft log, which they must not fill.
+const MOST_BYTES: u64 = 2 << 30;
+
+/// Some targets' traffic in one window.
+pub struct WindowCounts {
+    pub is_complete: bool,
+    pub targets: Vec<(IpNet, Vec<(Class, Volume)>)>,
+}
+
+/// Where the recorder learns what the tap does not carry.
+pub trait Sources {
+    /// The rules and alerts that are new, have changed or have ended since the last call.
+    fn changes(&self) -> impl Future<Output = Vec<Attack>> + Send;
+    /// `None` if the window cannot be had.
+    fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> impl Future<Output = Option<WindowCounts>> + Send;
+}
+
+/// Keeps the record for as long as the future is polled.
+pub async fn run(attacks: Arc<Attacks>, tap: Tap, sources: impl Sources) {
+    match attacks.database.lock().await.load(store::open).await {
+        Ok(unfinished) => attacks.recorder().resume(unfinished),
+        Err(error) => tracing::error!(?error, "cannot open the record of attacks"),
+    }
+    tokio::join!(
+        listen(&attacks, tap, &sources),
+        count_alerts(&attacks, &sources),
+        save(&attacks),
+        tidy(&attacks)
+    );
+}
+
+async fn listen(attacks: &Arc<Attacks>, mut tap: Tap, sources: &impl Sources) {
+    let mut ticker = tokio::time::interval(LISTEN_EVERY);
+    ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    // The ledger is read before the messages, which may be about a rule that is new.
+    let mut messages = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            _ = ticker.tick() => {
+                let (changes, now) = (sources.changes().await, attacks.controller.now());
+                let plans = attacks.controller.plans_or_files();
+                let mut recorder = attacks.recorder();
+                changes.into_iter().for_each(|attack| recorder.handle_attack(attack, now));
+                drop(recorder);
+                messages.drain(..).for_each(|(from, message)| handle(attacks, &from, message, now));
+                attacks.recorder().handle_tick(now.epoch(), plans.newest().with_role(Role::Enforcer).count());
+            }
+            Some((from, message)) = tap.messages.recv() => match message {
+                Message::Attacks(bytes) => attacks.handle_peer(from, &bytes),
+                message => messages.push((from, message)),
+            }
+        }
+    }
+}
+
+fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
+    let (mut recorder, edge) =
+        (attacks.recorder(), if let Message::PassedEdge(edge, _) = &message { edge } else { from });
+    match &message {
+        Message::Evidence(Evidence::Readings { epoch, readings, .. }) if *epoch <= now.epoch() => {
+            for reading in readings {
+                let is_complete = reading.missing.is_empty() && reading.allowance.is_some();
+                recorder.handle_seen((reading.target, true), *epoch, &reading.seen, is_complete);
+            }
+        }
+        Message::Edge(report) | Message::PassedEdge(_, report) => {
+            report.drops.iter().for_each(|drops| recorder.handle_drops(edge, drops));
+        }
+        _ => {}
+    }
+}
+
+/// Aggregators send no readings of alerts, so their traffic comes from the windows. With no alert, none is loaded.
+async fn count_alerts(attacks: &Attacks, sources: &impl Sources) {
+    let look_at = async |epoch| {
+        let targets = attacks.recorder().unread_targets(epoch);
+        if targets.is_empty() {
+            return true;
+        }
+        let Some(WindowCounts { is_complete, targets }) = sources.count(epoch, targets).await else {
+            return false;
+        };
+        let mut recorder = attacks.recorder();
+        targets
+            .iter()
+            .for_each(|(target, seen)| recorder.handle_seen((*target, false), epoch, seen, is_complete));
+        is_complete
+    };
+    let (mut last, mut again) = (0, VecDeque::new());
+    loop {
+        let now = attacks.controller.now().epoch();
+        let epoch = now - WINDOW_AGES[0];
+        if epoch != last {
+            // Seconds that a slow answer made this loop skip get the second look too.
+            again.extend((last + 1).max(now - WINDOW_AGES[1])..epoch);
+            last = epoch;
+            again.extend((!look_at(epoch).await).then_some(epoch));
+            again.retain(|epoch| (now - 4 * WINDOW_AGES[1]..now).contains(epoch));
+        } else if let Some(epoch) = again.pop_front_if(|epoch| now - *epoch >= WINDOW_AGES[1]) {
+            look_at(epoch).await;
+        } else {
+            sleep(LISTEN_EVERY).await;
+        }
+    }
+}
+
+/// What cannot be written is given up. The other controllers have it, and it is fetched once the attack has ended.
+async fn save(attacks: &Attacks) {
+    loop {
+        sleep(SAVE_EVERY).await;
+        let records = attacks.recorder().poll_records(attacks.controller.now());
+        attacks.save(records).await;
+    }
+}
+
+async fn tidy(attacks: &Attacks) {
+    let mut caught_up_to = BTreeMap::<NodeName, Time>::new();
+    loop {
+        sleep(if caught_up_to.is_empty() { SAVE_EVERY * 5 } else { TIDY_EVERY }).await;
+        let Some(plans) = attacks.controller.plans().filter(|_| attacks.controller.has_true_time()) else {
+            continue;
+        };
+        let now = attacks.controller.now();
+        let oldest = now.plus_ms(-86_400_000 * i64::from(plans.newest().policy.retention_days));
+        attacks.on_disk(move |database| store::expire(database, oldest, now, MOST_BYTES)).await;
+        for peer in attacks.controllers() {
+            let since = caught_up_to.get(&peer).map_or(oldest, |time| time.plus_ms(-OVERLAP_MS));
+            if peer == *attacks.controller.name() || attacks.catch_up(&peer, since, oldest).await.is_some() {
+                caught_up_to.insert(peer, now);
+            }
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Answers from this controller's records and those of every other controller in reach.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use floodwall_consensus::Calls;
+use floodwall_controller::{Handle, Tap};
+use floodwall_model::{NodeName, Role, RuleId, Time};
+use floodwall_node::{Frame, Net, Shelf};
+use floodwall_wire::Message;
+use futures_util::future::join_all;
+use ipnet::IpNet;
+use redb::Database;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::curve::Steps;
+use crate::record::{Head, Record, Search};
+use crate::recorder::{LEAD_SECONDS, Present, Recorder};
+use crate::store;
+
+/// How long a controller gets to answer.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How many records are compared at a time while catching up.
+const PAGE: usize = 200;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Question {
+    Search(Search),
+    Get(RuleId, Steps),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Exchange {
+    Question(u64, Question),
+    /// `None` if the controller cannot read its records.
+    Answer(u64, Option<Vec<Record>>),
+}
+
+/// What the controllers know together.
+#[derive(Debug)]
+pub struct Merged<T> {
+    pub value: T,
+    /// The controllers that did not answer. One of them may know more.
+    pub unheard: Vec<NodeName>,
+}
+
+/// No controller could read its records.
+#[derive(Debug)]
+pub struct Unanswered;
+
+/// One controller's records, and its way to the others'.
+pub struct Attacks {
+    pub(crate) controller: Handle,
+    net: Net,
+    recorder: Mutex<Recorder>,
+    /// Locked for each use, so that those who wait hold no thread.
+    pub(crate) database: tokio::sync::Mutex<Shelf>,
+    calls: Calls<Option<Vec<Record>>>,
+}
+
+impl Attacks {
+    pub fn new(controller: Handle, tap: &Tap) -> Arc<Self> {
+        Arc::new(Self {
+            controller,
+            net: tap.net.clone(),
+            recorder: Mutex::default(),
+            database: Shelf::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
+            calls: Calls::new(rand::random()),
+        })
+    }
+
+    /// How a rule or an alert fares now, as this controller hears it.
+    pub fn present(&self, target: IpNet, id: &str) -> Present {
+        self.recorder().present(target, id, self.controller.now().epoch())
+    }
+
+    /// The matching attacks, newest first, without their curves or edges.
+    pub async fn search(&self, search: Search) -> Result<Merged<Vec<Record>>, Unanswered> {
+        let limit = search.limit;
+        let mut merged = self.ask_each(self.controllers(), Question::Search(search)).await?;
+        merged.value.truncate(limit);
+        Ok(merged)
+    }
+
+    /// One attack, with the part of its curve that `choose` picks from the seconds that it spans.
+    pub async fn get(
+        &self,
+        id: &str,
+        choose: impl FnOnce(std::ops::Range<i64>) -> Steps,
+    ) -> Result<Merged<Option<(Record, Steps)>>, Unanswered> {
+        let mut controllers = self.controllers();
+        let Merged { value, mut unheard } =
+            self.ask_each(controllers.clone(), Question::Get(id.into(), Steps::default())).await?;
+        let Some(found) = value.into_iter().next() else { return Ok(Merged { value: None, unheard }) };
+        let steps = choose(span(&found.head));
+        controllers.retain(|name| !unheard.contains(name));
+        let curves = self.ask_each(controllers, Question::Get(id.into(), steps.clone())).await?;
+        unheard.extend(curves.unheard);
+        let same = curves.value.into_iter().filter(|record| record.head.began_at == found.head.began_at);
+        let mut record = same.fold(found.clone(), Record::merge);
+        if steps.step == 1 {
+            // Each controller may have missed other seconds, so the merged curve can say more than any head.
+            let totals = &mut record.head.totals;
+            totals.extend(&record.curve);
+            totals.seen = totals.seen.zip(record.curve.seen_in_flood(), u64::max);
+        }
+        Ok(Merged { value: Some((record, steps)), unheard })
+    }
+
+    pub(crate) fn recorder(&self) -> MutexGuard<'_, Recorder> {
+        self.recorder.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// `None` if the disk failed. The database is then opened again for its next use.
+    pub(crate) async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Option<T> {
+        let (sender, result) = oneshot::channel();
+        let database = self.database.lock().await;
+        let outcome =
+            database.write(move |database| work(database).map(|value| drop(sender.send(value)))).await;
+        outcome.inspect_err(|error| tracing::warn!(?error, "cannot use the record of attacks")).ok()?;
+        result.await.ok()
+    }
+
+    pub(crate) fn controllers(&self) -> Vec<NodeName> {
+        let plans = self.controller.plans_or_files();
+        plans.newest().with_role(Role::Controller).map(|member| member.name.clone()).collect()
+    }
+
+    /// Copies from a peer what it knows better of the attacks that have ended since `from`, but no second
+    /// before `oldest`. `None` if that broke off.
+    pub(crate) async fn catch_up(&self, peer: &NodeName, from: Time, oldest: Time) -> Option<()> {
+        let mut search = Search { from: Some(from), limit: PAGE, ..Search::default() };
+        loop {
+            let page = self.ask(peer, Question::Search(search.clone())).await?;
+            let Some(last) = page.last() else { return Some(()) };
+            search.before = Some(last.head.key());
+            // The drops of an attack that goes on are a running sum here, which a copy would count twice.
+            let ended =
+                page.into_iter().map(|record| record.head).filter(|head| head.ended_at.is_some()).collect();
+            let mut copies = Vec::new();
+            for head in self.on_disk(|database| store::news_among(database, ended)).await? {
+                let span = span(&head);
+                for start in (span.start.max(oldest.epoch())..span.end).step_by(Steps::MOST as usize) {
+                    let steps = Steps { epochs: start..span.end.min(start + Steps::MOST), step: 1 };
+                    copies.extend(self.ask(peer, Question::Get(head.id.clone(), steps)).await?);
+                    if copies.len() >= PAGE / 10 {
+                        self.save(std::mem::take(&mut copies)).await?;
+                    }
+                }
+            }
+            self.save(copies).await?;
+        }
+    }
+
+    pub(crate) async fn save(&self, records: Vec<Record>) -> Option<()> {
+        if records.is_empty() {
+            Some(())
+        } else {
+            self.on_disk(|database| store::merge(database, records)).await
+        }
+    }
+
+    pub(crate) fn handle_peer(self: &Arc<Self>, peer: NodeName, bytes: &[u8]) {
+        match postcard::from_bytes(bytes) {
+            Ok(Exchange::Answer(id, answer)) => self.calls.handle_answer(&peer, id, answer),
+            Ok(Exchange::Question(id, question)) => {
+                let attacks = self.clone();
+                tokio::spawn(async move {
+                    let answer = tokio::time::timeout(PATIENCE, attacks.answer(question)).await;
+                    attacks.send(&peer, &Exchange::Answer(id, answer.ok().flatten()))
+                });
+            }
+            Err(error) => tracing::warn!(%peer, %error, "unreadable message about attacks"),
+        }
+    }
+
+    /// The merged answers, newest first.
+    async fn ask_each(
+        &self,
+        names: Vec<NodeName>,
+        question: Question,
+    ) -> Result<Merged<Vec<Record>>, Unanswered> {
+        let answers = join_all(names.iter().map(|name| self.ask(name, question.clone()))).await;
+        let (mut records, mut unheard) = (BTreeMap::<_, Record>::new(), Vec::new());
+        for (name, answer) in names.iter().zip(answers) {
+            unheard.extend(answer.is_none().then(|| name.clone()));
+            for record in answer.into_iter().flatten() {
+                let key = record.head.key();
+                let merged = records.remove(&key).into_iter().fold(record, Record::merge);
+                records.insert(key, merged);
+            }
+        }
+        if unheard.len() == names.len() {
+            return Err(Unanswered);
+        }
+        Ok(Merged { value: records.into_values().rev().collect(), unheard })
+    }
+
+    async fn ask(&self, name: &NodeName, question: Question) -> Option<Vec<Record>> {
+        if name == self.controller.name() {
+            return tokio::time::timeout(PATIENCE, self.answer(question)).await.ok()?;
+        }
+        self.calls.call(name, PATIENCE, |id| self.send(name, &Exchange::Question(id, question))).await?
+    }
+
+    async fn answer(&self, question: Question) -> Option<Vec<Record>> {
+        match question {
+            Question::Search(search) => {
+                let mut found = self.on_disk(move |database| store::search(database, &search)).await?;
+                found
+                    .iter_mut()
+                    .flat_map(|record| &mut record.details)
+                    .for_each(|details| details.edges.clear());
+                Some(found)
+            }
+            Question::Get(id, steps) => {
+                let unsaved = self.recorder().unsaved(&id, self.controller.now());
+                Some(Vec::from_iter(
+                    self.on_disk(move |database| store::get(database, &id, &steps, unsaved)).await?,
+                ))
+            }
+        }
+    }
+
+    fn send(&self, to: &str, exchange: &Exchange) -> bool {
+        let bytes = postcard::to_stdvec(exchange).expect("an exchange has a postcard form");
+        self.net.send_bulk(to, &Frame::new(&Message::Attacks(bytes.into())))
+    }
+}
+
+/// The seconds that an attack's curve spans. The newest seconds of one that goes on are still being reported.
+fn span(head: &Head) -> std::ops::Range<i64> {
+    let (start, last) = (head.began_at.epoch() - LEAD_SECONDS, head.last_known().epoch());
+    start..(last + if head.ended_at.is_some() { 1 } else { -2 }).max(head.began_at.epoch() + 1)
+}

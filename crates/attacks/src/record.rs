@@ -1,0 +1,193 @@
+//! What is kept of one attack, and how two records of it merge.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Class, Epoch, NodeName, RuleId, Time, Volume};
+use ipnet::IpNet;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::curve::{Curve, larger};
+
+/// A rule's last seconds are never read, and the newest seconds of one in force have yet to be.
+const UNREAD_SECONDS: i64 = 6;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// The most that was sent at the target in one second.
+    pub peak: Volume,
+    /// What the routers saw in the seconds that were over the limit.
+    pub seen: Volume,
+    pub dropped: Volume,
+    /// The first and the last second that was over the limit.
+    pub flood: Option<(Epoch, Epoch)>,
+    /// The seconds for which every router and edge had reported.
+    pub(crate) complete: RangeSet<Epoch>,
+}
+
+impl Totals {
+    /// Takes in all that a part of the curve says, except for `seen`, which is a sum.
+    pub(crate) fn extend(&mut self, curve: &Curve) {
+        for (&epoch, second) in &curve.0 {
+            self.peak = larger(self.peak, second.offered().unwrap_or_default());
+            self.widen(second.is_flood.then_some((epoch, epoch)));
+            self.complete.extend(second.is_complete().then_some(epoch..epoch + 1));
+        }
+    }
+
+    fn widen(&mut self, flood: Option<(Epoch, Epoch)>) {
+        self.flood = self.flood.into_iter().chain(flood).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
+
+    fn merge(&mut self, other: Self) {
+        (self.peak, self.seen) = (larger(self.peak, other.peak), larger(self.seen, other.seen));
+        self.dropped = larger(self.dropped, other.dropped);
+        self.widen(other.flood);
+        self.complete.extend(other.complete);
+    }
+
+    /// The least that the flood came to.
+    pub fn volume(&self) -> Volume {
+        larger(larger(self.seen, self.dropped), self.peak)
+    }
+}
+
+/// The part of a record that searches read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub id: RuleId,
+    pub target: IpNet,
+    pub customer: String,
+    pub began_at: Time,
+    pub ended_at: Option<Time>,
+    /// When the recorder last added to it.
+    pub(crate) updated_at: Time,
+    pub totals: Totals,
+}
+
+impl Head {
+    /// Whether no second is missing or incomplete, so that the totals are more than lower bounds.
+    pub fn is_complete(&self) -> bool {
+        let (first, last) = (self.began_at.epoch() + 1, self.last_known().epoch() - UNREAD_SECONDS);
+        let last = last.max(first);
+        // A flood may have gone on after an operator ended its rule.
+        let is_over = |(_, flood_end): (Epoch, Epoch)| self.ended_at.is_none() || flood_end <= last;
+        self.totals.complete.gaps(&(first..last + 1)).next().is_none()
+            && self.totals.flood.is_none_or(is_over)
+    }
+
+    pub(crate) fn last_known(&self) -> Time {
+        self.ended_at.unwrap_or(self.updated_at)
+    }
+
+    /// Its place in the order of searches.
+    pub fn key(&self) -> (Time, RuleId) {
+        (self.began_at, self.id.clone())
+    }
+
+    fn is_newer_than(&self, other: &Self) -> bool {
+        (self.ended_at.is_some(), self.updated_at) >= (other.ended_at.is_some(), other.updated_at)
+    }
+
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        if other.is_newer_than(self) {
+            std::mem::swap(self, &mut other);
+        }
+        self.totals.merge(other.totals);
+    }
+
+    /// Whether merging `other` would teach this head anything about the attack.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        let mut totals = self.totals.clone();
+        totals.merge(other.totals.clone());
+        totals != self.totals || self.ended_at < other.ended_at
+    }
+}
+
+/// What one edge dropped of one attack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AtEdge {
+    pub dropped: Volume,
+    pub peak: Volume,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Details {
+    /// The rule or alert as the API shows it. It is JSON, so that it outlives changes to the ledger's types.
+    pub story: String,
+    /// Each kind of traffic's busiest second of the flood.
+    pub vectors: BTreeMap<Class, Volume>,
+    /// The edges that dropped any of it.
+    pub edges: BTreeMap<NodeName, AtEdge>,
+}
+
+impl Details {
+    pub(crate) fn raise_vectors(&mut self, second: impl IntoIterator<Item = (Class, Volume)>) {
+        for (class, volume) in second.into_iter().filter(|(_, volume)| volume.packets > 0) {
+            let peak = self.vectors.entry(class).or_default();
+            *peak = larger(*peak, volume);
+        }
+    }
+
+    /// The story of `self` stands.
+    fn merge(&mut self, older: Self) {
+        self.raise_vectors(older.vectors);
+        for (name, theirs) in older.edges {
+            let edge = self.edges.entry(name).or_default();
+            *edge = AtEdge {
+                dropped: larger(edge.dropped, theirs.dropped),
+                peak: larger(edge.peak, theirs.peak),
+            };
+        }
+    }
+}
+
+/// All of a record, or a part of it that can be merged into the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub head: Head,
+    pub details: Option<Details>,
+    pub curve: Curve,
+}
+
+impl Record {
+    pub(crate) fn merge(mut self, mut other: Self) -> Self {
+        if other.head.is_newer_than(&self.head) {
+            std::mem::swap(&mut self, &mut other);
+        }
+        self.head.merge(other.head);
+        match (&mut self.details, other.details) {
+            (Some(details), Some(older)) => details.merge(older),
+            (details, older) => *details = details.take().or(older),
+        }
+        self.curve.merge(other.curve.0);
+        self
+    }
+}
+
+/// Which attacks are wanted. They come newest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Search {
+    /// Only those that had not ended by then.
+    pub from: Option<Time>,
+    /// Only those whose [`Head::key`] is less.
+    pub before: Option<(Time, RuleId)>,
+    pub customer: Option<String>,
+    /// Only those whose target overlaps this.
+    pub within: Option<IpNet>,
+    /// Part of a customer's name or of a target, in lower case.
+    pub text: String,
+    pub limit: usize,
+}
+
+impl Search {
+    pub(crate) fn matches(&self, head: &Head) -> bool {
+        let has_text = || {
+            head.customer.to_lowercase().contains(&self.text) || head.target.to_string().contains(&self.text)
+        };
+        self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
+            && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
+            && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
+            && (self.text.is_empty() || has_text())
+    }
+}

@@ -1,0 +1,269 @@
+//! Turns readings and drop reports into records. It has no clock, disk or network.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use floodwall_model::{Class, ClassLimit, Epoch, NodeName, RuleId, Time, Volume};
+use floodwall_wire::edge::Drops;
+use ipnet::IpNet;
+
+use crate::curve::{Curve, Figure, Second, larger};
+use crate::record::{AtEdge, Details, Head, Record, Totals};
+
+/// A curve begins this many seconds before the detection, to show the onset.
+pub(crate) const LEAD_SECONDS: i64 = 3;
+/// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
+const DROP_AGES: Range<i64> = 2..6;
+/// A second older than this no longer describes the present.
+const PRESENT_SECONDS: i64 = 6;
+/// An ended attack waits this long for the news of its last seconds.
+const LINGER_MS: i64 = 7000;
+/// How often a curve is saved, and how often the details, which name every edge.
+const SAVE_CURVE_MS: i64 = 10_000;
+const SAVE_DETAILS_MS: i64 = 60_000;
+
+/// A rule or an alert, as the ledger has it.
+#[derive(Clone, Debug)]
+pub struct Attack {
+    pub id: RuleId,
+    pub target: IpNet,
+    pub customer: String,
+    pub began_at: Time,
+    pub ended_at: Option<Time>,
+    /// False for an alert, of which the aggregators send no readings and the edges drop nothing.
+    pub has_filter: bool,
+    /// The limit that tells the flood from ordinary traffic.
+    pub limit: Option<ClassLimit>,
+    /// The end of the span that proved the flood, and its traffic.
+    pub proof: Option<(Time, Vec<(Class, Volume)>)>,
+    pub story: String,
+}
+
+/// How an attack fares now. What is unknown has no volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Present {
+    pub seen: Figure,
+    pub dropping: Figure,
+    /// The larger of the two as a multiple of the limit.
+    pub load: Option<f64>,
+}
+
+#[derive(Debug)]
+struct Open {
+    head: Head,
+    details: Details,
+    /// The seconds that have yet to be saved.
+    curve: Curve,
+    has_filter: bool,
+    limit: Option<ClassLimit>,
+    /// The drops of earlier seconds may have been reported before the recorder knew of the attack.
+    listening_from: Epoch,
+    /// For each recent second, what the edges dropped, and how many of them could not count.
+    drops: BTreeMap<Epoch, (Volume, usize)>,
+    /// The newest second that was seen, and its load.
+    seen: (Epoch, Figure, Option<f64>),
+    dropping: Figure,
+    /// `None` if the ledger has changed since.
+    details_saved_at: Option<Time>,
+}
+
+impl Open {
+    fn covers(&self, epoch: Epoch) -> bool {
+        epoch >= self.head.began_at.epoch() - LEAD_SECONDS
+            && self.head.ended_at.is_none_or(|ended_at| epoch <= ended_at.epoch())
+    }
+
+    fn add(&mut self, epoch: Epoch, second: Second) {
+        self.curve.merge([(epoch, second)]);
+    }
+
+    fn add_seen(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
+        let load = self.limit.map(|ClassLimit { classes, limit }| {
+            let limited = by_class.iter().filter(|(class, _)| classes.contains(*class));
+            limit.load(limited.map(|(_, volume)| *volume).sum())
+        });
+        let seen = Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete };
+        let is_flood = load.is_some_and(|load| load >= 1.0);
+        // Nothing is dropped without a filter, or before there is one.
+        let is_unfiltered = !self.has_filter || epoch < self.head.began_at.epoch();
+        self.add(
+            epoch,
+            Second { seen, dropped: Figure { volume: None, is_complete: is_unfiltered }, is_flood },
+        );
+        if is_flood {
+            self.details.raise_vectors(by_class.iter().copied());
+        }
+        if epoch > self.seen.0 {
+            self.seen = (epoch, seen, load);
+        } else if epoch == self.seen.0 {
+            self.seen = (epoch, seen.merge(self.seen.1), load.zip(self.seen.2).map(|(a, b)| a.max(b)));
+        }
+    }
+
+    fn load_of_drops(&self, dropped: Figure) -> Option<f64> {
+        Some(self.limit?.limit.load(dropped.volume?))
+    }
+
+    fn record(&self, now: Time, has_details: bool) -> Record {
+        let mut head = Head { updated_at: now, ..self.head.clone() };
+        head.totals.dropped = self.details.edges.values().map(|edge| edge.dropped).sum();
+        head.totals.extend(&self.curve);
+        Record { head, details: has_details.then(|| self.details.clone()), curve: self.curve.clone() }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recorder {
+    /// A target has two for a moment when one follows the other.
+    open: HashMap<IpNet, Vec<Open>>,
+    /// The edges that have reported each recent second.
+    reported: BTreeMap<Epoch, BTreeSet<NodeName>>,
+    /// What the edges had dropped of unfinished attacks before this controller restarted.
+    earlier_drops: HashMap<RuleId, BTreeMap<NodeName, AtEdge>>,
+    curves_saved_at: Time,
+}
+
+impl Recorder {
+    /// Takes the saved records of attacks that may still be going on, since their drops are running sums.
+    pub(crate) fn resume(&mut self, unfinished: Vec<Record>) {
+        let edges = |record: Record| Some((record.head.id, record.details?.edges));
+        self.earlier_drops = unfinished.into_iter().filter_map(edges).collect();
+    }
+
+    /// Takes an attack that is new, has changed or has ended.
+    pub(crate) fn handle_attack(&mut self, attack: Attack, now: Time) {
+        let Attack { id, target, customer, began_at, ended_at, has_filter, limit, proof, story } = attack;
+        let on_target = self.open.entry(target).or_default();
+        let index = on_target.iter().position(|open| open.head.id == id).unwrap_or_else(|| {
+            let edges = self.earlier_drops.remove(&id).unwrap_or_default();
+            let (customer, totals) = (String::new(), Totals::default());
+            on_target.push(Open {
+                head: Head { id, target, customer, began_at, ended_at, updated_at: now, totals },
+                details: Details { edges, ..Details::default() },
+                curve: Curve::default(),
+                has_filter,
+                limit,
+                listening_from: now.epoch(),
+                drops: BTreeMap::new(),
+                seen: Default::default(),
+                dropping: Figure::default(),
+                details_saved_at: None,
+            });
+            on_target.len() - 1
+        });
+        let open = &mut on_target[index];
+        (open.head.customer, open.head.ended_at, open.limit) = (customer, ended_at, limit);
+        (open.details.story, open.details_saved_at) = (story, None);
+        if let Some((span_end, traffic)) = proof {
+            open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
+            open.details.raise_vectors(traffic);
+            open.add(span_end.plus_ms(-1).epoch(), Second { is_flood: true, ..Second::default() });
+        }
+    }
+
+    /// Takes a second's traffic to a target: from a reading if `has_filter`, and otherwise from the window.
+    pub(crate) fn handle_seen(
+        &mut self,
+        (target, has_filter): (IpNet, bool),
+        epoch: Epoch,
+        by_class: &[(Class, Volume)],
+        is_complete: bool,
+    ) {
+        for open in self.on(target, epoch).filter(|open| open.has_filter == has_filter) {
+            open.add_seen(epoch, by_class, is_complete);
+        }
+    }
+
+    /// A report that comes twice, directly and through another controller, counts once.
+    pub(crate) fn handle_drops(&mut self, edge: &NodeName, drops: &Drops) {
+        if !self.reported.entry(drops.epoch).or_default().insert(edge.clone()) {
+            return;
+        }
+        for dropped in &drops.filters {
+            if let Some(open) = self.on(dropped.target, drops.epoch).rfind(|open| open.has_filter) {
+                open.drops.entry(drops.epoch).or_default().0 += dropped.rate;
+                let at_edge = open.details.edges.entry(edge.clone()).or_default();
+                *at_edge = AtEdge {
+                    dropped: at_edge.dropped + dropped.added,
+                    peak: larger(at_edge.peak, dropped.rate),
+                };
+            }
+        }
+        for target in &drops.uncounted {
+            self.on(*target, drops.epoch).for_each(|open| open.drops.entry(drops.epoch).or_default().1 += 1);
+        }
+    }
+
+    /// Adds up the recent seconds' drops. Call it at least once a second.
+    pub(crate) fn handle_tick(&mut self, now: Epoch, enforcers: usize) {
+        let is_recent = |epoch: &Epoch| (now - 10 * DROP_AGES.end..=now + 1).contains(epoch);
+        self.reported.retain(|epoch, _| is_recent(epoch));
+        for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
+            open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
+            open.dropping = Figure::default();
+            for epoch in DROP_AGES.rev().map(|age| now - age) {
+                if epoch < open.listening_from || !open.covers(epoch) {
+                    continue;
+                }
+                let (sum, uncounted) = open.drops.get(&epoch).copied().unwrap_or_default();
+                let counting = self.reported.get(&epoch).map_or(0, BTreeSet::len).saturating_sub(uncounted);
+                let is_complete = counting >= enforcers;
+                let dropped = Figure { volume: (is_complete || counting > 0).then_some(sum), is_complete };
+                let is_flood = open.load_of_drops(dropped).is_some_and(|load| load >= 1.0);
+                open.add(epoch, Second { dropped, is_flood, ..Second::default() });
+                open.dropping = dropped;
+            }
+        }
+    }
+
+    /// The targets whose traffic must be looked up in the windows.
+    pub(crate) fn unread_targets(&self, epoch: Epoch) -> Vec<IpNet> {
+        let is_unread = |open: &Open| !open.has_filter && open.covers(epoch);
+        self.open.iter().filter(|(_, all)| all.iter().any(is_unread)).map(|(target, _)| *target).collect()
+    }
+
+    pub(crate) fn present(&self, target: IpNet, id: &str, now: Epoch) -> Present {
+        let Some(open) = self.open.get(&target).into_iter().flatten().find(|open| *open.head.id == *id)
+        else {
+            return Present::default();
+        };
+        let (_, seen, load) =
+            Some(open.seen).filter(|seen| now - seen.0 <= PRESENT_SECONDS).unwrap_or_default();
+        let load = [load, open.load_of_drops(open.dropping)].into_iter().flatten().reduce(f64::max);
+        Present { seen, dropping: open.dropping, load }
+    }
+
+    /// What is known of an attack and may not be saved yet.
+    pub(crate) fn unsaved(&self, id: &str, now: Time) -> Option<Record> {
+        self.open.values().flatten().find(|open| *open.head.id == *id).map(|open| open.record(now, true))
+    }
+
+    /// The parts of records that are due to be saved.
+    pub(crate) fn poll_records(&mut self, now: Time) -> Vec<Record> {
+        let is_due = |since: Time, period_ms| !(0..period_ms).contains(&now.ms_since(since));
+        let are_curves_due = is_due(self.curves_saved_at, SAVE_CURVE_MS);
+        if are_curves_due {
+            self.curves_saved_at = now;
+        }
+        let mut records = Vec::new();
+        self.open.retain(|_, on_target| {
+            on_target.retain_mut(|open| {
+                let is_over = open.head.ended_at.is_some_and(|at| now.ms_since(at) >= LINGER_MS);
+                if is_over || are_curves_due || open.details_saved_at.is_none() {
+                    let has_details =
+                        is_over || open.details_saved_at.is_none_or(|at| is_due(at, SAVE_DETAILS_MS));
+                    records.push(open.record(now, has_details));
+                    open.curve = Curve::default();
+                    open.details_saved_at = if has_details { Some(now) } else { open.details_saved_at };
+                }
+                !is_over
+            });
+            !on_target.is_empty()
+        });
+        records
+    }
+
+    fn on(&mut self, target: IpNet, epoch: Epoch) -> impl DoubleEndedIterator<Item = &mut Open> {
+        self.open.get_mut(&target).into_iter().flatten().filter(move |open| open.covers(epoch))
+    }
+}

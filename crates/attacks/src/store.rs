@@ -1,0 +1,246 @@
+//! The records' tables.
+//!
+//! Curves are kept by minute and then by attack. A save therefore writes neighbouring pages however many attacks
+//! there are, and old curves go as one range.
+
+use floodwall_model::{Epoch, Time};
+use redb::{
+    Database, Error, Key, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition,
+    WriteTransaction,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::curve::{Curve, Steps};
+use crate::record::{Details, Head, Record, Search};
+
+pub(crate) const NAME: &str = "attacks";
+pub(crate) const FORMAT: u32 = 1;
+
+/// A time, and an attack's id.
+type Place = (i64, &'static str);
+type Definition = TableDefinition<'static, Place, &'static [u8]>;
+
+/// By the attack's beginning.
+const HEADS: Definition = TableDefinition::new("heads");
+const DETAILS: Definition = TableDefinition::new("details");
+/// By the minute's first second.
+const CURVES: Definition = TableDefinition::new("curves");
+const BEGINNINGS: TableDefinition<&str, i64> = TableDefinition::new("beginnings");
+/// The bytes of all values.
+const SIZE: TableDefinition<(), u64> = TableDefinition::new("size");
+
+/// When the records outgrow their space, the oldest go, this much time's worth at once.
+const EVICTION_MS: i64 = 600_000;
+
+fn corrupted(error: impl ToString) -> Error {
+    Error::Corrupted(error.to_string())
+}
+
+fn plain(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a record has a postcard form")
+}
+
+fn packed(value: &impl Serialize) -> Vec<u8> {
+    zstd::bulk::compress(&plain(value), 1).expect("writing to memory cannot fail")
+}
+
+fn head_at(
+    table: &impl ReadableTable<Place, &'static [u8]>,
+    key: (i64, &str),
+) -> Result<Option<Head>, Error> {
+    table.get(key)?.map(|bytes| postcard::from_bytes(bytes.value()).map_err(corrupted)).transpose()
+}
+
+fn unpacked<T: DeserializeOwned>(
+    table: &impl ReadableTable<Place, &'static [u8]>,
+    key: (i64, &str),
+) -> Result<Option<T>, Error> {
+    let Some(bytes) = table.get(key)? else { return Ok(None) };
+    postcard::from_bytes(&zstd::decode_all(bytes.value()).map_err(corrupted)?).map(Some).map_err(corrupted)
+}
+
+fn minute_of(epoch: Epoch) -> Epoch {
+    epoch - epoch.rem_euclid(60)
+}
+
+struct Writer<'a> {
+    heads: Table<'a, Place, &'static [u8]>,
+    details: Table<'a, Place, &'static [u8]>,
+    curves: Table<'a, Place, &'static [u8]>,
+    beginnings: Table<'a, &'static str, i64>,
+    size: u64,
+}
+
+fn write(
+    database: &Database,
+    change: impl FnOnce(&mut Writer<'_>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let transaction: WriteTransaction = database.begin_write()?;
+    {
+        let mut size = transaction.open_table(SIZE)?;
+        let mut writer = Writer {
+            heads: transaction.open_table(HEADS)?,
+            details: transaction.open_table(DETAILS)?,
+            curves: transaction.open_table(CURVES)?,
+            beginnings: transaction.open_table(BEGINNINGS)?,
+            size: size.get(())?.map_or(0, |size| size.value()),
+        };
+        change(&mut writer)?;
+        size.insert((), writer.size)?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// Sets or removes a value, and keeps `size` in step.
+fn put<K: Key>(
+    table: &mut Table<'_, K, &'static [u8]>,
+    size: &mut u64,
+    key: K::SelfType<'_>,
+    value: Option<&[u8]>,
+) -> Result<(), Error> {
+    let old = match value {
+        Some(value) => table.insert(key, value)?,
+        None => table.remove(key)?,
+    };
+    *size = (*size + value.map_or(0, <[u8]>::len) as u64)
+        .saturating_sub(old.map_or(0, |old| old.value().len()) as u64);
+    Ok(())
+}
+
+impl Writer<'_> {
+    fn merge(&mut self, mut news: Record) -> Result<(), Error> {
+        let (id, seconds) = (news.head.id.clone(), Vec::from_iter(std::mem::take(&mut news.curve.0)));
+        let key = (news.head.began_at.0, &*id);
+        // The sum is always that of the curve as it is kept here.
+        news.head.totals.seen = Default::default();
+        if let Some(head) = head_at(&self.heads, key)? {
+            let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
+            news = Record { head, details, curve: Curve::default() }.merge(news);
+        }
+        let Record { mut head, details, .. } = news;
+        for in_minute in seconds.chunk_by(|a, b| minute_of(a.0) == minute_of(b.0)) {
+            let key = (minute_of(in_minute[0].0), &*id);
+            let mut curve: Curve = unpacked(&self.curves, key)?.unwrap_or_default();
+            let before = curve.seen_in_flood();
+            curve.merge(in_minute.iter().copied());
+            head.totals.seen += curve.seen_in_flood().zip(before, u64::saturating_sub);
+            head.totals.extend(&curve);
+            put(&mut self.curves, &mut self.size, key, Some(&packed(&curve)))?;
+        }
+        if let Some(details) = details {
+            put(&mut self.details, &mut self.size, key, Some(&packed(&details)))?;
+            self.beginnings.insert(&*id, key.0)?;
+        }
+        put(&mut self.heads, &mut self.size, key, Some(&plain(&head)))
+    }
+
+    /// Deletes the attacks that were over by `cutoff`, and the earlier minutes of the others.
+    fn delete_before(&mut self, cutoff: Time) -> Result<(), Error> {
+        let mut over = Vec::new();
+        for entry in self.heads.range(..(cutoff.0, ""))? {
+            let head: Head = postcard::from_bytes(entry?.1.value()).map_err(corrupted)?;
+            over.extend((head.last_known() < cutoff).then(|| head.key()));
+        }
+        for (began_at, id) in over {
+            put(&mut self.heads, &mut self.size, (began_at.0, &id), None)?;
+            put(&mut self.details, &mut self.size, (began_at.0, &id), None)?;
+            if self.beginnings.get(&*id)?.is_some_and(|at| at.value() == began_at.0) {
+                self.beginnings.remove(&*id)?;
+            }
+        }
+        let size = &mut self.size;
+        Ok(self.curves.retain_in(..(minute_of(cutoff.epoch()), ""), |_, bytes| {
+            *size = size.saturating_sub(bytes.len() as u64);
+            false
+        })?)
+    }
+}
+
+/// Makes the tables of a new database, and returns the attacks that had not ended.
+pub(crate) fn open(database: &Database) -> Result<Vec<Record>, Error> {
+    write(database, |_| Ok(()))?;
+    search(database, &Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() })
+}
+
+pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<(), Error> {
+    write(database, |writer| records.into_iter().try_for_each(|record| writer.merge(record)))
+}
+
+/// Deletes what is older than `cutoff`, and then the oldest of the rest until `most_bytes` hold it.
+pub(crate) fn expire(database: &Database, cutoff: Time, now: Time, most_bytes: u64) -> Result<(), Error> {
+    write(database, |writer| {
+        let mut cutoff = cutoff;
+        writer.delete_before(cutoff)?;
+        while writer.size > most_bytes && cutoff < now {
+            let oldest = writer.curves.first()?.map_or(cutoff, |(key, _)| Time::start_of(key.value().0));
+            cutoff = cutoff.max(oldest).plus_ms(EVICTION_MS).min(now);
+            tracing::warn!(before = cutoff.0, "the record of attacks is full; deleting the oldest");
+            writer.delete_before(cutoff)?;
+        }
+        Ok(())
+    })
+}
+
+fn with_details(transaction: &ReadTransaction, head: Head) -> Result<Record, Error> {
+    let details: Option<Details> = unpacked(&transaction.open_table(DETAILS)?, (head.began_at.0, &head.id))?;
+    Ok(Record { head, details, curve: Curve::default() })
+}
+
+/// The matching records, without their curves.
+pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>, Error> {
+    let transaction = database.begin_read()?;
+    let before = search.before.as_ref().map_or((i64::MAX, ""), |(time, id)| (time.0, id));
+    let mut found = Vec::new();
+    for entry in transaction.open_table(HEADS)?.range(..before)?.rev() {
+        if found.len() == search.limit {
+            break;
+        }
+        let head = postcard::from_bytes(entry?.1.value()).map_err(corrupted)?;
+        if search.matches(&head) {
+            found.push(with_details(&transaction, head)?);
+        }
+    }
+    Ok(found)
+}
+
+/// Those of `heads` that know something which this store does not.
+pub(crate) fn news_among(database: &Database, heads: Vec<Head>) -> Result<Vec<Head>, Error> {
+    let (table, mut news) = (database.begin_read()?.open_table(HEADS)?, Vec::new());
+    for head in heads {
+        if head_at(&table, (head.began_at.0, &head.id))?.is_none_or(|held| held.is_behind(&head)) {
+            news.push(head);
+        }
+    }
+    Ok(news)
+}
+
+/// One record with `unsaved` merged in, and a part of its curve.
+pub(crate) fn get(
+    database: &Database,
+    id: &str,
+    steps: &Steps,
+    unsaved: Option<Record>,
+) -> Result<Option<Record>, Error> {
+    let transaction = database.begin_read()?;
+    let began_at = transaction.open_table(BEGINNINGS)?.get(id)?.map(|at| at.value());
+    let head = began_at.map(|at| head_at(&transaction.open_table(HEADS)?, (at, id))).transpose()?.flatten();
+    let saved = head.map(|head| with_details(&transaction, head)).transpose()?;
+    let Some(mut record) = saved.into_iter().chain(unsaved).reduce(Record::merge) else { return Ok(None) };
+
+    let (curves, mut failure) = (transaction.open_table(CURVES)?, Ok(()));
+    let minutes = (minute_of(steps.epochs.start)..steps.epochs.end).step_by(60);
+    let seconds = minutes.flat_map(|minute| {
+        let saved = unpacked(&curves, (minute, id)).map_err(|error| failure = Err(error));
+        let mut curve: Curve = saved.ok().flatten().unwrap_or_default();
+        curve.merge(record.curve.0.range(minute..minute + 60).map(|(epoch, second)| (*epoch, *second)));
+        curve.0
+    });
+    record.curve = steps.sample(seconds);
+    failure.map(|()| Some(record))
+}
+
+#[cfg(test)]
+pub(crate) fn size(database: &Database) -> u64 {
+    database.begin_read().unwrap().open_table(SIZE).unwrap().get(()).unwrap().unwrap().value()
+}

@@ -1,0 +1,218 @@
+use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, Limit, Time, Volume};
+use floodwall_wire::edge::{Dropped, Drops};
+use ipnet::IpNet;
+use redb::Database;
+
+use crate::recorder::Recorder;
+use crate::{Attack, Figure, Record, Search, Steps, store};
+
+/// Not on a minute's boundary, so that the curves span two.
+const START: Epoch = 1_800_000_050;
+
+fn target() -> IpNet {
+    "198.18.0.7/32".parse().unwrap()
+}
+
+fn packets(packets: u64) -> Volume {
+    Volume { packets, bytes: 100 * packets }
+}
+
+fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
+    Attack {
+        id: id.into(),
+        target: target(),
+        customer: "Acme".into(),
+        began_at: Time::start_of(began).plus_ms(400),
+        ended_at: ended.map(Time::start_of),
+        has_filter: true,
+        limit: Some(ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, bps: u64::MAX } }),
+        proof: Some((Time::start_of(began).plus_ms(400), vec![(Class::Ntp, packets(1001))])),
+        story: format!("{ended:?}"),
+    }
+}
+
+fn drops(epoch: Epoch, count: u64) -> Drops {
+    let dropped = Dropped { target: target(), rate: packets(count), added: packets(count) };
+    Drops { epoch, filters: vec![dropped], uncounted: Vec::new() }
+}
+
+struct Controller {
+    recorder: Recorder,
+    database: Database,
+    _folder: tempfile::TempDir,
+}
+
+impl Controller {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database::create(folder.path().join("attacks")).unwrap();
+        store::open(&database).unwrap();
+        Self { recorder: Recorder::default(), database, _folder: folder }
+    }
+
+    fn restart(&mut self, now: Epoch) {
+        self.recorder = Recorder::default();
+        self.recorder.resume(store::open(&self.database).unwrap());
+        self.recorder.handle_attack(attack("r1", START, None), Time::start_of(now));
+    }
+
+    /// A flood of 5,000 packets a second for twenty seconds. Two edges drop it, and do not export what they drop.
+    fn hear(&mut self, seconds: std::ops::Range<Epoch>) {
+        for epoch in seconds {
+            let flood = if epoch < START + 20 { 2500 } else { 0 };
+            for _copy in 0..3 {
+                let seen = [(Class::Udp, packets(10))];
+                self.recorder.handle_seen((target(), true), epoch, &seen, true);
+                self.recorder.handle_drops(&"edge-0".into(), &drops(epoch, flood));
+                self.recorder.handle_drops(&"edge-1".into(), &drops(epoch, flood));
+            }
+            self.recorder.handle_tick(epoch + 2, 2);
+            self.save(epoch + 2);
+        }
+    }
+
+    fn save(&mut self, now: Epoch) {
+        store::merge(&self.database, self.recorder.poll_records(Time::start_of(now))).unwrap();
+    }
+
+    fn end(&mut self, at: Epoch) {
+        self.recorder.handle_attack(attack("r1", START, Some(at)), Time::start_of(at));
+        self.save(at + 10);
+    }
+
+    fn get(&self, step: i64) -> Record {
+        store::get(&self.database, "r1", &Steps { epochs: START..START + 80, step }, None).unwrap().unwrap()
+    }
+
+    fn ids(&self, search: Search) -> Vec<String> {
+        let found = store::search(&self.database, &Search { limit: 10, ..search }).unwrap();
+        found.iter().map(|record| record.head.id.to_string()).collect()
+    }
+}
+
+fn throughout() -> Controller {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    controller.hear(START..START + 80);
+    controller.end(START + 80);
+    controller
+}
+
+#[test]
+fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
+    let Record { head, details, curve } = throughout().get(1);
+    assert_eq!((head.totals.peak, head.totals.volume()), (packets(5000), packets(100_000)));
+    assert_eq!(head.totals.flood, Some((START, START + 19)));
+    assert!(head.is_complete());
+    assert_eq!(details.unwrap().edges["edge-1"].dropped, packets(50_000));
+    assert_eq!(curve.0.len(), 80);
+    assert_eq!(curve.0[&(START + 15)].dropped, Figure { volume: Some(packets(5000)), is_complete: true });
+}
+
+#[test]
+fn seconds_that_a_controller_missed_are_a_gap_until_a_peers_record_is_merged() {
+    let mut restarted = Controller::new();
+    restarted.restart(START);
+    restarted.hear(START..START + 5);
+    restarted.restart(START + 15);
+    restarted.hear(START + 15..START + 80);
+    restarted.end(START + 80);
+    let (own, peer) = (restarted.get(1), throughout().get(1));
+    assert!(!own.head.is_complete() && !own.curve.0.contains_key(&(START + 10)));
+    assert!(own.head.totals.dropped.packets < 100_000);
+
+    let news =
+        |controller: &Controller| store::news_among(&controller.database, vec![peer.head.clone()]).unwrap();
+    assert_eq!(news(&restarted).len(), 1);
+    store::merge(&restarted.database, vec![peer.clone(), peer.clone()]).unwrap();
+    assert_eq!(restarted.get(1), peer);
+    assert_eq!(news(&restarted), []);
+}
+
+#[test]
+fn drops_are_unknown_with_no_edge_counting_and_a_lower_bound_with_some() {
+    let mut recorder = Recorder::default();
+    recorder.handle_attack(attack("r1", START, None), Time::start_of(START));
+    let mut dropping = |epoch, reports: &[(&str, Drops)]| {
+        reports.iter().for_each(|(edge, drops)| recorder.handle_drops(&(*edge).into(), drops));
+        recorder.handle_tick(epoch + 2, 2);
+        let Figure { volume, is_complete } = recorder.present(target(), "r1", epoch + 2).dropping;
+        (volume.map(|volume| volume.packets), is_complete)
+    };
+    let blind = |epoch| Drops { epoch, filters: Vec::new(), uncounted: vec![target()] };
+    let idle = |epoch| Drops { uncounted: Vec::new(), ..blind(epoch) };
+    assert_eq!(dropping(START, &[("a", idle(START)), ("b", idle(START))]), (Some(0), true));
+    assert_eq!(dropping(START + 1, &[("a", drops(START + 1, 7)), ("b", blind(START + 1))]), (Some(7), false));
+    assert_eq!(dropping(START + 2, &[("a", blind(START + 2))]), (None, false));
+    assert_eq!(dropping(START + 3, &[]), (None, false));
+}
+
+#[test]
+fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old() {
+    let mut recorder = Recorder::default();
+    let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 100, bps: u64::MAX } };
+    let alert = Attack { has_filter: false, limit: Some(syn), ..attack("a1", START, None) };
+    recorder.handle_attack(alert, Time::start_of(START));
+    assert_eq!(recorder.unread_targets(START), [target()]);
+    recorder.handle_seen(
+        (target(), false),
+        START,
+        &[(Class::Syn, packets(320)), (Class::Udp, packets(900))],
+        true,
+    );
+    assert_eq!(recorder.present(target(), "a1", START + 3).load, Some(3.2));
+    assert_eq!(recorder.present(target(), "a1", START + 10), Default::default());
+}
+
+#[test]
+fn a_long_step_shows_its_busiest_second_and_is_incomplete_if_any_is() {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    controller.hear(START..START + 25);
+    controller.hear(START + 26..START + 80);
+    controller.end(START + 80);
+    let steps: Vec<_> = controller.get(16).curve.0.into_values().collect();
+    assert_eq!(steps[1].offered(), Some(packets(5000)));
+    assert_eq!(
+        steps.iter().map(|step| step.is_complete()).collect::<Vec<_>>(),
+        [true, false, true, true, true]
+    );
+}
+
+#[test]
+fn a_search_finds_what_overlaps_its_time_network_or_name_newest_first() {
+    let mut controller = Controller::new();
+    let elsewhere = Attack {
+        target: "2001:db8::/48".parse().unwrap(),
+        customer: "Other".into(),
+        ..attack("r3", START + 200, Some(START + 300))
+    };
+    for attack in [attack("r1", START, None), attack("r2", START + 100, Some(START + 150)), elsewhere] {
+        controller.recorder.handle_attack(attack, Time::start_of(START + 400));
+    }
+    controller.save(START + 400);
+    let any = Search::default;
+    assert_eq!(controller.ids(any()), ["r3", "r2", "r1"]);
+    assert_eq!(controller.ids(Search { from: Some(Time::start_of(START + 160)), ..any() }), ["r3", "r1"]);
+    assert_eq!(
+        controller.ids(Search { before: Some((Time::start_of(START + 100), "".into())), ..any() }),
+        ["r1"]
+    );
+    assert_eq!(controller.ids(Search { within: "2001:db8::9/128".parse().ok(), ..any() }), ["r3"]);
+    assert_eq!(controller.ids(Search { customer: Some("Acme".into()), ..any() }), ["r2", "r1"]);
+    assert_eq!(controller.ids(Search { text: "oth".into(), ..any() }), ["r3"]);
+}
+
+#[test]
+fn a_record_goes_by_the_age_of_its_end_or_oldest_first_when_space_is_short() {
+    let mut controller = throughout();
+    let at = |offset| Time::start_of(START + offset);
+    controller.recorder.handle_attack(attack("r2", START + 5000, Some(START + 5100)), at(5200));
+    controller.save(START + 5200);
+    store::expire(&controller.database, at(79), at(6000), u64::MAX).unwrap();
+    assert_eq!(controller.ids(Search::default()), ["r2", "r1"]);
+    store::expire(&controller.database, at(0), at(6000), store::size(&controller.database) - 1).unwrap();
+    assert_eq!(controller.ids(Search::default()), ["r2"]);
+    store::expire(&controller.database, at(5101), at(6000), u64::MAX).unwrap();
+    assert_eq!(store::get(&controller.database, "r2", &Steps::default(), None).unwrap(), None);
+}
