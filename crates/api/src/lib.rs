@@ -7,6 +7,8 @@ mod cache;
 mod error;
 mod metrics;
 mod offload;
+mod recording;
+pub mod report;
 pub mod routes;
 mod schema;
 pub mod traffic;
@@ -36,6 +38,7 @@ const BODY_LIMIT: usize = 1 << 20;
 pub struct Api {
     controller: Handle,
     traffic: Arc<Traffic>,
+    attacks: Arc<floodwall_attacks::Attacks>,
     /// The files that this controller started from.
     config: Arc<Config>,
     live: Arc<routes::live::Live>,
@@ -50,9 +53,12 @@ pub struct Api {
 struct Document;
 
 impl Api {
+    /// Also starts the controller's record of attacks.
     pub fn new(controller: Handle, config: Config) -> Self {
+        let traffic = Traffic::new(controller.clone());
         Self {
-            traffic: Traffic::new(controller.clone()),
+            attacks: recording::start(controller.clone(), traffic.clone()),
+            traffic,
             controller,
             config: config.into(),
             live: Arc::default(),

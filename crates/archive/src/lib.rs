@@ -5,6 +5,7 @@
 
 mod agreement;
 mod handle;
+mod index;
 mod keeper;
 mod minute;
 mod repair;

@@ -1,12 +1,12 @@
 //! The archive's tables.
 //!
 //! A minute is stored whole, as the agreed bytes. Reading a day of those to draw one customer would mean
-//! decoding hundreds of megabytes, so each replica also derives an index: a small head for each minute, and
-//! its rows dealt into buckets by customer. A series reads one head and one bucket for each minute. Peaks
-//! are kept for each hour too, so that only the ends of a range need whole minutes.
+//! decoding hundreds of megabytes, so each replica also derives a small head and an [`index`] for each minute.
+//! A series reads one head and usually one page of the index for each minute. Peaks are kept for each hour too,
+//! so that only the ends of a range need whole minutes.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
+use crate::index::{self, ByProtocol, add};
 use crate::minute::{Minute, raise_peak, span};
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 
@@ -29,11 +30,12 @@ const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");
 const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
 const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
 const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
+const PAGES: TableDefinition<(Epoch, &[u8]), &[u8]> = TableDefinition::new("pages");
+/// The index of the minutes that version 0.3.0 saved: their rows, dealt into buckets by customer.
 const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
 const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly_peaks");
 
 const HOUR: Epoch = 3600;
-/// With 5,000 customers on one shard, a bucket is about a page.
 const BUCKETS: u64 = 64;
 
 /// Its record's addition is the minute's routing.
@@ -54,10 +56,6 @@ fn bucket_of(customer: &str) -> u8 {
 
 fn hour_of(epoch: Epoch) -> Epoch {
     epoch.saturating_sub(epoch.rem_euclid(HOUR))
-}
-
-fn add(sum: [Count; 6], counts: [Count; 6]) -> [Count; 6] {
-    std::array::from_fn(|protocol| sum[protocol] + counts[protocol])
 }
 
 /// What a store held when it was opened.
@@ -86,7 +84,13 @@ impl Store {
             transaction.open_table(ROWS).map_err(damage)?;
             transaction.commit()?;
         }
+        if matches!(store.0.begin_read()?.open_table(PAGES), Err(TableError::TableDoesNotExist(_))) {
+            let transaction = store.0.begin_write()?;
+            transaction.open_table(PAGES).map_err(damage)?;
+            transaction.commit()?;
+        }
         let transaction = store.0.begin_read()?;
+        transaction.open_table(PAGES).map_err(damage)?;
         for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
             transaction.open_table(table).map_err(damage)?;
         }
@@ -130,20 +134,22 @@ impl Store {
     pub(crate) fn save(&self, start: Epoch, value: &[u8]) -> Result<(), Error> {
         let minute = Minute::decode(start, value)?;
         let Minute { status, shards, merit, .. } = minute;
-        let mut head = Head { start, status, shards, by_protocol: [Count::ZERO; 6], merit };
-        let mut buckets = vec![Bucket::new(); BUCKETS as usize];
-        for (customer, prefix, counts) in minute.summary()?.rows() {
-            head.by_protocol = add(head.by_protocol, counts);
-            buckets[usize::from(bucket_of(customer))].push((customer.to_owned(), prefix, counts));
-        }
+        let summary = minute.summary()?;
+        let rows = Vec::from_iter(summary.rows());
+        let by_protocol = rows.iter().map(|(.., counts)| *counts).fold(ByProtocol::default(), add);
+        let (head, pages) =
+            (Head { start, status, shards, by_protocol, merit }, index::pages(rows.into_iter()));
         self.write(|transaction| {
             transaction.open_table(MINUTES)?.insert(start, value)?;
             transaction.open_table(VOTES)?.remove(start)?;
             transaction.open_table(HEADS)?.insert(start, &*seal_extended(&head, &minute.routing))?;
             raise_hour(transaction, hour_of(start), &minute.peaks)?;
-            let mut rows = transaction.open_table(ROWS)?;
-            for (number, bucket) in (0..).zip(&buckets).filter(|(_, bucket)| !bucket.is_empty()) {
-                rows.insert((start, number), &*seal(bucket))?;
+            // A minute is saved again when its first copy has proved damaged.
+            transaction.open_table(ROWS)?.retain_in((start, 0)..=(start, u8::MAX), |_, _| false)?;
+            let mut table = transaction.open_table(PAGES)?;
+            table.retain_in((start, &[][..])..=(start, index::LAST_KEY), |_, _| false)?;
+            for (key, page) in &pages {
+                table.insert((start, &key[..]), &page[..])?;
             }
             Ok(())
         })
@@ -166,6 +172,7 @@ impl Store {
                 transaction.open_table(table)?.retain_in(..end, |_, _| false)?;
             }
             transaction.open_table(SUPERSEDED)?.retain_in(..end, |_, ()| false)?;
+            transaction.open_table(PAGES)?.retain_in(..(end, &[][..]), |_, _| false)?;
             Ok(transaction.open_table(ROWS)?.retain_in(..(end, 0), |_, _| false)?)
         })
     }
@@ -188,6 +195,11 @@ impl Store {
         for entry in self.0.begin_read()?.open_table(ROWS)?.range((start, 0)..(start + 1, 0))? {
             unseal::<Bucket>(entry?.1.value())?;
         }
+        for entry in
+            self.0.begin_read()?.open_table(PAGES)?.range((start, &[][..])..=(start, index::LAST_KEY))?
+        {
+            unseal::<(usize, Bytes)>(entry?.1.value())?;
+        }
         Ok(())
     }
 
@@ -198,12 +210,8 @@ impl Store {
 
     pub(crate) fn series(&self, subject: &Subject, starts: Range<Epoch>) -> Result<Vec<Point>, Error> {
         let transaction = self.0.begin_read()?;
-        let rows = transaction.open_table(ROWS)?;
-        let wanted = match subject {
-            Subject::Carrier => None,
-            Subject::Customer(customer) => Some((customer, None)),
-            Subject::Row { customer, prefix } => Some((customer, Some(*prefix))),
-        };
+        let (pages, buckets) = (transaction.open_table(PAGES)?, transaction.open_table(ROWS)?);
+        let (keys, mut reader) = (index::keys_of(subject), index::Reader::default());
         let mut points = Vec::new();
         for entry in transaction.open_table(HEADS)?.range(starts)? {
             let (key, head) = entry?;
@@ -213,13 +221,12 @@ impl Store {
                 continue;
             }
             let mut point = Point { epoch: start, status, shards, routing, by_protocol };
-            if let Some((customer, prefix)) = wanted {
-                let bucket = rows.get((point.epoch, bucket_of(customer)))?;
-                let bucket: Bucket = bucket.map_or(Ok(Bucket::new()), |bytes| unseal(bytes.value()))?;
-                point.by_protocol = bucket
-                    .into_iter()
-                    .filter(|(name, row, _)| name == customer && prefix.is_none_or(|prefix| prefix == *row))
-                    .fold([Count::ZERO; 6], |sum, (.., counts)| add(sum, counts));
+            if let Some(keys) = &keys {
+                point.by_protocol = match sum_of_pages(&pages, &mut reader, start, keys)? {
+                    Some(sum) => sum,
+                    None if by_protocol == ByProtocol::default() => by_protocol,
+                    None => sum_of_buckets(&buckets, start, subject, keys)?,
+                };
             }
             points.push(point);
         }
@@ -245,6 +252,49 @@ impl Store {
         }
         Ok(peaks.into_values().collect())
     }
+}
+
+/// `None` if the minute has no pages.
+fn sum_of_pages(
+    pages: &impl ReadableTable<(Epoch, &'static [u8]), &'static [u8]>,
+    reader: &mut index::Reader,
+    start: Epoch,
+    keys: &RangeInclusive<Vec<u8>>,
+) -> Result<Option<ByProtocol>, Error> {
+    let mut sum = None;
+    for entry in pages.range((start, &keys.start()[..])..=(start, index::LAST_KEY))? {
+        let (key, page) = entry?;
+        sum = Some(add(sum.unwrap_or_default(), reader.sum(page.value(), keys)?));
+        if key.value().1 >= &keys.end()[..] {
+            break;
+        }
+    }
+    Ok(sum)
+}
+
+/// The same for a minute that version 0.3.0 saved. One that had traffic and has no bucket has lost its index.
+fn sum_of_buckets(
+    buckets: &impl ReadableTable<(Epoch, u8), &'static [u8]>,
+    start: Epoch,
+    subject: &Subject,
+    keys: &RangeInclusive<Vec<u8>>,
+) -> Result<ByProtocol, Error> {
+    buckets.range((start, 0)..=(start, u8::MAX))?.next().ok_or(Error::Damaged)??;
+    let (first, last) = match subject {
+        Subject::Customer(customer) | Subject::Row { customer, .. } => {
+            (bucket_of(customer), bucket_of(customer))
+        }
+        Subject::Carrier | Subject::Network(_) => (0, u8::MAX),
+    };
+    let mut sum = ByProtocol::default();
+    for entry in buckets.range((start, first)..=(start, last))? {
+        for (customer, prefix, counts) in unseal::<Bucket>(entry?.1.value())? {
+            if index::keys_of_row(&customer, prefix).iter().any(|key| keys.contains(key)) {
+                sum = add(sum, counts);
+            }
+        }
+    }
+    Ok(sum)
 }
 
 fn raise_by_minutes(

@@ -31,17 +31,26 @@ pub(crate) fn run(args: Args) -> Result<()> {
         owner.shard,
         owner.replicas.join(", "),
     ))?;
-    let mut table = Table::new(&["LEVEL", "TARGET", "LIMIT", "TRAFFIC, AT MOST", "OF LIMIT"]);
+    let mut table = Table::new(&["LIMIT ON", "TARGET", "LIMIT", "TRAFFIC", "OF LIMIT"]);
     for target in &answer.targets {
         table.row([
-            units::name(target.level),
+            target.name.clone(),
             target.target.to_string(),
             units::limit(target.limit),
-            or_dash(target.at_most.map(units::traffic)),
-            or_dash(target.load.map(|load| format!("{:.0}%", load * 100.0))),
+            match target.at_most {
+                Some(at_most) => format!("≤ {}", units::traffic(at_most)),
+                None => or_dash(
+                    target
+                        .seen
+                        .filter(|seen| seen.packets > 0)
+                        .map(|seen| format!("{} so far", units::traffic(seen))),
+                ),
+            },
+            or_dash(target.load.map(|load| format!("≤ {:.0}%", (load * 100.0).ceil()))),
         ]);
     }
     table.print()?;
+    answer.notes.iter().try_for_each(output::line)?;
     if !answer.rules.is_empty() {
         output::line("")?;
         rules::table(&answer.rules)?;

@@ -1,18 +1,26 @@
 //! `floodwall export`: a range of saved minutes, as CSV or JSON Lines on standard output.
+//!
+//! One customer's lines, and lines by protocol, come from the archive's index a month at a time. Any other breakdown
+//! needs each minute whole.
 
 use std::io::{BufWriter, IsTerminal, Write, stderr, stdout};
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use floodwall_api::routes::history::{Interval, SavedMinutes, Usage};
 use floodwall_api::traffic::{Report, Row};
 use floodwall_config::{Config, as_text_cell};
 use floodwall_model::{Epoch, Time};
+use jiff::SignedDuration;
 use serde::Serialize;
 
-use crate::client::Client;
-use crate::output::Exit;
+use crate::client::{Client, Route};
+use crate::output::{self, Exit};
 use crate::top::Filters;
 use crate::units::{self, moment};
+
+/// The most time that one request for a series spans: a month of single minutes.
+const PIECE_SECONDS: i64 = 31 * 86_400;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -29,6 +37,12 @@ pub(crate) struct Args {
     /// The most rows of each minute, or 0 for all
     #[arg(long, short = 'n', value_name = "N", default_value_t = 0)]
     limit: usize,
+    /// A line for so long a time, such as 5m or 1h, in place of each minute; needs --by protocol or --customer
+    #[arg(long, value_name = "DURATION", default_value = "1m")]
+    step: SignedDuration,
+    /// Print only the range's 95th percentile, mean, busiest minute and volume
+    #[arg(long, conflicts_with_all = ["step", "limit"])]
+    summary: bool,
     /// Print JSON Lines, in place of CSV
     #[arg(long)]
     json: bool,
@@ -43,47 +57,129 @@ struct Line<'a> {
     records: u64,
     packets: u64,
     bytes: u64,
+    /// With `--step`, the seconds that the line's saved minutes span.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    seconds: Option<i64>,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     ensure!(args.from < args.to, "--from must be before --to");
+    let step = args.step.as_secs();
+    ensure!(
+        (60..=PIECE_SECONDS).contains(&step) && step % 60 == 0,
+        "--step must be whole minutes, up to 31 days"
+    );
     let client = Client::new(&Config::load(&args.dir)?)?;
-    let first = args.from - args.from.rem_euclid(60);
-    let (minutes, mut saved) = ((args.to - first + 59) / 60, 0);
-    let (mut out, mut header_due) = (BufWriter::new(stdout().lock()), true);
-    for (done, epoch) in (first..args.to).step_by(60).enumerate() {
-        if stderr().is_terminal() && !stdout().is_terminal() {
-            eprint!("\rminute {} of {minutes}\r", done + 1);
-        }
-        let report = match client.get::<Report>(args.filters.route(format!("minutes/{epoch}"), args.limit)) {
-            Err(error) if matches!(error.downcast_ref(), Some(Exit::NotFound(_))) => continue,
-            report => report
-                .map_err(|error| error.context(format!("stopped at {}", moment(Time::start_of(epoch)))))?,
+    let first = args.from - args.from.rem_euclid(step);
+    let minutes = (args.to - first + 59) / 60;
+    let none_saved = || Exit::NotFound(format!("none of the {minutes} minutes is saved"));
+    let series = |from: Epoch, to: Epoch, step| -> Result<SavedMinutes> {
+        let route = Route::new("series/minutes").with("from", from).with("to", to).with("step", step);
+        client
+            .get(args.filters.narrow(route))
+            .with_context(|| format!("stopped at {}", moment(Time::start_of(from))))
+    };
+    if args.summary {
+        let SavedMinutes { summary, note, network, .. } = series(first, args.to, PIECE_SECONDS)?;
+        ensure!(
+            network == args.filters.within,
+            "summaries are of whole rows; ask for --within {}",
+            output::or_dash(network)
+        );
+        note.iter().for_each(|note| eprintln!("{note}"));
+        let usage = summary.ok_or_else(none_saved)?;
+        return if args.json { output::json(&usage) } else { output::line(in_words(&usage)) };
+    }
+
+    let (mut out, mut header_due, mut saved) = (BufWriter::new(stdout().lock()), true, 0);
+    let mut write = |epoch, status: String, seconds, rows: &[Row]| -> Result<()> {
+        saved += seconds / 60;
+        let rows = &rows[..if args.limit == 0 { rows.len() } else { rows.len().min(args.limit) }];
+        let period = (epoch, status, (step > 60).then_some(seconds));
+        Ok(out.write_all(&lines(period, rows, args.json, &mut header_due)?)?)
+    };
+    let (piece, mut remarks) = (PIECE_SECONDS - PIECE_SECONDS % step, Vec::new());
+    for from in (first..args.to).step_by(piece as usize) {
+        let to = args.to.min(from + piece);
+        let customer = args.filters.customer.as_ref().filter(|_| args.filters.by == "customer");
+        let history = if args.filters.by == "protocol" || customer.is_some() {
+            Some(series(from, to, step)?)
+        } else {
+            None
         };
-        if report.saved == Some(true) {
-            out.write_all(&lines(&report, args.json, &mut header_due)?)?;
-            saved += 1;
+        if let Some(history) = history.filter(|history| history.network == args.filters.within) {
+            remarks.extend(history.note);
+            remarks.extend(history.summary.as_ref().filter(|_| args.to - first <= piece).map(in_words));
+            for Interval { epoch, status, seconds, count, rows, .. } in history.points {
+                let (Some(status), Some(count), Some(mut rows)) = (status, count, rows) else { continue };
+                rows.sort_by_key(|row| std::cmp::Reverse(row.packets));
+                if let Some(name) = customer.filter(|_| !rows.is_empty()) {
+                    rows = vec![Row::from((name.clone(), count))];
+                }
+                write(epoch, units::name(status), seconds, &rows)?;
+            }
+            continue;
+        }
+        ensure!(step == 60, "--step needs --by protocol for whole rows, or --customer with --by customer");
+        let all: SavedMinutes = client.get(Route::new("series/minutes").with("from", from).with("to", to))?;
+        for epoch in all.points.iter().filter(|point| point.status.is_some()).map(|point| point.epoch) {
+            if stderr().is_terminal() && !stdout().is_terminal() {
+                eprint!("\rminute {} of {minutes}\r", (epoch - first) / 60 + 1);
+            }
+            let report = match client
+                .get::<Report>(args.filters.route(format!("minutes/{epoch}"), args.limit))
+            {
+                Err(error) if matches!(error.downcast_ref(), Some(Exit::NotFound(_))) => continue,
+                report => report.with_context(|| format!("stopped at {}", moment(Time::start_of(epoch))))?,
+            };
+            if report.saved == Some(true) {
+                write(epoch, units::name(report.status), 60, &report.rows)?;
+            }
         }
     }
     out.flush()?;
-    ensure!(saved > 0, Exit::NotFound(format!("none of the {minutes} minutes is saved")));
+    ensure!(saved > 0, none_saved());
     eprintln!(
         "Exported {saved} of {minutes} minutes{}.",
         if saved < minutes { "; the others are not saved" } else { "" }
     );
+    remarks.iter().for_each(|remark| eprintln!("{remark}"));
     Ok(())
 }
 
-fn lines(report: &Report, json: bool, header_due: &mut bool) -> Result<Vec<u8>> {
-    let (time, status) = (&moment(Time::start_of(report.epoch)), &units::name(report.status));
-    let lines = report.rows.iter().map(|&Row { ref key, records, packets, bytes, .. }| Line {
-        epoch: report.epoch,
+fn in_words(usage: &Usage) -> String {
+    let Usage { minutes, saved_minutes, partial_minutes, .. } = *usage;
+    let rate = |volume| units::bounded(Some(volume), partial_minutes == 0, units::traffic);
+    format!(
+        "95th percentile  {}\nMean             {}\nBusiest minute   {}\nVolume           {}\n\
+         {saved_minutes} of {minutes} minutes are saved, and {partial_minutes} of those are partial.",
+        rate(usage.percentile_95),
+        rate(usage.mean),
+        rate(usage.peak),
+        units::bounded(
+            Some(usage.total.volume()),
+            partial_minutes == 0 && saved_minutes == minutes,
+            units::amount
+        ),
+    )
+}
+
+fn lines(
+    (epoch, status, seconds): (Epoch, String, Option<i64>),
+    rows: &[Row],
+    json: bool,
+    header_due: &mut bool,
+) -> Result<Vec<u8>> {
+    let (time, status) = (&moment(Time::start_of(epoch)), &status);
+    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes, .. }| Line {
+        epoch,
         time,
         status,
         key,
         records,
         packets,
         bytes,
+        seconds,
     });
     if json {
         return lines

@@ -1,5 +1,6 @@
 //! The `floodwall` program. Each subcommand has a module of its own.
 
+mod attacks;
 mod bench;
 mod check;
 mod client;
@@ -58,6 +59,8 @@ enum Command {
     Top(top::Args),
     /// List, add and withdraw rules
     Rules(rules::Args),
+    /// Search past and present attacks, show one, or write its report
+    Attacks(attacks::Args),
     /// Say who owns an address, and why it is or is not blocked
     Explain(explain::Args),
     /// Apply the edited customers, limits, policy and nodes to the running cluster
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Rules(args) => rules::run(args),
+        Command::Attacks(args) => attacks::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Reload(args) => reload::run(args),
         Command::Export(args) => export::run(args),

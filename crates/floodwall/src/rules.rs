@@ -3,16 +3,18 @@
 use std::num::NonZeroU64;
 
 use anyhow::{Result, bail};
-use floodwall_api::routes::rule::{Rule, Share, Story};
-use floodwall_api::routes::rules::{Alerts, History, NewRule, Pause, Rules, Suppression, Withdrawn};
+use floodwall_api::routes::review::Review;
+use floodwall_api::routes::rule::{Rule, Share, Stage, Story};
+use floodwall_api::routes::rules::{Alerts, History, NewRule, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
 use floodwall_config::rate::{self, Unit};
-use floodwall_model::{Class, Protocol, Volume};
+use floodwall_model::{Class, Mitigation, Protocol, Volume};
 use ipnet::IpNet;
 use jiff::SignedDuration;
 use serde::Serialize;
 use ureq::http::Method;
 
+use crate::attacks;
 use crate::client::{Client, Cluster, Route};
 use crate::output::{self, Exit, Table, or_dash};
 use crate::units::{self, moment};
@@ -83,6 +85,9 @@ struct Add {
     /// Let this many bits a second through at each edge, such as 100M
     #[arg(long, value_name = "RATE", value_parser = |text: &str| rate::parse(text, Unit::Bits, '.'))]
     rate_limit: Option<u64>,
+    /// Only say whose the target is, what the rule would spare, and whether it would be refused
+    #[arg(long)]
+    dry_run: bool,
     /// Why, for the history
     #[arg(long)]
     comment: Option<String>,
@@ -96,10 +101,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Alerts => print(json, client.get(Route::new("alerts"))?, |Alerts { alerts }| table(&alerts)),
         Action::History { customer, limit } => {
             let route = Route::new("rules/history").with("limit", limit).maybe("customer", customer);
-            print(json, client.get(route)?, |History { rules }| table(&rules))
+            print(json, client.get(route)?, |History { rules }| {
+                table(&rules)?;
+                output::line("`floodwall attacks` has their peaks and volumes, and any earlier ones.")
+            })
         }
         Action::Show { rule } => print(json, client.get(route_of(&client, &rule)?)?, story),
-        Action::Add(Add { target, protocols, signatures, rate_limit, comment }) => {
+        Action::Add(Add { target, dry_run: true, .. }) => {
+            print(json, client.get(Route::new("rules/review").with("target", target))?, review)
+        }
+        Action::Add(Add { target, protocols, signatures, rate_limit, comment, .. }) => {
             let rate_limit_bps = rate_limit.and_then(NonZeroU64::new);
             let new = NewRule {
                 target: target.to_string(),
@@ -114,13 +125,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Withdraw { rule, suppress, comment } => {
             let route = route_of(&client, &rule)?.maybe("by", user).maybe("comment", comment);
             let route = route.maybe("suppress_seconds", suppress.map(|time| time.as_secs()));
-            print(json, client.delete(route)?, |Withdrawn { rule, suppressed_until }| {
+            print(json, client.delete(route)?, |rule: Rule| {
                 output::line(format!(
                     "Withdrew {}. {} is suppressed until {}.",
                     rule.id,
                     rule.target,
-                    moment(suppressed_until)
-                ))
+                    or_dash(rule.suppressed_until.map(moment))
+                ))?;
+                rule.still_dropped.iter().try_for_each(|why| output::line(format!("But {why}.")))
             })
         }
         Action::Unsuppress { target } => {
@@ -138,7 +150,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
-fn print<T: Serialize>(json: bool, answer: T, for_people: impl FnOnce(T) -> Result<()>) -> Result<()> {
+pub(crate) fn print<T: Serialize>(
+    json: bool,
+    answer: T,
+    for_people: impl FnOnce(T) -> Result<()>,
+) -> Result<()> {
     if json { output::json(&answer) } else { for_people(answer) }
 }
 
@@ -162,34 +178,38 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
     if rules.is_empty() {
         return output::line("None.");
     }
-    let mut table =
-        Table::new(&["ID", "TARGET", "CUSTOMER", "MATCHES", "STATE", "SINCE", "SEEN", "DROPPING", "NOTE"]);
+    let mut table = Table::new(&[
+        "ID", "TARGET", "CUSTOMER", "MATCHES", "STATE", "SINCE", "SEEN", "DROPPING", "LOAD", "NOTE",
+    ]);
     for rule in rules {
         let live = rule.live.as_ref();
         table.row([
             rule.id.to_string(),
             rule.target.to_string(),
             rule.customer.clone(),
-            matches(rule),
-            if rule.lifted { "lifted".into() } else { units::name(rule.state) },
+            rule.matches(),
+            state(rule),
             moment(rule.detected_at),
-            or_dash(live.map(|live| live.seen).or(rule.measured).map(units::traffic)),
-            or_dash(live.map(|live| units::traffic(live.dropping))),
+            or_dash(live.map(|live| units::bounded(live.seen, live.seen_complete, units::traffic))),
+            or_dash(live.map(|live| units::bounded(live.dropping, live.dropping_complete, units::traffic))),
+            or_dash(live.and_then(|live| load(live.load, rule))),
             note(rule),
         ]);
     }
     table.print()
 }
 
-fn matches(rule: &Rule) -> String {
-    let whole = rule
-        .protocols
-        .iter()
-        .filter(|protocol| rule.signatures.iter().all(|one| one.protocol() != **protocol));
-    let names: Vec<_> = whole.map(units::name).chain(rule.signatures.iter().map(units::name)).collect();
-    let everything = rule.signatures.is_empty() && names.len() == Protocol::ALL.len();
-    let limited = rule.rate_limit_bps.map(|bps| format!(" over {}", units::scaled(bps as f64, "bps")));
-    format!("{}{}", if everything { "all".into() } else { names.join(",") }, limited.unwrap_or_default())
+/// `installed` alone means a filter at every edge, so anything else is added to it.
+pub(crate) fn state(rule: &Rule) -> String {
+    let unreachable =
+        rule.live.as_ref().filter(|_| rule.state != Stage::Alert).map_or(0, |live| live.edges_unreachable);
+    let stage = if rule.lifted { "lifted".into() } else { units::name(rule.state) };
+    let mut words = vec![stage];
+    words
+        .extend((rule.mitigation != Mitigation::Filter).then(|| units::name(rule.mitigation).to_uppercase()));
+    words.extend((unreachable > 0).then(|| format!("unknown at {unreachable} edge(s)")));
+    words.extend((!rule.still_dropped.is_empty()).then(|| "still dropped".into()));
+    words.join(", ")
 }
 
 fn note(rule: &Rule) -> String {
@@ -198,7 +218,27 @@ fn note(rule: &Rule) -> String {
             format!("quiet for {} of {} s", live.quiet_seconds, or_dash(live.hold_seconds))
         })
     });
-    rule.ended_because.clone().or(rule.reason.clone()).or(outlook).unwrap_or_default()
+    let first = rule.ended_because.clone().or(rule.reason.clone()).or(outlook);
+    let suppression = rule.suppressed_until.map(|until| format!("suppressed until {}", moment(until)));
+    first.iter().chain(&suppression).chain(&rule.still_dropped).cloned().collect::<Vec<_>>().join("; ")
+}
+
+/// Such as `3.2× syn`.
+fn load(load: Option<f64>, rule: &Rule) -> Option<String> {
+    Some(format!("{:.1}× {}", load?, rule.crossed_limit.as_deref().unwrap_or("limit")))
+}
+
+fn review(Review { target, owner, except, existing }: Review) -> Result<()> {
+    output::line(format!("{target} belongs to {} by {}, and can be blocked.", owner.customer, owner.prefix))?;
+    spares(&except)?;
+    existing.map_or(Ok(()), |rule| {
+        output::line(format!("The block would take over rule {}, which matches {}.", rule.id, rule.matches()))
+    })
+}
+
+fn spares(except: &[IpNet]) -> Result<()> {
+    let ranges: Vec<_> = except.iter().map(IpNet::to_string).collect();
+    if ranges.is_empty() { Ok(()) } else { output::line(format!("Spares {}.", ranges.join(", "))) }
 }
 
 fn story(story: Story) -> Result<()> {
@@ -206,17 +246,14 @@ fn story(story: Story) -> Result<()> {
     table(std::slice::from_ref(rule))?;
     if let (Some(measured), Some(crossed)) = (rule.measured, rule.crossed) {
         output::line(format!(
-            "\nProved by {}, against a limit of {}.",
+            "\nProved at {}, which was {} limit of {}.",
             units::traffic(measured),
+            or_dash(load(rule.measured_load, rule)).replacen(' ', " the ", 1),
             units::limit(crossed)
         ))?;
     }
-    if !rule.except.is_empty() {
-        output::line(format!(
-            "Spares {}.",
-            rule.except.iter().map(IpNet::to_string).collect::<Vec<_>>().join(", ")
-        ))?;
-    }
+    story.totals.iter().try_for_each(|totals| output::line(attacks::in_words(totals)))?;
+    spares(&rule.except)?;
     let steps = story.timeline.iter().map(|step| {
         vec![moment(step.at), format!("{:+} ms", step.at.ms_since(rule.detected_at)), step.what.clone()]
     });
@@ -226,20 +263,26 @@ fn story(story: Story) -> Result<()> {
         vec![edge.name.to_string(), units::name(edge.state), dropped, or_dash(edge.trouble.as_ref())]
     });
     section(&["EDGE", "STATE", "DROPPED", "TROUBLE"], edges)?;
-    for (heading, shares) in [
-        ("CLASS", story.classes),
-        ("ROUTER", story.exporters),
-        ("SOURCE PORT", story.source_ports),
-        ("DESTINATION PORT", story.destination_ports),
-        ("SOURCE NETWORK", story.source_networks),
-    ] {
+    shares([
+        story.classes,
+        story.exporters,
+        story.source_ports,
+        story.destination_ports,
+        story.source_networks,
+    ])
+}
+
+pub(crate) fn shares(lists: [Vec<Share>; 5]) -> Result<()> {
+    for (heading, shares) in
+        ["CLASS", "ROUTER", "SOURCE PORT", "DESTINATION PORT", "SOURCE NETWORK"].into_iter().zip(lists)
+    {
         let row = |Share { key, packets, bytes }| vec![key, units::traffic(Volume { packets, bytes })];
         section(&[heading, "TRAFFIC"], shares.into_iter().map(row))?;
     }
     Ok(())
 }
 
-fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> Result<()> {
+pub(crate) fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> Result<()> {
     if rows.len() == 0 {
         return Ok(());
     }

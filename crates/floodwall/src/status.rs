@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use floodwall_api::routes::cluster::{Exporter, Exporters, Node, Status};
+use floodwall_api::routes::problems::{Problem, Problems};
 use floodwall_api::routes::rules::Rules;
 use floodwall_api::traffic::Report;
-use floodwall_model::{ExporterCounters, ExporterHealth, ExporterState};
 use serde::Serialize;
 
 use crate::client::{Client, Cluster, Route};
@@ -33,9 +33,9 @@ struct Health {
 pub(crate) fn run(args: Args) -> Result<()> {
     let client = args.cluster.connect()?;
     let status: Status = client.get(Route::new("status"))?;
-    let Exporters { exporters, .. } = client.get(Route::new("exporters"))?;
+    let Exporters { exporters, unheard } = client.get(Route::new("exporters"))?;
     let rules = status.leader.as_ref().and_then(|_| client.get::<Rules>(Route::new("rules")).ok());
-    let problems = problems(&client, &status, &exporters, rules.as_ref());
+    let problems = problems(&client, &status, rules.as_ref())?;
     let health = Health { status, exporters, problems };
     if args.cluster.json {
         output::json(&health)?;
@@ -43,9 +43,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let Health { status, exporters, .. } = &health;
         if args.exporters { exporter_table(exporters) } else { node_table(&status.nodes) }.print()?;
         output::line(format!(
-            "\nLeader: {}. Plan: {}. Routers: {}. Rules: {}. Seen from {}.",
+            "\nLeader: {}. Plan: {}. Routers: {}{}. Rules: {}. Seen from {}.",
             or_dash(status.leader.as_ref()),
             or_dash(status.plan),
+            if unheard.is_empty() { "" } else { "≥ " },
             exporters.iter().map(|one| one.health.address).collect::<BTreeSet<_>>().len(),
             or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), rules.budget))),
             status.controller,
@@ -56,29 +57,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn problems(client: &Client, status: &Status, exporters: &[Exporter], rules: Option<&Rules>) -> Vec<String> {
-    let mut problems = Vec::new();
+fn problems(client: &Client, status: &Status, rules: Option<&Rules>) -> Result<Vec<String>> {
+    let Problems { problems } = client.get(Route::new("problems"))?;
+    let lines = problems.iter().flat_map(|Problem { faults, consequence, .. }| {
+        faults.iter().map(move |fault| format!("{fault}: {consequence}"))
+    });
+    let mut problems: Vec<_> = lines.collect();
     match rules {
-        None => problems.push("the controllers have no leader, so no rule can change".into()),
-        Some(rules) if rules.paused => problems.push("blocking is paused".into()),
-        Some(_) => {}
-    }
-    for node in &status.nodes {
-        problems.extend((!node.ready).then(|| format!("{} is {}", node.name, state(node))));
-        let trouble = node.detail.as_ref().and_then(|detail| detail["trouble"].as_str());
-        problems.extend(trouble.map(|trouble| format!("{}: {trouble}", node.name)));
-    }
-    for Exporter { collector, health } in exporters {
-        if matches!(health.state, ExporterState::Silent | ExporterState::Gone) {
-            let seconds = health.last_heard_ms_ago / 1000;
-            problems.push(format!("router {} has sent {collector} nothing for {seconds} s", health.address));
-        } else if is_uncounted(health) {
-            problems.push(format!(
-                "router {} is not counted: {}",
-                health.address,
-                health.warnings.join("; ")
-            ));
+        None if status.leader.is_some() => {
+            problems.push("the rules cannot be read; `floodwall rules` says why".into())
         }
+        Some(rules) if rules.paused => problems.push("blocking is paused".into()),
+        _ => {}
     }
     match client.get::<Report>(Route::new("windows/latest").with("by", "protocol")) {
         Ok(latest) if latest.stale => {
@@ -87,15 +77,7 @@ fn problems(client: &Client, status: &Status, exporters: &[Exporter], rules: Opt
         Ok(_) => {}
         Err(_) => problems.push("the latest window cannot be had; `floodwall top` says why".into()),
     }
-    problems
-}
-
-/// It sends flows, and none has lately had a sampling rate to be counted by.
-fn is_uncounted(health: &ExporterHealth) -> bool {
-    let ExporterCounters { unknown_templates, unknown_rate_records, filtered_records, .. } = health.counters;
-    health.sampling_rates.is_empty()
-        && !health.warnings.is_empty()
-        && unknown_templates + unknown_rate_records + filtered_records > 0
+    Ok(problems)
 }
 
 fn state(node: &Node) -> &'static str {

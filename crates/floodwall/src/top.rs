@@ -1,4 +1,4 @@
-//! `floodwall top`: a breakdown of the latest second, redrawn each second on a terminal.
+//! `floodwall top`: a breakdown of the newest settled second, redrawn each second on a terminal.
 
 use std::io::{IsTerminal, stdout};
 use std::time::Duration;
@@ -13,6 +13,8 @@ use crate::client::{Client, Cluster, Route};
 use crate::output::{self, Table};
 use crate::units::{self, scaled};
 
+/// An undisturbed second settles within this many more.
+const SETTLING_SECONDS: i64 = 3;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -43,15 +45,19 @@ pub(crate) struct Filters {
     protocol: Option<Protocol>,
     /// Only this customer
     #[arg(long, value_name = "NAME")]
-    customer: Option<String>,
+    pub(crate) customer: Option<String>,
     /// Only the traffic to this network or address
     #[arg(long, value_name = "NETWORK", value_parser = parse_network, conflicts_with = "customer")]
-    within: Option<IpNet>,
+    pub(crate) within: Option<IpNet>,
 }
 
 impl Filters {
     pub(crate) fn route(&self, path: String, limit: usize) -> Route {
-        (Route::new(path).with("by", &self.by).with("limit", limit))
+        self.narrow(Route::new(path).with("by", &self.by).with("limit", limit))
+    }
+
+    pub(crate) fn narrow(&self, route: Route) -> Route {
+        route
             .maybe("protocol", self.protocol)
             .maybe("customer", self.customer.as_ref())
             .maybe("within", self.within)
@@ -65,13 +71,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
         return output::json(&first);
     }
     if args.once || args.at.is_some() || !stdout().is_terminal() {
-        return show(&first, &args.filters.by);
+        return show(&first, &args);
     }
     let mut report = Ok(first);
     loop {
         print!("{CLEAR_SCREEN}");
         match report {
-            Ok(report) => show(&report, &args.filters.by)?,
+            Ok(report) => show(&report, &args)?,
             Err(error) => output::line(format!("STALE: {error:#}"))?,
         }
         std::thread::sleep(Duration::from_secs(1));
@@ -79,12 +85,25 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
+/// An open second reads low, so for people this is the newest that has settled or is known to lack something.
 fn fetch(client: &Client, args: &Args) -> Result<Report> {
-    let epoch = args.at.map_or("latest".into(), |epoch| epoch.to_string());
-    client.get(args.filters.route(format!("windows/{epoch}"), args.limit))
+    let window =
+        |epoch: String| client.get::<Report>(args.filters.route(format!("windows/{epoch}"), args.limit));
+    let mut report = window(args.at.map_or("latest".into(), |epoch| epoch.to_string()))?;
+    for epoch in (report.epoch - SETTLING_SECONDS..report.epoch).rev() {
+        let is_filling = units::name(report.status) == "open" && report.missing.is_empty() && !report.stale;
+        if !is_filling || args.at.is_some() || args.cluster.json {
+            break;
+        }
+        let Ok(earlier) = window(epoch.to_string()) else { break };
+        report = earlier;
+    }
+    Ok(report)
 }
 
-fn show(report: &Report, by: &str) -> Result<()> {
+/// An open second is still filling, so only a complete one's figures are more than lower bounds.
+fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &Args) -> Result<()> {
+    let is_complete = units::name(report.status) == "complete";
     output::line(format!(
         "{}  {}{}  {:.1} s old{}  total {}",
         units::moment(Time::start_of(report.epoch)),
@@ -92,20 +111,30 @@ fn show(report: &Report, by: &str) -> Result<()> {
         if report.revised { ", revised" } else { "" },
         report.age_ms as f64 / 1000.0,
         if report.stale { ", STALE" } else { "" },
-        units::traffic(report.total.volume()),
+        units::bounded(Some(report.total.volume()), is_complete, units::traffic),
     ))?;
     for missing in &report.missing {
         output::line(format!("missing {} {}: {}", units::name(missing.kind), missing.name, missing.reason))?;
     }
     let mut table = Table::new(&[&by.to_uppercase(), "PACKETS", "BITS", "SHARE", "RECORDS"]);
     for row in report.rows.iter().cloned() {
+        let sign = match (is_complete, row.exact) {
+            (true, true) => "",
+            (true, false) => "≤ ",
+            (false, true) => "≥ ",
+            (false, false) => "≈ ",
+        };
         table.row([
             row.key,
-            scaled(row.packets as f64, "pps"),
-            scaled(row.bytes as f64 * 8.0, "bps"),
+            format!("{sign}{}", scaled(row.packets as f64, "pps")),
+            format!("{sign}{}", scaled(row.bytes as f64 * 8.0, "bps")),
             format!("{:.1}%", 100.0 * row.packets as f64 / report.total.packets.max(1) as f64),
             row.records.to_string(),
         ]);
     }
-    table.print()
+    table.print()?;
+    if report.rows.len() == limit && limit > 0 {
+        output::line(format!("These are the {limit} heaviest; `--limit 0` shows all."))?;
+    }
+    Ok(())
 }

@@ -2,11 +2,23 @@
 
 use floodwall_api::routes::rule::Rate;
 pub(crate) use floodwall_config::rate::{scaled, traffic};
-use floodwall_model::{Epoch, Time};
+use floodwall_model::{Epoch, Time, Volume};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// A figure that may be unknown, or a lower bound.
+pub(crate) fn bounded(volume: Option<Volume>, is_complete: bool, show: fn(Volume) -> String) -> String {
+    crate::output::or_dash(
+        volume.map(|volume| format!("{}{}", if is_complete { "" } else { "≥ " }, show(volume))),
+    )
+}
+
+/// Traffic over any span of time.
+pub(crate) fn amount(volume: Volume) -> String {
+    format!("{} packets, {}", scaled(volume.packets as f64, "").trim_end(), scaled(volume.bytes as f64, "B"))
+}
 
 pub(crate) fn limit(limit: Rate) -> String {
     let units = [(limit.pps, "pps"), (limit.bps, "bps")];

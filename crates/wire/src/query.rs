@@ -51,6 +51,8 @@ pub enum Subject {
         customer: String,
         prefix: IpNet,
     },
+    /// Every row inside a network, under whatever name it had.
+    Network(IpNet),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

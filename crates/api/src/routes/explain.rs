@@ -4,8 +4,7 @@ use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use floodwall_model::{Level, Plan, Time, Volume};
-use floodwall_rules::RuleView;
+use floodwall_model::{ClassLimit, ClassSet, Level, Missing, Mitigation, Plan, Row, Time, Volume};
 use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
@@ -13,9 +12,15 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::customers::{Prefix, owner};
-use super::rule::{Rate, Rule};
-use crate::traffic::Period;
+use super::present::some_of;
+use super::problems;
+use super::rule::{Rate, Rule, Stage, limit_name, limited};
+use super::rules::{InForce, Suppression, in_force, show_alerts};
+use crate::traffic::{Period, View};
 use crate::{Api, Error, schema};
+
+/// An undisturbed window settles within this many seconds of its end.
+const SETTLING_SECONDS: i64 = 4;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
@@ -29,7 +34,12 @@ pub struct Explanation {
     pub epoch: Option<i64>,
     #[schema(value_type = Option<String>)]
     pub status: Option<Status>,
-    /// The address, its subnet and its row.
+    /// What that second lacks.
+    #[schema(value_type = Vec<schema::Missing>)]
+    pub missing: Vec<Missing>,
+    /// What else bears on how soon a flood would be blocked.
+    pub notes: Vec<String>,
+    /// The address, its subnet and its row, and then the limits on parts of the address's traffic.
     pub targets: Vec<Target>,
     /// The rules and alerts whose targets hold the address.
     pub rules: Vec<Rule>,
@@ -41,8 +51,13 @@ pub struct Target {
     pub level: Level,
     #[schema(value_type = String)]
     pub target: IpNet,
+    /// The limit's name in the customer file, without the unit: the level, a protocol or `syn`.
+    pub name: String,
     pub limit: Rate,
-    /// An upper end, which includes the rows and targets nested in it.
+    /// What has been counted, which includes the rows and targets nested in it. More may be missing.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub seen: Option<Volume>,
+    /// The same if nothing is missing, so that it is an upper end. Otherwise null.
     #[schema(value_type = Option<schema::Volume>)]
     pub at_most: Option<Volume>,
     /// `at_most` as a multiple of the limit.
@@ -58,43 +73,48 @@ pub(super) async fn explain(
 ) -> Result<Json<Explanation>, Error> {
     let plan = api.plan()?;
     let row = owner(&plan, address)?;
-    // The latest second is still filling, so the one before it is shown.
-    let levels = [Level::Host, Level::Subnet, Level::Prefix];
-    let question = Question::counts(levels.map(|level| row.target(level, address)), None);
+    let limits = limits(row, address);
     let view =
-        async { api.traffic.ask(Period::Window(api.traffic.latest_epoch().await? - 1), &question).await };
-    let view = view.await.ok();
-    let mut targets: Vec<_> = levels
-        .map(|level| {
-            let target = row.target(level, address);
-            let at_most = view
-                .as_ref()
-                .and_then(|view| view.answer.counts[level as usize])
-                .map(|count| count.upper.volume());
-            let limit = row.limit(target);
-            Target {
-                level,
-                target,
-                limit: limit.into(),
-                at_most,
-                load: at_most.map(|second| limit.load(second)),
-            }
-        })
-        .into();
-    targets.dedup_by_key(|target| target.target);
-
-    let read = api.controller.read(|decider, context| Facts {
-        views: (decider.rules(context).into_iter().chain(decider.alerts(context)))
-            .filter(|view| view.rule.target().contains(&address))
-            .collect(),
-        suppressed: context.ledger.suppressions(context.now).find(|(target, _)| target.contains(&address)),
-        paused: context.ledger.is_paused(),
-        now: context.now,
+        recent_second(&api, &Question::classes(limits.iter().map(|(_, target, _)| *target).collect())).await;
+    let doubt = doubt(&api, &view).await;
+    let view = view.ok();
+    let targets = limits.iter().enumerate().map(|(index, &(level, target, limit))| {
+        let by_class = view.as_ref().map(|view| &view.answer.classes[index]);
+        let seen = by_class.map(|all| {
+            limited(limit, &Vec::from_iter(all.iter().map(|(class, count)| (*class, count.volume()))))
+        });
+        let at_most = seen.filter(|_| doubt.is_none());
+        let load = at_most.map(|second| limit.limit.load(second));
+        Target {
+            level,
+            target,
+            name: limit_name(level, limit),
+            limit: limit.limit.into(),
+            seen,
+            at_most,
+            load,
+        }
     });
-    let facts = read.await?;
-    let (blocked, verdict) = match facts.blocking(address) {
-        Some(verdict) => (true, verdict),
-        None => (false, format!("not blocked: {}", facts.excuse(address, &plan, row.alert_only, &targets))),
+    let targets: Vec<_> = targets.collect();
+
+    let InForce { views, moment, paused, suppressions, .. } = in_force(&api).await?;
+    let holding = views.iter().filter(|view| view.rule.target().contains(&address));
+    let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
+    let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet);
+    let (alerts, lingering) = api.controller.peek(|ledger| {
+        let ended = ledger.history().find(|rule| !rule.is_alert() && rule.target().contains(&address));
+        (
+            Vec::from_iter(around.filter_map(|net| ledger.alert(net).cloned())),
+            ended.and_then(|rule| moment.lingering(rule)),
+        )
+    });
+    rules.extend(show_alerts(&api, &alerts).await);
+    let suppressed = suppressions.into_iter().find(|suppression| suppression.target.contains(&address));
+    let facts = Facts { address, rules, suppressed, paused, doubt, now: api.controller.now() };
+    let (blocked, verdict) = match (facts.blocking(), lingering) {
+        (Some(verdict), _) => (true, verdict),
+        (None, Some(why)) => (false, format!("perhaps still blocked: its rule has ended, but {why}")),
+        (None, None) => (false, format!("not blocked: {}", facts.excuse(&plan, row.alert_only, &targets))),
     };
     Ok(Json(Explanation {
         address,
@@ -103,62 +123,149 @@ pub(super) async fn explain(
         owner: Prefix::new(row, &plan),
         epoch: view.as_ref().map(|view| view.period.epoch()),
         status: view.as_ref().map(|view| view.status),
+        missing: view.map(|view| view.missing).unwrap_or_default(),
+        notes: Vec::new(),
         targets,
-        rules: facts.views.into_iter().map(Rule::from).collect(),
+        rules: facts.rules,
     }))
 }
 
+fn limits(row: &Row, address: IpAddr) -> Vec<(Level, IpNet, ClassLimit)> {
+    let overall = Level::ALL.map(|level| {
+        let target = row.target(level, address);
+        (level, target, ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) })
+    });
+    let mut limits = Vec::from(overall);
+    limits.dedup_by_key(|(_, target, _)| *target);
+    limits.extend(row.limits.by_class.iter().map(|limit| (Level::Host, address.into(), *limit)));
+    limits
+}
+
+/// An open second reads low. So this is the newest recent second that has settled or is known to lack something, or
+/// else the fullest.
+async fn recent_second(api: &Api, question: &Question) -> Result<View, Error> {
+    let latest = api.traffic.latest_epoch().await?;
+    let mut view = api.traffic.ask(Period::Window(latest), question).await?;
+    for epoch in (latest - SETTLING_SECONDS..latest).rev() {
+        if view.status != Status::Open || !view.missing.is_empty() {
+            break;
+        }
+        let Ok(earlier) = api.traffic.ask(Period::Window(epoch), question).await else { break };
+        view = earlier;
+    }
+    Ok(view)
+}
+
+/// Why the present traffic may be more than `view` shows.
+async fn doubt(api: &Api, view: &Result<View, Error>) -> Option<String> {
+    let view = match view {
+        Ok(view) => view,
+        Err(error) => return Some(error.to_string()),
+    };
+    // A fault shows in the cluster's health before it shows in a settled window.
+    let hiding = problems::list(State(api.clone()))
+        .await
+        .0
+        .problems
+        .into_iter()
+        .filter(|problem| problem.hides_traffic);
+    let mut reasons: Vec<_> = hiding.flat_map(|problem| problem.faults).collect();
+    if reasons.is_empty() {
+        reasons.extend(
+            view.missing.iter().map(|one| format!("{} is missing from the count ({})", one.name, one.reason)),
+        );
+    }
+    let age = api.controller.now().epoch() - view.period.epoch();
+    match view.status {
+        _ if !reasons.is_empty() => Some(some_of(&reasons)),
+        _ if age > 2 * SETTLING_SECONDS => Some(format!("the newest count is {age} s old")),
+        Status::Complete => None,
+        Status::Open | Status::Partial => Some("some routers have yet to export the last few seconds".into()),
+    }
+}
+
 struct Facts {
-    views: Vec<RuleView>,
-    suppressed: Option<(IpNet, Time)>,
+    address: IpAddr,
+    rules: Vec<Rule>,
+    suppressed: Option<Suppression>,
     paused: bool,
+    doubt: Option<String>,
     now: Time,
 }
 
 impl Facts {
-    fn blocking(&self, address: IpAddr) -> Option<String> {
-        let applies = |view: &&RuleView| {
-            let spared = view.rule.filter.except.iter().any(|range| range.contains(&address));
-            !view.rule.is_alert() && view.rule.ending.is_none() && !view.rule.is_lifted() && !spared
+    fn blocking(&self) -> Option<String> {
+        let applies = |rule: &&Rule| {
+            let is_spared = rule.except.iter().any(|range| range.contains(&self.address));
+            matches!(rule.state, Stage::Pending | Stage::Installed) && !rule.lifted && !is_spared
         };
-        let view = self.views.iter().filter(applies).max_by_key(|view| view.rule.target().prefix_len())?;
-        let outlook = match (&view.held, view.rule.hold_seconds) {
-            (Some(held), _) => format!("it stays because {held}"),
-            (None, hold) => {
-                format!("it has been quiet for {} of {} s", view.quiet_seconds, hold.unwrap_or(0))
-            }
+        let is_blackhole = |rule: &Rule| rule.mitigation == Mitigation::Blackhole;
+        let rule = self
+            .rules
+            .iter()
+            .filter(applies)
+            .max_by_key(|rule| (is_blackhole(rule), rule.target.prefix_len()))?;
+        let live = rule.live.as_ref()?;
+        let outlook = match &live.held {
+            Some(held) => format!("it stays because {held}"),
+            None => format!(
+                "it has been quiet for {} of {} s",
+                live.quiet_seconds,
+                live.hold_seconds.unwrap_or(0)
+            ),
         };
-        Some(format!("blocked by rule {} on {}; {outlook}", view.rule.id(), view.rule.target()))
+        let how = match rule.mitigation {
+            Mitigation::Filter => String::new(),
+            Mitigation::Divert => ", which diverts it to a scrubbing centre".into(),
+            Mitigation::Blackhole => ", a blackhole that drops all of its traffic".into(),
+        };
+        let unknown = match live.edges_unreachable {
+            0 => String::new(),
+            count => format!(
+                "; {count} of {} edges cannot be reached, and what they drop is unknown",
+                live.edges_total
+            ),
+        };
+        Some(format!("blocked by rule {} on {}{how}; {outlook}{unknown}", rule.id, rule.target))
     }
 
-    fn excuse(&self, address: IpAddr, plan: &Plan, alert_only: bool, targets: &[Target]) -> String {
-        let busiest = targets.iter().filter_map(|target| Some((target.load?, target.target)));
-        if let Some(range) = plan.policy.never_block.iter().find(|range| range.contains(&address)) {
+    fn excuse(&self, plan: &Plan, alert_only: bool, targets: &[Target]) -> String {
+        if let Some(range) = plan.policy.never_block.iter().find(|range| range.contains(&self.address)) {
             format!("{range} is on the never-block list")
-        } else if let Some((target, until)) = self.suppressed {
+        } else if let Some(Suppression { target, until }) = self.suppressed {
             format!(
                 "an operator suppressed blocking of {target} for another {} s",
                 until.ms_since(self.now) / 1000
             )
-        } else if let Some(alert) = self.views.iter().find(|view| view.rule.is_alert()) {
-            let why = Rule::recorded(&alert.rule).reason.unwrap_or_default();
-            format!("{} is flooded, but {why}", alert.rule.target())
-        } else if let Some(view) = self.views.iter().find(|view| view.rule.is_lifted()) {
-            format!("the filter of rule {} is lifted, to see whether its flood goes on", view.rule.id())
+        } else if let Some(alert) = self.rules.iter().find(|rule| rule.state == Stage::Alert) {
+            let has_passed =
+                alert.live.as_ref().is_some_and(|live| live.seen_complete && live.load < Some(1.0));
+            let why = alert.reason.as_deref().unwrap_or_default();
+            format!("{} {} flooded, but {why}", alert.target, if has_passed { "was" } else { "is" })
+        } else if let Some(rule) = self.rules.iter().find(|rule| rule.lifted) {
+            format!("the filter of rule {} is lifted, to see whether its flood goes on", rule.id)
         } else if alert_only || plan.policy.alert_only {
-            "no flood is seen, and one would only raise an alert: alert-only is set".into()
+            format!("{}, and a flood would only raise an alert: alert-only is set", self.traffic(targets))
         } else if self.paused {
-            "no flood is seen, and one would only raise an alert: blocking is paused".into()
+            format!("{}, and a flood would only raise an alert: blocking is paused", self.traffic(targets))
         } else {
-            match busiest.max_by(|a, b| a.0.total_cmp(&b.0)) {
-                None => "no crossing has been proved, and its present traffic cannot be had".into(),
-                Some((load, _)) if load < 1.0 => {
-                    format!("its traffic is at most {:.0}% of a limit", (load * 100.0).ceil())
-                }
-                Some((_, target)) => format!(
-                    "{target} may be over its limit, but no crossing has been proved once narrower targets and trusted sources are left out"
-                ),
+            self.traffic(targets)
+        }
+    }
+
+    fn traffic(&self, targets: &[Target]) -> String {
+        let loads = targets.iter().filter_map(|target| Some((target.load?, target.target)));
+        match loads.max_by(|a, b| a.0.total_cmp(&b.0)) {
+            None => format!(
+                "whether it is flooded cannot be told, since {}",
+                self.doubt.as_deref().unwrap_or_default()
+            ),
+            Some((load, _)) if load < 1.0 => {
+                format!("its traffic is at most {:.0}% of a limit", (load * 100.0).ceil())
             }
+            Some((_, target)) => format!(
+                "{target} may be over its limit, but no crossing has been proved once narrower targets and trusted sources are left out"
+            ),
         }
     }
 }

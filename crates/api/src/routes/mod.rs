@@ -1,9 +1,14 @@
 //! The handlers, each beside the JSON that it reads and writes.
 
+pub mod attacks;
 pub mod cluster;
 pub mod customers;
 pub mod explain;
+pub mod history;
 pub(crate) mod live;
+mod present;
+pub mod problems;
+pub mod review;
 pub mod rule;
 pub mod rules;
 pub mod traffic;
@@ -32,19 +37,24 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(traffic::counts))
         .routes(routes!(traffic::minute))
         .routes(routes!(traffic::seconds))
-        .routes(routes!(traffic::minutes))
+        .routes(routes!(history::minutes))
         .routes(routes!(traffic::peaks))
         .routes(routes!(rules::list, rules::block))
         .routes(routes!(rules::history))
+        .routes(routes!(review::review))
         .routes(routes!(rules::show, rules::withdraw))
         .routes(routes!(rules::alerts))
         .routes(routes!(rules::pause))
         .routes(routes!(rules::unsuppress))
+        .routes(routes!(attacks::search))
+        .routes(routes!(attacks::show))
+        .routes(routes!(attacks::report))
         .routes(routes!(customers::lookup))
         .routes(routes!(customers::search))
         .routes(routes!(explain::explain))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::exporters))
+        .routes(routes!(problems::list))
         .routes(routes!(live::watch))
 }
 

@@ -1,13 +1,14 @@
 //! A rule as JSON.
 
-use std::sync::Arc;
-
-use floodwall_model::{Action, Class, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume};
-use floodwall_rules::{EdgeView, Origin, RuleView, State};
+use floodwall_model::{
+    Action, Class, ClassLimit, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume,
+};
+use floodwall_rules::{EdgeView, EndedBy, Origin, Unblocked};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::attacks::Totals;
 use crate::schema;
 
 /// A block rule, or an alert: a flood that is reported and not blocked.
@@ -43,9 +44,14 @@ pub struct Rule {
     pub level: Option<Level>,
     /// The limit that was crossed.
     pub crossed: Option<Rate>,
-    /// The second of traffic that proved the flood.
+    /// Its name in the customer file, without the unit: `host`, `subnet`, `prefix`, a protocol or `syn`.
+    pub crossed_limit: Option<String>,
+    /// The second of traffic that proved the flood. A flood is proved as soon as it is over the limit, so this is
+    /// seldom its size: `/attacks` has the peak.
     #[schema(value_type = Option<schema::Volume>)]
     pub measured: Option<Volume>,
+    /// The part of `measured` that the crossed limit applies to, as a multiple of that limit.
+    pub measured_load: Option<f64>,
     #[schema(value_type = i64)]
     pub detected_at: Time,
     #[schema(value_type = i64)]
@@ -56,6 +62,13 @@ pub struct Rule {
     #[schema(value_type = Option<i64>)]
     pub ended_at: Option<Time>,
     pub ended_because: Option<String>,
+    /// For a withdrawn rule, and for an alert that follows it: its target is not blocked again before this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<i64>)]
+    pub suppressed_until: Option<Time>,
+    /// For a rule that has ended, whatever still keeps traffic from its target.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub still_dropped: Vec<String>,
     /// How it fares now. Null once it has ended.
     pub live: Option<Live>,
 }
@@ -98,21 +111,29 @@ impl From<Limit> for Rate {
 pub struct Live {
     /// The limit on all of the target's traffic.
     pub limit: Option<Rate>,
-    /// The traffic seen in the latest second.
-    #[schema(value_type = schema::Volume)]
-    pub seen: Volume,
-    /// What the edges dropped in the latest second.
-    #[schema(value_type = schema::Volume)]
-    pub dropping: Volume,
-    /// What they have dropped since this controller started.
-    #[schema(value_type = schema::Volume)]
-    pub dropped: Volume,
+    /// The traffic seen in the latest second. Null if no replica has said.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub seen: Option<Volume>,
+    /// False if `seen` lacks some router's records, and is a lower bound.
+    pub seen_complete: bool,
+    /// What the edges dropped in the latest second. Null if none has counted it.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropping: Option<Volume>,
+    /// False if some edge has not counted it, so that `dropping` is a lower bound.
+    pub dropping_complete: bool,
+    /// The larger of the two as a multiple of the limit that was crossed, or of `limit` if none was.
+    pub load: Option<f64>,
+    /// What the edges have dropped since this controller started. Null if none has counted.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped: Option<Volume>,
     pub quiet_seconds: u32,
     /// The quiet seconds that end it. Null for an operator's rule.
     pub hold_seconds: Option<u32>,
     /// Why quiet seconds are not being counted.
     pub held: Option<String>,
+    /// The enforcers in reach that have its filter. What the unreachable ones hold is unknown.
     pub edges_installed: usize,
+    pub edges_unreachable: usize,
     pub edges_total: usize,
 }
 
@@ -150,38 +171,59 @@ impl Rule {
             reason,
             level: evidence.map(|crossing| crossing.level),
             crossed: evidence.map(|crossing| crossing.limit.limit.into()),
+            crossed_limit: evidence.map(|crossing| limit_name(crossing.level, crossing.limit)),
             measured: evidence.map(|_| rule.measured()),
+            measured_load: measured_load(rule),
             detected_at: rule.detected_at,
             acknowledged_at: rule.acknowledged_at,
             installed_at: rule.installed_at,
             ended_at: rule.ending.as_ref().map(|ending| ending.at),
             ended_because: rule.ending.as_ref().map(|ending| ending.by.to_string()),
+            suppressed_until: match (&rule.origin, rule.ending.as_ref().map(|ending| &ending.by)) {
+                (Origin::Alert(Unblocked::Suppressed { until }), None)
+                | (_, Some(EndedBy::Operator { suppressed_until: until, .. })) => Some(*until),
+                _ => None,
+            },
+            still_dropped: Vec::new(),
             live: None,
+        }
+    }
+
+    /// What it matches, such as `tcp,ntp` or `all over 100 Mbps`.
+    pub fn matches(&self) -> String {
+        let is_whole = |protocol: &&Protocol| self.signatures.iter().all(|one| one.protocol() != **protocol);
+        let whole = self.protocols.iter().filter(is_whole).map(Protocol::to_string);
+        let names: Vec<_> = whole.chain(self.signatures.iter().copied().map(class_name)).collect();
+        let is_everything = self.signatures.is_empty() && names.len() == Protocol::ALL.len();
+        let what = if is_everything { "all".into() } else { names.join(",") };
+        match self.rate_limit_bps {
+            Some(bps) => format!("{what} over {}", floodwall_config::rate::scaled(bps as f64, "bps")),
+            None => what,
         }
     }
 }
 
-impl From<RuleView> for Rule {
-    fn from(view: RuleView) -> Self {
-        let state = match view.state {
-            State::Pending => Stage::Pending,
-            State::Installed => Stage::Installed,
-            State::Withdrawing => Stage::Withdrawing,
-            State::Alert => Stage::Alert,
-        };
-        let live = view.rule.ending.is_none().then(|| Live {
-            limit: view.limit.map(Rate::from),
-            seen: view.seen,
-            dropping: view.dropping,
-            dropped: view.dropped,
-            quiet_seconds: view.quiet_seconds,
-            hold_seconds: view.rule.hold_seconds,
-            held: view.held.map(|held| held.to_string()),
-            edges_installed: view.edges.0,
-            edges_total: view.edges.1,
-        });
-        Self { state, installed_at: view.installed_at, live, ..Self::recorded(&view.rule) }
+fn class_name(class: Class) -> String {
+    format!("{class:?}").to_lowercase()
+}
+
+pub(super) fn limit_name(level: Level, ClassLimit { classes, .. }: ClassLimit) -> String {
+    match (Vec::from_iter(classes.whole_protocols()).as_slice(), classes.iter().next()) {
+        ([protocol], _) => protocol.to_string(),
+        ([], Some(class)) => class_name(class),
+        _ => format!("{level:?}").to_lowercase(),
     }
+}
+
+/// The part of a second's traffic that a limit applies to.
+pub(super) fn limited(limit: ClassLimit, by_class: &[(Class, Volume)]) -> Volume {
+    by_class.iter().filter(|(class, _)| limit.classes.contains(*class)).map(|(_, volume)| *volume).sum()
+}
+
+pub(super) fn measured_load(rule: &floodwall_rules::Rule) -> Option<f64> {
+    rule.evidence
+        .as_ref()
+        .map(|crossing| crossing.limit.limit.load(limited(crossing.limit, &crossing.traffic)))
 }
 
 pub(super) fn rate_limit(action: Action) -> Option<u64> {
@@ -191,7 +233,7 @@ pub(super) fn rate_limit(action: Action) -> Option<u64> {
     }
 }
 
-/// A rule with its whole story.
+/// A rule with its whole story. The record of attacks keeps this JSON, so a new field must have a default.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Story {
     #[serde(flatten)]
@@ -213,16 +255,20 @@ pub struct Story {
     pub source_ports: Vec<Share>,
     pub destination_ports: Vec<Share>,
     pub source_networks: Vec<Share>,
+    /// For a rule in force, whatever would still keep traffic from its target if it were withdrawn now.
+    pub would_still_drop: Vec<String>,
+    /// For one that has ended, its peak, volume and duration.
+    pub totals: Option<Totals>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Step {
     #[schema(value_type = i64)]
     pub at: Time,
     pub what: String,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Share {
     pub key: String,
     pub packets: u64,
@@ -230,32 +276,31 @@ pub struct Share {
 }
 
 impl Story {
-    pub(super) fn new(
-        record: &Arc<floodwall_rules::Rule>,
-        view: Option<RuleView>,
-        edges: Vec<EdgeView>,
-        drops: Vec<(Epoch, Volume)>,
-    ) -> Self {
-        let traffic = record.evidence.iter().flat_map(|crossing| &crossing.traffic);
-        let classes: Vec<_> =
-            traffic.map(|(class, volume)| (format!("{class:?}").to_lowercase(), *volume)).collect();
+    /// What the ledger alone says of a rule.
+    pub(crate) fn recorded(record: &floodwall_rules::Rule) -> Self {
         Self {
-            rule: view.map_or_else(|| Rule::recorded(record), Rule::from),
+            rule: Rule::recorded(record),
             span_end: record.evidence.as_ref().map(|crossing| crossing.span_end),
             timeline: record
                 .timeline
                 .iter()
                 .map(|step| Step { at: step.at, what: step.change.to_string() })
                 .collect(),
-            edges,
-            drops,
-            classes: shares(&classes),
+            edges: Vec::new(),
+            drops: Vec::new(),
+            classes: class_shares(record.evidence.iter().flat_map(|crossing| crossing.traffic.clone())),
             exporters: shares(&record.detail.exporters),
             source_ports: shares(&record.detail.source_ports),
             destination_ports: shares(&record.detail.destination_ports),
             source_networks: shares(&record.detail.source_networks),
+            would_still_drop: Vec::new(),
+            totals: None,
         }
     }
+}
+
+pub(super) fn class_shares(by_class: impl IntoIterator<Item = (Class, Volume)>) -> Vec<Share> {
+    shares(&Vec::from_iter(by_class.into_iter().map(|(class, volume)| (class_name(class), volume))))
 }
 
 fn shares(volumes: &[(impl ToString, Volume)]) -> Vec<Share> {

@@ -1,22 +1,25 @@
 //! Listing, adding and withdrawing rules. A read holds every change acknowledged before it, on any controller.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use floodwall_model::{Action, Class, ClassSet, Protocol, Time};
-use floodwall_rules::{Block, Command, Withdrawal};
+use floodwall_rules::{Block, Command, Context, Decider, RuleView, Withdrawal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::present::Moment;
 use super::rule::{Rule, Story};
-use super::{json, most, network};
+use super::{attacks, json, most, network};
 use crate::{Api, Error};
 
 /// The longest name or comment, which the controllers' log keeps.
 const LONGEST_REMARK: usize = 500;
+const ALERTS_AT_ONCE: usize = 1000;
 const ANONYMOUS: &str = "operator";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -30,7 +33,7 @@ pub struct Rules {
     pub suppressions: Vec<Suppression>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Suppression {
     #[schema(value_type = String)]
     pub target: IpNet,
@@ -38,21 +41,69 @@ pub struct Suppression {
     pub until: Time,
 }
 
-/// The rules in force.
-#[utoipa::path(get, path = "/rules", tag = "rules", responses((status = OK, body = Rules)))]
-pub(super) async fn list(State(api): State<Api>) -> Result<Json<Rules>, Error> {
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Filters {
+    /// Only this customer's.
+    customer: Option<String>,
+    /// Only those whose target overlaps this network or address.
+    within: Option<String>,
+    /// The most to list, or 0 for all. By default all that go on, or 100 that have ended.
+    limit: Option<usize>,
+}
+
+impl Filters {
+    fn wanted(&self) -> Result<impl Fn(&floodwall_rules::Rule) -> bool, Error> {
+        let within = self.within.as_deref().map(network).transpose()?;
+        Ok(move |rule: &floodwall_rules::Rule| {
+            self.customer.as_ref().is_none_or(|customer| rule.customer == *customer)
+                && within.is_none_or(|within| overlap(within, rule.target()))
+        })
+    }
+}
+
+pub(super) fn overlap(a: IpNet, b: IpNet) -> bool {
+    a.contains(&b) || b.contains(&a)
+}
+
+/// The rules in force, and everything that is listed with them.
+pub(super) struct InForce {
+    pub(super) views: Vec<RuleView>,
+    pub(super) moment: Moment,
+    pub(super) paused: bool,
+    pub(super) budget: u32,
+    /// The first to end comes first.
+    pub(super) suppressions: Vec<Suppression>,
+}
+
+pub(super) async fn in_force(api: &Api) -> Result<InForce, Error> {
     let read = api.controller.read(|decider, context| {
         let suppressions =
             context.ledger.suppressions(context.now).map(|(target, until)| Suppression { target, until });
-        (
-            decider.rules(context),
-            context.ledger.is_paused(),
-            context.plan.policy.budget,
-            suppressions.collect(),
-        )
+        InForce {
+            views: decider.rules(context),
+            moment: Moment::new(decider, context),
+            paused: context.ledger.is_paused(),
+            budget: context.plan.policy.budget,
+            suppressions: suppressions.collect(),
+        }
     });
-    let (views, paused, budget, suppressions) = read.await?;
-    Ok(Json(Rules { rules: views.into_iter().map(Rule::from).collect(), paused, budget, suppressions }))
+    let mut all = read.await?;
+    all.suppressions.sort_by_key(|suppression| suppression.until);
+    Ok(all)
+}
+
+/// The rules in force.
+#[utoipa::path(get, path = "/rules", tag = "rules", params(Filters), responses((status = OK, body = Rules)))]
+pub(super) async fn list(
+    State(api): State<Api>,
+    Query(filters): Query<Filters>,
+) -> Result<Json<Rules>, Error> {
+    let is_wanted = filters.wanted()?;
+    let InForce { views, moment, paused, budget, suppressions } = in_force(&api).await?;
+    let wanted = views.iter().filter(|view| is_wanted(&view.rule)).take(most(filters.limit.or(Some(0))));
+    let rules = wanted.map(|view| moment.rule(view, &api.attacks)).collect();
+    Ok(Json(Rules { rules, paused, budget, suppressions }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -60,22 +111,36 @@ pub struct Alerts {
     pub alerts: Vec<Rule>,
 }
 
-/// The floods that are going on and not blocked.
-#[utoipa::path(get, path = "/alerts", tag = "rules", responses((status = OK, body = Alerts)))]
-pub(super) async fn alerts(State(api): State<Api>) -> Result<Json<Alerts>, Error> {
-    let views = api.controller.read(|decider, context| decider.alerts(context)).await?;
-    Ok(Json(Alerts { alerts: views.into_iter().map(Rule::from).collect() }))
+/// Evidence waits while the decider is read, and there may be 100,000 alerts. So they are read in batches.
+pub(super) async fn show_alerts(api: &Api, alerts: &[Arc<floodwall_rules::Rule>]) -> Vec<Rule> {
+    let mut shown = Vec::new();
+    for batch in alerts.chunks(ALERTS_AT_ONCE) {
+        let read = api.controller.glance(|decider, context| {
+            (
+                Moment::new(decider, context),
+                Vec::from_iter(batch.iter().map(|alert| decider.alert(alert, context))),
+            )
+        });
+        if let Some((moment, views)) = read {
+            shown.extend(views.iter().map(|view| moment.rule(view, &api.attacks)));
+        }
+        tokio::task::yield_now().await;
+    }
+    shown
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-pub(super) struct HistoryQuery {
-    /// Only this customer's.
-    customer: Option<String>,
-    /// Only those whose target overlaps this network or address.
-    within: Option<String>,
-    /// The most rules: 100 by default, and 0 for all.
-    limit: Option<usize>,
+/// The floods that are going on and not blocked.
+#[utoipa::path(get, path = "/alerts", tag = "rules", params(Filters), responses((status = OK, body = Alerts)))]
+pub(super) async fn alerts(
+    State(api): State<Api>,
+    Query(filters): Query<Filters>,
+) -> Result<Json<Alerts>, Error> {
+    let is_wanted = filters.wanted()?;
+    api.controller.read(|_, _| ()).await?;
+    let mut alerts: Vec<_> = api.controller.peek(|ledger| ledger.alerts().cloned().collect());
+    alerts.retain(|alert| is_wanted(alert));
+    alerts.truncate(most(filters.limit.or(Some(0))));
+    Ok(Json(Alerts { alerts: show_alerts(&api, &alerts).await }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -83,38 +148,62 @@ pub struct History {
     pub rules: Vec<Rule>,
 }
 
-/// The rules and alerts that have ended, the latest first.
-#[utoipa::path(get, path = "/rules/history", tag = "rules", params(HistoryQuery),
+/// The latest 10,000 rules and alerts that have ended, the latest first. `/attacks` goes back further.
+#[utoipa::path(get, path = "/rules/history", tag = "rules", params(Filters),
     responses((status = OK, body = History)))]
 pub(super) async fn history(
     State(api): State<Api>,
-    Query(query): Query<HistoryQuery>,
+    Query(filters): Query<Filters>,
 ) -> Result<Json<History>, Error> {
-    let within = query.within.as_deref().map(network).transpose()?;
-    let ended: Vec<_> = api.controller.read(|_, context| context.ledger.history().cloned().collect()).await?;
-    let wanted = ended.iter().filter(|rule| {
-        query.customer.as_ref().is_none_or(|customer| rule.customer == *customer)
-            && within.is_none_or(|within| within.contains(&rule.target()) || rule.target().contains(&within))
-    });
-    Ok(Json(History { rules: wanted.take(most(query.limit)).map(|rule| Rule::recorded(rule)).collect() }))
+    let is_wanted = filters.wanted()?;
+    let moment = api.controller.read(Moment::new).await?;
+    let mut ended: Vec<_> = api.controller.peek(|ledger| ledger.history().cloned().collect());
+    ended.retain(|rule| is_wanted(rule));
+    let rules = ended.iter().take(most(filters.limit)).map(|rule| moment.ended(rule, &api.controller));
+    Ok(Json(History { rules: rules.collect() }))
+}
+
+/// `None` if the ledger has no such rule or alert.
+async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
+    let InForce { views, moment, .. } = in_force(api).await?;
+    let view = views.into_iter().find(|view| **view.rule.id() == *id);
+    let Some(record) = view.as_ref().map(|view| view.rule.clone()).or_else(|| {
+        api.controller
+            .peek(|ledger| ledger.alerts().chain(ledger.history()).find(|rule| **rule.id() == *id).cloned())
+    }) else {
+        return Ok(None);
+    };
+    let mut story = Story::recorded(&record);
+    if let Some(view) = view {
+        story.rule = moment.rule(&view, &api.attacks);
+        let at_edges = |decider: &Decider, context: Context<'_>| {
+            (decider.edges(&record, context), decider.drops(&record, context))
+        };
+        (story.edges, story.drops) = api.controller.glance(at_edges).unwrap_or_default();
+    } else if record.ending.is_none() {
+        story.rule = show_alerts(api, std::slice::from_ref(&record)).await.pop().unwrap_or(story.rule);
+    }
+    let reasons = api.controller.peek(|ledger| moment.still_dropped(&record, ledger));
+    *(if record.ending.is_some() { &mut story.rule.still_dropped } else { &mut story.would_still_drop }) =
+        reasons;
+    Ok(Some(story))
 }
 
 /// One rule or alert, present or past, with its timeline, its evidence and its state at each edge.
 #[utoipa::path(get, path = "/rules/{id}", tag = "rules", params(("id" = String, Path)),
     responses((status = OK, body = Story)))]
 pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<Story>, Error> {
-    let read = api.controller.read(|decider, context| {
-        let mut views = decider.rules(context).into_iter().chain(decider.alerts(context));
-        let view = views.find(|view| **view.rule.id() == *id);
-        let ended = || context.ledger.history().find(|rule| **rule.id() == *id);
-        let record = view.as_ref().map(|view| &view.rule).or_else(ended)?.clone();
-        let at_edges = (view.is_some() && !record.is_alert())
-            .then(|| (decider.edges(&record, context), decider.drops(&record, context)));
-        Some((record, view, at_edges.unwrap_or_default()))
-    });
-    let (record, view, (edges, drops)) =
-        read.await?.ok_or_else(|| Error::NotFound(format!("there is no rule {id}")))?;
-    Ok(Json(Story::new(&record, view, edges, drops)))
+    let in_ledger = match story(&api, &id).await? {
+        Some(story) if story.rule.ended_at.is_none() => return Ok(Json(story)),
+        story => story,
+    };
+    let story = match (in_ledger, attacks::find(&api, &id, Default::default()).await) {
+        (story, Ok(Some((record, recorded)))) => record.complete(story.unwrap_or(recorded)),
+        (Some(story), _) => story,
+        (None, Ok(None)) => return Err(Error::NotFound(format!("there is no rule {id}"))),
+        (None, Err(error)) => return Err(error),
+    };
+    Ok(Json(story))
 }
 
 /// With neither `protocols` nor `signatures`, it matches everything.
@@ -164,29 +253,18 @@ pub(super) struct WithdrawalQuery {
     comment: Option<String>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Withdrawn {
-    #[serde(flatten)]
-    pub rule: Rule,
-    /// The target is not blocked again before this.
-    #[schema(value_type = i64)]
-    pub suppressed_until: Time,
-}
-
-/// Ends a rule now, and keeps its target from being blocked again for a while.
+/// Ends a rule now, and keeps its target from being blocked again before `suppressed_until`.
 #[utoipa::path(delete, path = "/rules/{id}", tag = "rules", params(("id" = String, Path), WithdrawalQuery),
-    responses((status = OK, body = Withdrawn)))]
+    responses((status = OK, body = Rule)))]
 pub(super) async fn withdraw(
     State(api): State<Api>,
     Path(id): Path<String>,
     Query(query): Query<WithdrawalQuery>,
-) -> Result<Json<Withdrawn>, Error> {
+) -> Result<Json<Rule>, Error> {
     let suppress_seconds = query.suppress_seconds.unwrap_or(Withdrawal::DEFAULT_SUPPRESS_SECONDS);
     let (by, comment) = remarks(query.by, query.comment)?;
     let withdrawal = Withdrawal { id: id.into(), suppress_seconds, by, comment };
-    let Json(rule) = command(&api, Command::Withdraw(withdrawal)).await?;
-    let suppressed_until = rule.ended_at.unwrap_or_default().plus_ms(1000 * i64::from(suppress_seconds));
-    Ok(Json(Withdrawn { rule, suppressed_until }))
+    command(&api, Command::Withdraw(withdrawal)).await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -225,7 +303,8 @@ async fn command(api: &Api, command: Command) -> Result<Json<Rule>, Error> {
     let rule = api.controller.command(command).await?;
     let rule =
         rule.ok_or_else(|| Error::Unavailable("the leader did not say what became of the rule".into()))?;
-    Ok(Json(Rule::recorded(&rule)))
+    let moment = api.controller.glance(Moment::new).filter(|_| rule.ending.is_some());
+    Ok(Json(moment.map_or_else(|| Rule::recorded(&rule), |moment| moment.ended(&rule, &api.controller))))
 }
 
 fn remarks(by: Option<String>, comment: Option<String>) -> Result<(String, String), Error> {

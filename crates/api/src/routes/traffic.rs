@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use floodwall_model::{Epoch, Protocol, Volume};
 use floodwall_sketch::{By, Question};
-use floodwall_wire::query::{MAX_MINUTES, Subject};
+use floodwall_wire::query::MAX_MINUTES;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -160,43 +160,6 @@ pub(super) async fn seconds(
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
-pub(super) struct MinutesQuery {
-    /// A Unix second. By default an hour before `to`, and at most a day before.
-    from: Option<Epoch>,
-    /// By default the present.
-    to: Option<Epoch>,
-    #[param(value_type = Option<String>)]
-    protocol: Option<Protocol>,
-    /// Only this customer's traffic.
-    customer: Option<String>,
-    /// Only the traffic of the customer file's row with this prefix.
-    prefix: Option<String>,
-}
-
-/// Each saved minute's traffic by protocol.
-#[utoipa::path(get, path = "/series/minutes", tag = "traffic", params(MinutesQuery),
-    responses((status = OK, body = Series)))]
-pub(super) async fn minutes(
-    State(api): State<Api>,
-    Query(query): Query<MinutesQuery>,
-) -> Result<Json<Series>, Error> {
-    let subject = match (query.customer, query.prefix.as_deref().map(network).transpose()?) {
-        (None, None) => Subject::Carrier,
-        (Some(customer), None) => Subject::Customer(customer),
-        (Some(customer), Some(prefix)) => Subject::Row { customer, prefix },
-        (None, Some(prefix)) => {
-            let plan = api.plan()?;
-            let row = plan.customers.inside(prefix).next().filter(|row| row.prefix == prefix);
-            let row = row.ok_or_else(|| Error::NotFound(format!("no row has the prefix {prefix}")))?;
-            Subject::Row { customer: row.customer.clone(), prefix }
-        }
-    };
-    let epochs = span(&api, query.from, query.to, 3600, 60 * MAX_MINUTES)?;
-    Ok(Json(api.traffic.minutes(subject, query.protocol, epochs).await?))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
 pub(super) struct PeaksQuery {
     /// A Unix second. By default, and at most, a day before `to`.
     from: Option<Epoch>,
@@ -242,7 +205,7 @@ pub(super) async fn peaks(
     Ok(Json(Peaks { peaks: peaks.collect() }))
 }
 
-fn span(
+pub(super) fn span(
     api: &Api,
     from: Option<Epoch>,
     to: Option<Epoch>,

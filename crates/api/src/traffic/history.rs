@@ -2,47 +2,57 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Protocol, ShardId};
+use floodwall_model::{Count, Epoch, ShardId};
 use floodwall_query::{Approach, Merit};
 pub use floodwall_wire::query::Peak;
-use floodwall_wire::query::{self, Reply, Request, Status, Subject};
+use floodwall_wire::query::{self, MAX_MINUTES, Reply, Request, Status, Subject};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::{Point, Row, Series, Traffic};
+use super::Traffic;
 use crate::Error;
 
 const PATIENCE: Duration = Duration::from_millis(300);
+/// How many questions of one long series a shard has at once. A replica takes sixteen in all.
+const AT_ONCE: usize = 4;
 
 impl Traffic {
-    /// A point for each minute that starts in `epochs`, with a row for each protocol.
+    /// The saved minutes that start in `epochs`: each one's status, and its count for each of `Protocol::ALL`.
+    /// One question to a replica spans up to `at_a_time` minutes.
     pub async fn minutes(
         &self,
-        subject: Subject,
-        protocol: Option<Protocol>,
+        subject: &Subject,
         epochs: Range<Epoch>,
-    ) -> Result<Series, Error> {
-        let request = Request::Series { subject, from: epochs.start, to: epochs.end };
+        at_a_time: i64,
+    ) -> Result<BTreeMap<Epoch, (Status, [Count; 6])>, Error> {
+        let span = 60 * at_a_time.clamp(1, MAX_MINUTES);
+        let starts = epochs.clone().step_by(span as usize);
+        let pieces =
+            starts.map(|from| self.minutes_at_once(subject, from..epochs.end.min(from.saturating_add(span))));
+        let pieces: Vec<_> = stream::iter(pieces).buffered(AT_ONCE).try_collect().await?;
+        Ok(pieces.into_iter().flatten().collect())
+    }
+
+    async fn minutes_at_once(
+        &self,
+        subject: &Subject,
+        epochs: Range<Epoch>,
+    ) -> Result<Vec<(Epoch, (Status, [Count; 6]))>, Error> {
+        let request = Request::Series { subject: subject.clone(), from: epochs.start, to: epochs.end };
+        let all = epochs.filter(|epoch| epoch % 60 == 0).count();
         let judge = |reply| match reply {
+            Reply::Series(points) if points.len() == all => Some((Merit::Enough, points)),
             Reply::Series(points) => Some((Merit::Fair(points.len() as i64), points)),
             _ => None,
         };
-        let mut parts = BTreeMap::<Epoch, Vec<query::Point>>::new();
+        let mut minutes = BTreeMap::<Epoch, Vec<query::Point>>::new();
         for part in self.ask_every_shard(&request, judge).await? {
-            parts.entry(part.epoch).or_default().push(part);
+            minutes.entry(part.epoch).or_default().push(part);
         }
-        let point = |epoch| match parts.get(&epoch) {
-            Some(parts) if parts.iter().all(|part| usize::from(part.shards) <= parts.len()) => {
-                sum(epoch, parts, protocol)
-            }
-            _ => Point::gap(epoch),
-        };
-        Ok(Series {
-            step: 60,
-            points: epochs.filter(|epoch| epoch % 60 == 0).map(point).map(Arc::new).collect(),
-        })
+        minutes.retain(|_, parts| parts.iter().all(|part| usize::from(part.shards) <= parts.len()));
+        Ok(minutes.into_iter().map(|(epoch, parts)| (epoch, sum(&parts))).collect())
     }
 
     /// Each row's busiest seconds in the saved minutes that start in `epochs`. A row that moved from one
@@ -67,21 +77,11 @@ impl Traffic {
     }
 }
 
-fn sum(epoch: Epoch, parts: &[query::Point], only: Option<Protocol>) -> Point {
+fn sum(parts: &[query::Point]) -> (Status, [Count; 6]) {
     let is_current =
         |part: &&query::Point| !part.routing.is_outdated_among(parts.iter().map(|part| &part.routing));
     let counted: Vec<_> = parts.iter().filter(is_current).collect();
     let left_out = (counted.len() < parts.len()).then_some(Status::Partial);
-    let count =
-        |protocol: Protocol| counted.iter().map(|part| part.by_protocol[protocol as usize]).sum::<Count>();
-    let wanted = Protocol::ALL.into_iter().filter(|protocol| only.is_none_or(|only| only == *protocol));
-    let rows = wanted.clone().map(|protocol| (protocol.to_string(), count(protocol)));
-    Point {
-        epoch,
-        status: Some(Status::of_whole(counted.iter().map(|part| part.status).chain(left_out))),
-        missing: Vec::new(),
-        count: Some(wanted.map(count).sum()),
-        exact: true,
-        rows: Some(rows.filter(|(_, count)| *count != Count::ZERO).map(Row::from).collect()),
-    }
+    let counts = std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
+    (Status::of_whole(counted.iter().map(|part| part.status).chain(left_out)), counts)
 }

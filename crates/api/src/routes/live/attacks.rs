@@ -3,35 +3,61 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use floodwall_attacks::Present;
 use floodwall_model::{Epoch, Volume};
+use floodwall_rules::{Origin, RuleView, State as Stage};
 use floodwall_sketch::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::cache::{Cache, Life};
-use crate::routes::rule::{Rule, Source, Stage, Story};
-use crate::routes::rules::{self, Rules, Suppression};
+use crate::offload::offload;
+use crate::routes::rule::{Rule, Story};
+use crate::routes::rules::{self, InForce, Suppression, overlap};
 use crate::{Api, Error};
 
 const PAGE: usize = 100;
 /// Long enough for every feed of one tick.
 const READING_LIFE: Life = Life::millis(500, 500);
 
-/// Rules and alerts together, by the second in which they were read.
-pub(super) type Readings = Cache<Epoch, Result<Arc<Rules>, Error>>;
+/// There may be 100,000 alerts, so only those on a page are made into JSON.
+pub(super) struct Reading {
+    in_force: InForce,
+    entries: Vec<Entry>,
+}
 
-async fn read(api: &Api) -> Result<Arc<Rules>, Error> {
+struct Entry {
+    rule: Arc<floodwall_rules::Rule>,
+    /// An alert has none.
+    view: Option<Box<RuleView>>,
+    present: Present,
+}
+
+/// By the second in which they were read.
+pub(super) type Readings = Cache<Epoch, Result<Arc<Reading>, Error>>;
+
+async fn load(api: Api) -> Result<Arc<Reading>, Error> {
+    let mut in_force = rules::in_force(&api).await?;
+    let join = move || {
+        let alerts: Vec<_> = api.controller.peek(|ledger| ledger.alerts().cloned().collect());
+        let rules = std::mem::take(&mut in_force.views)
+            .into_iter()
+            .map(|view| (view.rule.clone(), Some(view.into())));
+        let entries = rules.chain(alerts.into_iter().map(|alert| (alert, None)));
+        let entries = entries.map(|(rule, view)| Entry {
+            present: in_force.moment.present(&rule, &api.attacks),
+            rule,
+            view,
+        });
+        Arc::new(Reading { entries: entries.collect(), in_force })
+    };
+    Ok(offload(join).await)
+}
+
+async fn read(api: &Api) -> Result<Arc<Reading>, Error> {
     let load = |_| {
         let api = api.clone();
-        async move {
-            let both = tokio::try_join!(rules::list(State(api.clone())), rules::alerts(State(api.clone())));
-            let all = both.map(|(Json(mut all), Json(alerts))| {
-                all.rules.extend(alerts.alerts);
-                Arc::new(all)
-            });
-            (all, READING_LIFE)
-        }
+        async move { (load(api).await, READING_LIFE) }
     };
     api.live.readings.get(&api.controller.now().epoch(), load).await
 }
@@ -42,28 +68,38 @@ pub(super) struct Tally {
     /// The rules that some edge still lacks.
     pending: usize,
     alerts: usize,
-    dropping: Volume,
+    /// Null if there are rules, and no edge has counted for any.
+    dropping: Option<Volume>,
+    dropping_complete: bool,
     budget: u32,
     paused: bool,
+    suppressions: usize,
 }
 
 impl Tally {
-    fn of(rules: &[&Rule], all: &Rules) -> Self {
-        let count = |stage| rules.iter().filter(|rule| rule.state == stage).count();
+    fn of(entries: &[&Entry], all: &InForce) -> Self {
+        let stage = |entry: &&Entry| entry.view.as_ref().map_or(Stage::Alert, |view| view.state);
+        let count = |wanted| entries.iter().filter(|entry| stage(entry) == wanted).count();
+        let in_force =
+            entries.iter().filter(|entry| matches!(stage(entry), Stage::Pending | Stage::Installed));
+        let drops: Vec<_> = in_force.map(|entry| entry.present.dropping).collect();
+        let is_known = drops.is_empty() || drops.iter().any(|figure| figure.volume.is_some());
         Self {
-            rules: count(Stage::Pending) + count(Stage::Installed),
+            rules: drops.len(),
             pending: count(Stage::Pending),
             alerts: count(Stage::Alert),
-            dropping: rules.iter().filter_map(|rule| rule.live.as_ref()).map(|live| live.dropping).sum(),
+            dropping: is_known.then(|| drops.iter().filter_map(|figure| figure.volume).sum()),
+            dropping_complete: drops.iter().all(|figure| figure.is_complete),
             budget: all.budget,
             paused: all.paused,
+            suppressions: all.suppressions.len(),
         }
     }
 }
 
 pub(super) async fn tally(api: &Api) -> Result<Tally, Error> {
     let all = read(api).await?;
-    Ok(Tally::of(&all.rules.iter().collect::<Vec<_>>(), &all))
+    Ok(Tally::of(&all.entries.iter().collect::<Vec<_>>(), &all.in_force))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -101,49 +137,81 @@ pub(super) struct Page {
     page: usize,
     pages: usize,
     rules: Vec<Rule>,
+    /// The first hundred that match the network and the text, and how many do.
     suppressions: Vec<Suppression>,
+    matching_suppressions: usize,
 }
 
 impl Selection {
-    fn matches(&self, rule: &Rule) -> bool {
+    fn matches(&self, rule: &floodwall_rules::Rule) -> bool {
         let in_scope = match &self.scope {
             Scope::All => true,
             Scope::Customer(name) => rule.customer == *name,
-            Scope::Network(network) => network.contains(&rule.target) || rule.target.contains(network),
+            Scope::Network(network) => overlap(*network, rule.target()),
         };
         let is_of_kind = self.only.is_none_or(|only| match only {
-            Only::Alerts => rule.origin == Source::Alert,
-            Only::Manual => rule.origin == Source::Operator,
+            Only::Alerts => rule.is_alert(),
+            Only::Manual => matches!(rule.origin, Origin::Operator { .. }),
         });
-        let has_text = || {
-            rule.customer.to_lowercase().contains(&self.text) || rule.target.to_string().contains(&self.text)
+        in_scope && is_of_kind && self.has_text(&rule.customer, rule.target())
+    }
+
+    fn has_text(&self, customer: &str, target: ipnet::IpNet) -> bool {
+        self.text.is_empty()
+            || customer.to_lowercase().contains(&self.text)
+            || target.to_string().contains(&self.text)
+    }
+
+    /// The page, without its rules, and their places among the entries.
+    fn select(&self, all: &Reading, plan: &floodwall_model::Plan) -> (Page, Vec<usize>) {
+        let mut wanted: Vec<_> =
+            all.entries.iter().enumerate().filter(|(_, entry)| self.matches(&entry.rule)).collect();
+        // Traffic that is both exported and dropped must count once.
+        let size = |entry: &Entry, unit: fn(Volume) -> u64| {
+            Reverse(entry.present.seen.volume.map(unit).max(entry.present.dropping.volume.map(unit)))
         };
-        in_scope && is_of_kind && (self.text.is_empty() || has_text())
+        match self.order {
+            Order::Newest => wanted.sort_by_cached_key(|(_, entry)| Reverse(entry.rule.detected_at)),
+            Order::Packets => wanted.sort_by_cached_key(|(_, entry)| size(entry, |volume| volume.packets)),
+            Order::Bits => wanted.sort_by_cached_key(|(_, entry)| size(entry, |volume| volume.bytes)),
+            Order::Target => wanted.sort_by_cached_key(|(_, entry)| entry.rule.target()),
+        }
+        let (places, entries): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
+        let suppressions = all.in_force.suppressions.iter().filter(|Suppression { target, .. }| {
+            let owner = plan.customers.covering(*target).map_or("", |row| &plan.customers.row(row).customer);
+            self.has_text(owner, *target)
+                && match &self.scope {
+                    Scope::All => true,
+                    Scope::Customer(name) => name == owner,
+                    Scope::Network(network) => overlap(*network, *target),
+                }
+        });
+        let pages = places.len().div_ceil(PAGE).max(1);
+        let page = Page {
+            tally: Tally::of(&entries, &all.in_force),
+            page: self.page.min(pages - 1),
+            pages,
+            rules: Vec::new(),
+            matching_suppressions: suppressions.clone().count(),
+            suppressions: suppressions.take(PAGE).copied().collect(),
+        };
+        let places = places.into_iter().skip(page.page * PAGE).take(PAGE).collect();
+        (page, places)
     }
 
     pub(super) async fn page(&self, api: &Api) -> Result<Page, Error> {
-        let all = read(api).await?;
-        let mut rules: Vec<_> = all.rules.iter().filter(|rule| self.matches(rule)).collect();
-        // Traffic that is both exported and dropped must count once.
-        let size = |rule: &Rule, unit: fn(Volume) -> u64| {
-            Reverse(rule.live.as_ref().map(|live| unit(live.seen).max(unit(live.dropping))))
+        let (all, selection, plan) = (read(api).await?, self.clone(), api.plan()?);
+        let (all, (mut page, places)) = offload(move || (all.clone(), selection.select(&all, &plan))).await;
+        let entries = places.iter().map(|place| &all.entries[*place]);
+        let alerts: Vec<_> =
+            entries.clone().filter(|entry| entry.view.is_none()).map(|entry| entry.rule.clone()).collect();
+        let mut alerts = rules::show_alerts(api, &alerts).await.into_iter();
+        let show = |entry: &Entry| match &entry.view {
+            Some(view) => Some(all.in_force.moment.rule(view, &api.attacks)),
+            None => alerts.next(),
         };
-        match self.order {
-            Order::Newest => rules.sort_by_key(|rule| Reverse(rule.detected_at)),
-            Order::Packets => rules.sort_by_key(|rule| size(rule, |volume| volume.packets)),
-            Order::Bits => rules.sort_by_key(|rule| size(rule, |volume| volume.bytes)),
-            Order::Target => rules.sort_by_key(|rule| rule.target),
-        }
-        let pages = rules.len().div_ceil(PAGE).max(1);
-        let page = self.page.min(pages - 1);
-        let suppressions = all.suppressions.iter().take(PAGE);
-        Ok(Page {
-            tally: Tally::of(&rules, &all),
-            page,
-            pages,
-            rules: rules.into_iter().skip(page * PAGE).take(PAGE).cloned().collect(),
-            suppressions: suppressions.map(|one| Suppression { ..*one }).collect(),
-        })
+        page.rules = entries.filter_map(show).collect();
+        Ok(page)
     }
 }
 

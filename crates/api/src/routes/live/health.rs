@@ -12,6 +12,8 @@ use super::attacks::{self, Tally};
 use crate::Api;
 use crate::cache::Life;
 use crate::routes::cluster::{self, Exporter, Exporters, Status};
+use crate::routes::present::some_of;
+use crate::routes::problems::{self, Problem};
 
 /// Collectors report about once a second, and their reports are long.
 const EXPORTERS_LIFE: Life = Life::millis(1500, 2500);
@@ -50,6 +52,8 @@ pub(super) struct Pulse {
     exporters_live: usize,
     /// Null while the rules cannot be read.
     tally: Option<Tally>,
+    /// Each with its faults in one sentence.
+    problems: Vec<Problem>,
 }
 
 pub(super) async fn pulse(api: &Api) -> Pulse {
@@ -57,7 +61,10 @@ pub(super) async fn pulse(api: &Api) -> Pulse {
     let Health { status, exporters } = health(api).await;
     let controllers = status.nodes.iter().filter(|node| node.role == Role::Controller);
     let is_live = |exporter: &&Exporter| exporter.health.state == ExporterState::Live;
+    let mut problems = problems::of(api, &status, &exporters.exporters);
+    problems.iter_mut().for_each(|problem| problem.faults = vec![some_of(&problem.faults)]);
     Pulse {
+        problems,
         controllers: controllers.map(|node| (node.name.clone(), node.http.clone())).collect(),
         nodes: status.nodes.len(),
         nodes_ready: status.nodes.iter().filter(|node| node.ready).count(),

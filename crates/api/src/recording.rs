@@ -1,0 +1,128 @@
+//! Tells the record of attacks what the ledger and the windows hold.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use floodwall_attacks::{Attack, Attacks, Sources, WindowCounts};
+use floodwall_controller::Handle;
+use floodwall_model::{ClassLimit, ClassSet, Epoch, Plan, RuleId, Time};
+use floodwall_rules::{Ledger, Rule};
+use floodwall_sketch::Question;
+use floodwall_wire::query::Status;
+use ipnet::IpNet;
+
+use crate::routes::rule::Story;
+use crate::traffic::{Period, Traffic};
+
+/// The most alerts whose traffic is followed at once. Any others are recorded when they end, without a curve.
+const FOLLOWED_ALERTS: usize = 5000;
+
+struct LedgerAndWindows {
+    controller: Handle,
+    traffic: Arc<Traffic>,
+    known: Mutex<Known>,
+}
+
+/// The ledger as the recorder last heard of it.
+#[derive(Default)]
+struct Known {
+    /// The ledger's last event, and the second in which it was read. Some changes, such as installations, make no event.
+    read_at: (u64, Epoch),
+    going_on: HashMap<RuleId, Arc<Rule>>,
+    last_ended: Option<RuleId>,
+}
+
+impl Known {
+    /// The ledger cannot change meanwhile, so this only compares and copies pointers.
+    fn changes(&mut self, ledger: &Ledger, now: Time) -> Vec<(Arc<Rule>, Option<Time>)> {
+        let read_at = (ledger.last_event(), now.epoch());
+        if std::mem::replace(&mut self.read_at, read_at) == read_at {
+            return Vec::new();
+        }
+        let ended = ledger.history().take_while(|rule| Some(rule.id()) != self.last_ended.as_ref());
+        let mut changes: Vec<_> =
+            ended.map(|rule| (rule.clone(), rule.ending.as_ref().map(|end| end.at))).collect();
+        self.last_ended = ledger.history().next().map(|rule| rule.id().clone());
+        changes.iter().for_each(|(rule, _)| drop(self.going_on.remove(rule.id())));
+
+        let mut alerts = 0;
+        self.going_on.retain(|id, known| {
+            let found =
+                if known.is_alert() { ledger.alert(known.target()) } else { ledger.rule(known.target()) };
+            let Some(rule) = found.filter(|rule| rule.id() == id) else {
+                // So many ended at once that the history has already lost this one.
+                changes.push((known.clone(), Some(now)));
+                return false;
+            };
+            if !Arc::ptr_eq(rule, known) {
+                *known = rule.clone();
+                changes.push((rule.clone(), None));
+            }
+            alerts += usize::from(rule.is_alert());
+            true
+        });
+        let is_new = |rule: &&Arc<Rule>| !self.going_on.contains_key(rule.id());
+        let new_alerts = ledger.alerts().filter(is_new).take(FOLLOWED_ALERTS.saturating_sub(alerts));
+        for rule in ledger.rules().filter(is_new).chain(new_alerts).collect::<Vec<_>>() {
+            self.going_on.insert(rule.id().clone(), rule.clone());
+            changes.push((rule.clone(), None));
+        }
+        changes
+    }
+}
+
+fn attack(rule: &Rule, ended_at: Option<Time>, plan: &Plan) -> Attack {
+    let overall = || {
+        let row = plan.customers.row(plan.customers.covering(rule.target())?);
+        Some(ClassLimit { classes: ClassSet::ALL, limit: row.limit(rule.target()) })
+    };
+    Attack {
+        id: rule.id().clone(),
+        target: rule.target(),
+        customer: rule.customer.clone(),
+        began_at: rule.detected_at,
+        ended_at,
+        has_filter: !rule.is_alert(),
+        limit: rule.evidence.as_ref().map(|crossing| crossing.limit).or_else(overall),
+        proof: rule.evidence.as_ref().map(|crossing| (crossing.span_end, crossing.traffic.clone())),
+        story: serde_json::to_string(&Story::recorded(rule)).expect("a story has a JSON form"),
+    }
+}
+
+/// The recorder has a thread to itself, so that neither a block nor a request waits for it.
+pub(crate) fn start(controller: Handle, traffic: Arc<Traffic>) -> Arc<Attacks> {
+    let tap = controller.tap();
+    let attacks = Attacks::new(controller.clone(), &tap);
+    let sources = LedgerAndWindows { controller, traffic, known: Mutex::default() };
+    let record = floodwall_attacks::run(attacks.clone(), tap, sources);
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+    std::thread::Builder::new()
+        .name("attacks".into())
+        .spawn(move || runtime.block_on(record))
+        .expect("a thread starts");
+    attacks
+}
+
+impl Sources for LedgerAndWindows {
+    async fn changes(&self) -> Vec<Attack> {
+        // Until the controller has caught up, its ledger may be an old one.
+        let Some(plans) = self.controller.plans() else { return Vec::new() };
+        let now = self.controller.now();
+        let changes = self.controller.peek(|ledger| self.known.lock().unwrap().changes(ledger, now));
+        changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, plans.newest())).collect()
+    }
+
+    async fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> Option<WindowCounts> {
+        let view = self.traffic.ask(Period::Window(epoch), &Question::classes(targets.clone())).await.ok()?;
+        let volumes = view
+            .answer
+            .classes
+            .into_iter()
+            .map(|by_class| by_class.into_iter().map(|(class, count)| (class, count.volume())).collect());
+        Some(WindowCounts {
+            is_complete: view.status == Status::Complete,
+            targets: targets.into_iter().zip(volumes).collect(),
+        })
+    }
+}

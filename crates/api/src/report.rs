@@ -1,0 +1,181 @@
+//! The report on one attack that an operator sends to the customer.
+//!
+//! It names no other customer, no operator and no router's address, and it holds nobody's remarks.
+
+use floodwall_config::rate::scaled;
+use floodwall_model::{Mitigation, Time, Volume};
+use jiff::Timestamp;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::routes::attacks::{CurvePoint, Record};
+use crate::routes::rule::{Share, Source};
+
+/// The plot is about this many pixels wide.
+pub const POINTS: i64 = 720;
+pub(crate) const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
+
+const STYLE: &str = include_str!("report.css");
+/// The plot's area, and the margin to its left.
+const WIDTH: f64 = POINTS as f64;
+const HEIGHT: f64 = 180.0;
+const LEFT: f64 = 80.0;
+const MOST_ROWS: usize = 10;
+
+fn utc(time: Time, format: &str) -> String {
+    Timestamp::from_second(time.epoch()).map(|time| time.strftime(format).to_string()).unwrap_or_default()
+}
+
+fn moment(time: Time) -> String {
+    utc(time, "%Y-%m-%d %H:%M:%S UTC")
+}
+
+fn bits(volume: Volume) -> f64 {
+    volume.bytes as f64 * 8.0
+}
+
+fn packets(volume: Volume) -> f64 {
+    volume.packets as f64
+}
+
+fn rates(second: Volume) -> String {
+    format!("{}, {}", scaled(bits(second), "bit/s"), scaled(packets(second), "pps"))
+}
+
+fn amounts(volume: Volume) -> String {
+    format!("{}, {} packets", scaled(volume.bytes as f64, "B"), scaled(packets(volume), "").trim_end())
+}
+
+pub fn render(record: &Record, now: Time) -> String {
+    let (rule, totals) = (&record.attack.rule, &record.attack.totals);
+    let at_least = if totals.complete { "" } else { "at least " };
+    let known = |volume: Option<Volume>, show: fn(Volume) -> String| {
+        volume.map_or("unknown".into(), |volume| format!("{at_least}{}", show(volume)))
+    };
+    let action = match (rule.origin, rule.mitigation) {
+        (Source::Alert, _) => "The flood was reported and not blocked.".into(),
+        (_, Mitigation::Blackhole) => "All traffic to the target was dropped at the edge (blackhole).".into(),
+        (_, Mitigation::Divert) => "Traffic to the target was diverted to a scrubbing centre.".into(),
+        (_, Mitigation::Filter) => format!("The edge routers filtered this traffic: {}.", rule.matches()),
+    };
+    let limit =
+        rule.crossed.filter(|_| matches!(rule.crossed_limit.as_deref(), Some("host" | "subnet" | "prefix")));
+    let edges = record.edges.iter().map(|edge| (edge.name.to_string(), amounts(edge.dropped))).collect();
+    let shares = |shares: &[Share]| {
+        shares
+            .iter()
+            .map(|one| (one.key.clone(), rates(Volume { packets: one.packets, bytes: one.bytes })))
+            .collect()
+    };
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Attack on " (rule.target) ", " (utc(rule.detected_at, "%Y-%m-%d")) }
+                style { (PreEscaped(STYLE)) }
+            }
+            body {
+                h1 { "Attack on " (rule.target) }
+                p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
+                dl {
+                    dt { "Peak" } dd { (known(totals.peak, rates)) }
+                    dt { "Volume" } dd { (known(totals.volume, amounts)) }
+                    dt { "Duration" }
+                    dd {
+                        @match totals.flood_from.zip(totals.flood_seconds) {
+                            Some((from, seconds)) => { (at_least) (seconds) " s, from " (moment(Time::start_of(from))) }
+                            None => "no second was measured over the limit",
+                        }
+                    }
+                    dt { "Response" } dd { (action) }
+                    @if rule.origin != Source::Alert {
+                        dt { "Dropped" } dd { (known(totals.dropped, amounts)) }
+                    }
+                    @if let Some(at) = rule.installed_at {
+                        dt { "In place" }
+                        dd { (moment(at)) @if rule.measured.is_some() { ", " (at.ms_since(rule.detected_at)) " ms after detection" } }
+                    }
+                    dt { "Ended" } dd { (rule.ended_at.map_or("not yet".into(), moment)) }
+                }
+                (plot(record, "Bits a second", "bit/s", bits, limit.and_then(|limit| limit.bps)))
+                (plot(record, "Packets a second", "pps", packets, limit.and_then(|limit| limit.pps)))
+                p.keys {
+                    i.seen {} "seen by the routers"
+                    @if rule.origin != Source::Alert { i.dropped {} "dropped at the edge" }
+                    i.incomplete {} "incomplete or not measured"
+                }
+                .tables {
+                    (table("Vector", "Peak seen", shares(&record.vectors)))
+                    (table("Edge", "Dropped", edges))
+                    (table("Source port", "In one second", shares(&record.source_ports)))
+                    (table("Destination port", "In one second", shares(&record.destination_ports)))
+                    (table("Source network", "In one second", shares(&record.source_networks)))
+                }
+                p.muted {
+                    "Traffic seen is estimated from the routers' samples, and may leave out what they dropped. "
+                    "Source addresses may be forged. Reference " (rule.id) ", written " (moment(now)) "."
+                }
+            }
+        }
+    };
+    page.into_string()
+}
+
+fn table(name: &str, figure: &str, rows: Vec<(String, String)>) -> Markup {
+    html! {
+        @if !rows.is_empty() {
+            table {
+                tr { th { (name) } th { (figure) } }
+                @for (key, value) in rows.iter().take(MOST_ROWS) { tr { td { (key) } td { (value) } } }
+                @if rows.len() > MOST_ROWS { tr { td.muted colspan="2" { "and " (rows.len() - MOST_ROWS) " more" } } }
+            }
+        }
+    }
+}
+
+/// The least of 1, 2 and 5 times a power of ten that is no less than `amount`.
+fn round_up(amount: f64) -> f64 {
+    let power = 10f64.powf(amount.max(1.0).log10().floor());
+    [1.0, 2.0, 5.0]
+        .into_iter()
+        .map(|digit| digit * power)
+        .find(|round| *round >= amount)
+        .unwrap_or(10.0 * power)
+}
+
+fn plot(record: &Record, title: &str, unit: &str, amount: fn(Volume) -> f64, limit: Option<u64>) -> Markup {
+    let curve = &record.curve;
+    let most =
+        curve.iter().flat_map(|point| [point.seen, point.dropped]).flatten().map(amount).fold(1.0, f64::max);
+    let tick = round_up(most / 4.0);
+    let ticks = (most / tick).ceil() as u32;
+    let (width, top) = (WIDTH / curve.len().max(1) as f64, tick * f64::from(ticks));
+    let (x, y) = (|index: usize| LEFT + index as f64 * width, |value: f64| HEIGHT * (1.0 - value / top));
+    let columns = |height: &dyn Fn(&CurvePoint) -> Option<f64>| -> String {
+        let column = |(index, point)| {
+            Some(format!("M{:.1} {HEIGHT}V{:.1}H{:.1}V{HEIGHT}", x(index), y(height(point)?), x(index + 1)))
+        };
+        curve.iter().enumerate().filter_map(column).collect()
+    };
+    let format = if curve.len() as i64 * record.step > 86_400 { "%m-%d %H:%M" } else { "%H:%M:%S" };
+    html! {
+        h2 { (title) }
+        svg viewBox={ "0 -10 " (LEFT + WIDTH + 30.0) " " (HEIGHT + 34.0) } role="img" aria-label=(title) {
+            path.incomplete d=(columns(&|point| (!point.complete).then_some(top))) {}
+            path.seen d=(columns(&|point| point.seen.map(amount))) {}
+            path.dropped d=(columns(&|point| point.dropped.map(amount))) {}
+            @for value in (0..=ticks).map(|number| tick * f64::from(number)) {
+                path.grid d={ "M" (LEFT) " " (y(value)) "h" (WIDTH) } {}
+                text x=(LEFT - 6.0) y=(y(value) + 4.0) text-anchor="end" { (scaled(value, unit)) }
+            }
+            @if let Some(limit) = limit.map(|limit| limit as f64).filter(|limit| *limit <= top) {
+                path.limit d={ "M" (LEFT) " " (y(limit)) "h" (WIDTH) } {}
+                text x=(LEFT + WIDTH - 4.0) y=(y(limit) - 4.0) text-anchor="end" { "limit" }
+            }
+            @for (index, point) in curve.iter().enumerate().step_by(curve.len().div_ceil(6).max(1)) {
+                text x=(x(index)) y=(HEIGHT + 18.0) text-anchor="middle" { (utc(Time::start_of(point.epoch), format)) }
+            }
+        }
+    }
+}

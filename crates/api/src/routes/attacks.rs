@@ -1,0 +1,311 @@
+//! The lasting record of each rule and alert. It needs no leader.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use floodwall_attacks::{Head, Merged, Search, Steps, Unanswered};
+use floodwall_model::{Epoch, NodeName, Time, Volume};
+use floodwall_rules::{EdgeState, EdgeView};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::present::Moment;
+use super::rule::{Rule, Share, Source, Stage, Step, Story, class_shares};
+use super::{DEFAULT_LIMIT, network};
+use crate::{Api, Error, report, schema};
+
+const MOST_ATTACKS: usize = 1000;
+/// The steps of a curve if the request does not say.
+const USUAL_STEPS: i64 = 1200;
+
+impl From<Unanswered> for Error {
+    fn from(_: Unanswered) -> Self {
+        Self::Unavailable("no controller can read its record of attacks".into())
+    }
+}
+
+/// What an attack came to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    /// The most that was sent at the target in one second. Null if nothing was measured.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub peak: Option<Volume>,
+    /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub volume: Option<Volume>,
+    /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped: Option<Volume>,
+    /// The first second that was over the limit, if any was.
+    pub flood_from: Option<i64>,
+    /// The seconds from that one to the last that was over the limit.
+    pub flood_seconds: Option<i64>,
+    /// False if some second lacks a router or an edge, so that the figures are lower bounds.
+    pub complete: bool,
+}
+
+impl Totals {
+    fn new(head: &Head, rule: &Rule) -> Self {
+        let (totals, complete) = (&head.totals, head.is_complete());
+        let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
+        Self {
+            peak: known(totals.peak),
+            volume: known(totals.volume()),
+            dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
+            flood_from: totals.flood.map(|(first, _)| first),
+            flood_seconds: totals.flood.map(|(first, last)| last - first + 1),
+            complete,
+        }
+    }
+}
+
+/// A rule or an alert, with its totals.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Attack {
+    #[serde(flatten)]
+    pub rule: Rule,
+    pub totals: Totals,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Attacks {
+    /// The latest first.
+    pub attacks: Vec<Attack>,
+    /// Set if there are more. Give it as `before` to get them.
+    pub next: Option<String>,
+    /// The controllers that did not answer. They may know more.
+    #[schema(value_type = Vec<String>)]
+    pub unheard: Vec<NodeName>,
+}
+
+/// One attack in full.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    #[serde(flatten)]
+    pub attack: Attack,
+    pub timeline: Vec<Step>,
+    /// Each kind of traffic's busiest second, of those that the routers saw of the flood.
+    pub vectors: Vec<Share>,
+    /// The edges that dropped any of it, the most first.
+    pub edges: Vec<EdgeDrops>,
+    /// The routers, ports and source networks that were heaviest in one second of the flood.
+    pub exporters: Vec<Share>,
+    pub source_ports: Vec<Share>,
+    pub destination_ports: Vec<Share>,
+    pub source_networks: Vec<Share>,
+    /// The seconds from one point of the curve to the next. A point holds the busiest of its seconds.
+    pub step: i64,
+    pub curve: Vec<CurvePoint>,
+    /// The controllers that did not answer. They may know more.
+    #[schema(value_type = Vec<String>)]
+    pub unheard: Vec<NodeName>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct EdgeDrops {
+    #[schema(value_type = String)]
+    pub name: NodeName,
+    #[schema(value_type = schema::Volume)]
+    pub dropped: Volume,
+    #[schema(value_type = schema::Volume)]
+    pub peak: Volume,
+}
+
+/// Null is unknown, and not zero.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CurvePoint {
+    pub epoch: i64,
+    /// What the routers exported, which at many routers leaves out what they drop.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub seen: Option<Volume>,
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped: Option<Volume>,
+    /// False if a router or an edge is missing from it.
+    pub complete: bool,
+}
+
+impl Record {
+    /// Gives an ended rule's story its totals, and the drops that the controllers hold only for a rule in force.
+    pub(super) fn complete(self, mut story: Story) -> Story {
+        if story.edges.is_empty() {
+            let edges = self.edges.into_iter().map(|EdgeDrops { name, dropped, peak }| {
+                let (dropped, peak) = (Some(dropped), Some(peak));
+                EdgeView { name, state: EdgeState::Removed, installed_at: None, trouble: None, dropped, peak }
+            });
+            story.edges = edges.filter(|_| story.rule.still_dropped.is_empty()).collect();
+            let drops = self.curve.iter().filter_map(|point| Some((point.epoch, point.dropped?)));
+            story.drops = drops.filter(|(_, dropped)| self.step == 1 && *dropped != Volume::ZERO).collect();
+        }
+        Story { totals: Some(self.attack.totals), ..story }
+    }
+}
+
+fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Error> {
+    let json = record.details.as_ref().map_or("", |details| &details.story);
+    let mut story: Story = serde_json::from_str(json).map_err(|error| {
+        Error::Unavailable(format!("the record of {} cannot be read: {error}", record.head.id))
+    })?;
+    if record.head.ended_at.is_some() {
+        (story.rule.state, story.rule.ended_at) = (Stage::Ended, record.head.ended_at);
+    }
+    Ok(story)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SearchQuery {
+    /// Only those that had not ended by this Unix second.
+    from: Option<Epoch>,
+    /// Only those that began before this Unix second.
+    to: Option<Epoch>,
+    /// Only those of the customer with exactly this name.
+    customer: Option<String>,
+    /// Only those whose target overlaps this network or address.
+    within: Option<String>,
+    /// Part of a customer's name or of a target.
+    q: Option<String>,
+    /// The `next` of the page before.
+    before: Option<String>,
+    /// The most attacks: 100 by default, and up to 1,000.
+    limit: Option<usize>,
+}
+
+/// Searches the rules and alerts, present and past, for as long as minutes are kept.
+#[utoipa::path(get, path = "/attacks", tag = "attacks", params(SearchQuery), responses((status = OK, body = Attacks)))]
+pub(super) async fn search(
+    State(api): State<Api>,
+    Query(query): Query<SearchQuery>,
+) -> Result<Json<Attacks>, Error> {
+    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
+    if !(1..=MOST_ATTACKS).contains(&limit) {
+        return Err(Error::Invalid(format!("`limit` is from 1 to {MOST_ATTACKS}; follow `next` for more")));
+    }
+    let cursor = |text: String| {
+        let key = text.split_once('-').and_then(|(time, id)| Some((Time(time.parse().ok()?), id.into())));
+        key.ok_or_else(|| Error::Invalid("`before` takes the `next` of an earlier answer".into()))
+    };
+    let time = |epoch: Epoch| Time(epoch.saturating_mul(1000));
+    let bounds = [query.before.map(cursor).transpose()?, query.to.map(|to| (time(to), "".into()))];
+    let search = Search {
+        from: query.from.map(time),
+        before: bounds.into_iter().flatten().min(),
+        customer: query.customer,
+        within: query.within.as_deref().map(network).transpose()?,
+        text: query.q.unwrap_or_default().trim().to_lowercase(),
+        limit: limit + 1,
+    };
+    let Merged { value: mut found, unheard } = api.attacks.search(search).await?;
+    let next = (found.len() > limit)
+        .then(|| format!("{}-{}", found[limit - 1].head.began_at.0, found[limit - 1].head.id));
+    found.truncate(limit);
+    let mut attacks = Vec::new();
+    for record in found.iter().filter(|record| record.details.is_some()) {
+        let rule = story_of(record)?.rule;
+        attacks.push(Attack { totals: Totals::new(&record.head, &rule), rule });
+    }
+    note_still_dropped(&api, &mut attacks);
+    Ok(Json(Attacks { attacks, next, unheard }))
+}
+
+/// Goes by this controller's own ledger, so that it needs no leader.
+fn note_still_dropped(api: &Api, attacks: &mut [Attack]) {
+    let Some(moment) = api.controller.glance(Moment::new) else { return };
+    let mut by_id: std::collections::HashMap<_, _> =
+        attacks.iter_mut().map(|attack| (attack.rule.id.clone(), &mut attack.rule)).collect();
+    api.controller.peek(|ledger| {
+        for ended in ledger.history() {
+            if let Some(rule) = by_id.get_mut(ended.id()) {
+                rule.still_dropped = moment.still_dropped(ended, ledger);
+            }
+        }
+    });
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CurveQuery {
+    /// The curve's first Unix second. By default three seconds before the detection.
+    from: Option<Epoch>,
+    /// The second after its last. By default the rule's end.
+    to: Option<Epoch>,
+    /// The most points: 1,200 by default, and up to 3,600. A longer curve has several seconds to a point.
+    points: Option<i64>,
+}
+
+/// `None` if there is no such attack.
+pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Option<(Record, Story)>, Error> {
+    let points = query.points.unwrap_or(USUAL_STEPS);
+    if !(1..=Steps::MOST).contains(&points) {
+        return Err(Error::Invalid(format!("`points` is from 1 to {}", Steps::MOST)));
+    }
+    let choose = |all: std::ops::Range<Epoch>| {
+        let from = query.from.unwrap_or(all.start).clamp(all.start, all.end);
+        Steps::over(from..query.to.unwrap_or(all.end).clamp(from, all.end), points)
+    };
+    let Merged { value, unheard } = api.attacks.get(id, choose).await?;
+    let Some((record, steps)) = value else { return Ok(None) };
+    let story = story_of(&record)?;
+    let details = record.details.unwrap_or_default();
+    let edges =
+        details.edges.into_iter().map(|(name, at)| EdgeDrops { name, dropped: at.dropped, peak: at.peak });
+    let mut edges: Vec<_> = edges.collect();
+    edges.sort_by_key(|edge| std::cmp::Reverse(edge.dropped.packets));
+    let curve = steps.epochs.step_by(steps.step as usize).map(|epoch| {
+        let second = record.curve.0.get(&epoch).copied().unwrap_or_default();
+        CurvePoint {
+            epoch,
+            seen: second.seen.volume,
+            dropped: second.dropped.volume,
+            complete: second.is_complete(),
+        }
+    });
+    let mut attack = [Attack { totals: Totals::new(&record.head, &story.rule), rule: story.rule.clone() }];
+    note_still_dropped(api, &mut attack);
+    let [attack] = attack;
+    let record = Record {
+        attack,
+        timeline: story.timeline.clone(),
+        vectors: class_shares(details.vectors),
+        edges,
+        exporters: story.exporters.clone(),
+        source_ports: story.source_ports.clone(),
+        destination_ports: story.destination_ports.clone(),
+        source_networks: story.source_networks.clone(),
+        step: steps.step,
+        curve: curve.collect(),
+        unheard,
+    };
+    Ok(Some((record, story)))
+}
+
+async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<Record, Error> {
+    let found = find(api, id, query).await?;
+    found
+        .map(|(record, _)| record)
+        .ok_or_else(|| Error::NotFound(format!("there is no record of an attack {id}")))
+}
+
+/// One attack's curve by the second, its totals, its vectors and its edges.
+#[utoipa::path(get, path = "/attacks/{id}", tag = "attacks", params(("id" = String, Path), CurveQuery),
+    responses((status = OK, body = Record)))]
+pub(super) async fn show(
+    State(api): State<Api>,
+    Path(id): Path<String>,
+    Query(query): Query<CurveQuery>,
+) -> Result<Json<Record>, Error> {
+    Ok(Json(must_find(&api, &id, query).await?))
+}
+
+/// A report for the customer: one HTML file with a plot, which loads nothing else and holds no operator's remarks.
+#[utoipa::path(get, path = "/attacks/{id}/report", tag = "attacks", params(("id" = String, Path)),
+    responses((status = OK, content_type = "text/html", body = String)))]
+pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
+    let record =
+        must_find(&api, &id, CurveQuery { points: Some(report::POINTS), ..CurveQuery::default() }).await?;
+    let headers = [
+        (header::CONTENT_TYPE, "text/html; charset=utf-8"),
+        (header::CONTENT_SECURITY_POLICY, report::POLICY),
+    ];
+    Ok((headers, report::render(&record, api.controller.now())).into_response())
+}

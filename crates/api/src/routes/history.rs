@@ -1,0 +1,276 @@
+//! Saved minutes as a series of up to a year, with its mean, its peak and its 95th percentile.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use floodwall_model::{Count, Epoch, Missing, Plan, Protocol, Volume};
+use floodwall_wire::query::{Status, Subject};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::network;
+use super::traffic::span;
+use crate::offload::offload;
+use crate::traffic::Row;
+use crate::{Api, Error, schema};
+
+const LONGEST_SECONDS: i64 = 366 * 86_400;
+/// A month of single minutes fits.
+pub const MOST_POINTS: i64 = 45_000;
+/// The percentile is taken over means of this many seconds, as transit is billed.
+const SAMPLE_SECONDS: i64 = 300;
+/// A network costs a replica a page of its index for each minute and each 64 rows. One question reads up to a
+/// tenth of a second's worth of rows, and one request up to ten seconds' worth.
+const ROWS_A_QUESTION: i64 = 640_000;
+const ROWS_A_REQUEST: i64 = 100 * ROWS_A_QUESTION;
+
+type Minutes = BTreeMap<Epoch, (Status, [Count; 6])>;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MinutesQuery {
+    /// A Unix second. By default an hour before `to`, and at most a year before.
+    from: Option<Epoch>,
+    /// By default the present.
+    to: Option<Epoch>,
+    /// The seconds from one point to the next: a multiple of 60, and 60 by default. A series has up to 45,000 points.
+    step: Option<i64>,
+    #[param(value_type = Option<String>)]
+    protocol: Option<Protocol>,
+    /// Only the traffic that was counted under this customer's name.
+    customer: Option<String>,
+    /// Only the traffic of the customer file's row with this prefix, without the rows nested in it.
+    prefix: Option<String>,
+    /// Only the traffic to this network, nested rows included. A part of a row is widened to that row.
+    within: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SavedMinutes {
+    /// The seconds from one point to the next.
+    pub step: i64,
+    /// Oldest first, with one for every step.
+    pub points: Vec<Interval>,
+    /// The network that is counted, if `within` was given.
+    #[schema(value_type = Option<String>)]
+    pub network: Option<IpNet>,
+    /// Set if the saved minutes, or the first of them, hold nothing under the customer's name. It may have had another.
+    pub note: Option<String>,
+    /// Null if no minute is saved.
+    pub summary: Option<Usage>,
+}
+
+/// One step of a history. With no saved minute it has no status, count or rows: that is a gap, and not zero.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Interval {
+    pub epoch: i64,
+    /// `partial` if one of its saved minutes is, or if some of its minutes are not saved. Otherwise `complete`.
+    #[schema(value_type = Option<String>)]
+    pub status: Option<Status>,
+    /// Always empty. `/minutes/{epoch}` says what a partial minute lacks.
+    #[schema(value_type = Vec<schema::Missing>)]
+    pub missing: Vec<Missing>,
+    /// The seconds that its saved minutes span. A rate is `count` divided by this.
+    pub seconds: i64,
+    #[schema(value_type = Option<schema::Count>)]
+    pub count: Option<Count>,
+    /// By protocol.
+    pub rows: Option<Vec<Row>>,
+}
+
+/// The saved minutes of a history together. Rates are packets and bytes a second.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Usage {
+    /// The minutes in the range, those of them that are saved, and those of these that are partial.
+    pub minutes: usize,
+    pub saved_minutes: usize,
+    pub partial_minutes: usize,
+    #[schema(value_type = schema::Count)]
+    pub total: Count,
+    #[schema(value_type = schema::Volume)]
+    pub mean: Volume,
+    /// The highest of the minutes' means.
+    #[schema(value_type = schema::Volume)]
+    pub peak: Volume,
+    /// The highest five-minute mean once the top 5% are left out. Five minutes with none saved are no sample.
+    #[schema(value_type = schema::Volume)]
+    pub percentile_95: Volume,
+}
+
+/// Saved minutes by protocol, with their mean, their peak and their 95th percentile.
+#[utoipa::path(get, path = "/series/minutes", tag = "traffic", params(MinutesQuery),
+    responses((status = OK, body = SavedMinutes)))]
+pub(super) async fn minutes(
+    State(api): State<Api>,
+    Query(query): Query<MinutesQuery>,
+) -> Result<Json<SavedMinutes>, Error> {
+    let (plan, step) = (api.plan()?, query.step.unwrap_or(60));
+    let epochs = span(&api, query.from, query.to, 3600, LONGEST_SECONDS)?;
+    let epochs = epochs.start.saturating_add(59).div_euclid(60).saturating_mul(60)..epochs.end;
+    let length = epochs.end.saturating_sub(epochs.start);
+    if !(60..=LONGEST_SECONDS).contains(&step) || step % 60 != 0 || length / step > MOST_POINTS {
+        let why = format!("`step` must be a multiple of 60 that gives at most {MOST_POINTS} points");
+        return Err(Error::Invalid(why));
+    }
+    let subject = subject(&query, &plan)?;
+    let network = if let Subject::Network(network) = subject { Some(network) } else { None };
+    let rows = network.map_or(1, |network| plan.customers.inside(network).count().max(1) as i64);
+    if rows * (length / 60) > ROWS_A_REQUEST {
+        let hours = ROWS_A_REQUEST / rows / 60;
+        return Err(Error::Refused(format!(
+            "the network holds {rows} rows, so at most {hours} hours can be read"
+        )));
+    }
+    let mut minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
+    let history = offload(move || {
+        let note = name_note(&subject, &minutes);
+        for (_, counts) in minutes.values_mut() {
+            *counts = Protocol::ALL.map(|protocol| match query.protocol {
+                Some(only) if only != protocol => Count::ZERO,
+                _ => counts[protocol as usize],
+            });
+        }
+        let starts = epochs.clone().step_by(step as usize);
+        let points = starts
+            .map(|start| interval(&minutes, start..epochs.end.min(start.saturating_add(step))))
+            .collect();
+        SavedMinutes { step, points, network, note, summary: usage(&minutes, epochs) }
+    });
+    Ok(Json(history.await))
+}
+
+fn subject(query: &MinutesQuery, plan: &Plan) -> Result<Subject, Error> {
+    let [prefix, within] =
+        [&query.prefix, &query.within].map(|text| text.as_deref().map(network).transpose());
+    Ok(match (query.customer.clone(), prefix?, within?) {
+        (None, None, None) => Subject::Carrier,
+        (Some(customer), None, None) => Subject::Customer(customer),
+        (Some(customer), Some(prefix), None) => Subject::Row { customer, prefix },
+        (None, Some(prefix), None) => {
+            let row = plan.customers.inside(prefix).next().filter(|row| row.prefix == prefix);
+            let row = row.ok_or_else(|| Error::NotFound(format!("no row has the prefix {prefix}")))?;
+            Subject::Row { customer: row.customer.clone(), prefix }
+        }
+        (None, None, Some(within)) => {
+            let inside: Vec<_> = plan.customers.inside(within).map(|row| row.prefix).collect();
+            let around = plan.customers.covering(within).filter(|_| IpNet::aggregate(&inside) != [within]);
+            Subject::Network(around.map_or(within, |row| plan.customers.row(row).prefix))
+        }
+        (.., Some(_)) => return Err(Error::Invalid("give `within` without `customer` or `prefix`".into())),
+    })
+}
+
+/// Minutes are kept under the name that a customer had then, so a renamed customer looks like an idle one.
+fn name_note(subject: &Subject, minutes: &Minutes) -> Option<String> {
+    let (Subject::Customer(_) | Subject::Row { .. }) = subject else { return None };
+    let is_empty = |(_, counts): &(Status, [Count; 6])| *counts == [Count::ZERO; 6];
+    minutes.values().next().filter(|first| is_empty(first))?;
+    let which = if minutes.values().all(is_empty) { "These minutes" } else { "The first of these minutes" };
+    Some(format!(
+        "{which} hold no traffic under this name. If the customer had another name then, look under that name or under its prefixes."
+    ))
+}
+
+fn minutes_in(epochs: &Range<Epoch>) -> usize {
+    (epochs.end - epochs.start).max(0).unsigned_abs().div_ceil(60) as usize
+}
+
+fn interval(minutes: &Minutes, epochs: Range<Epoch>) -> Interval {
+    let saved: Vec<_> = minutes.range(epochs.clone()).map(|(_, minute)| minute).collect();
+    let counts = Protocol::ALL
+        .map(|protocol| saved.iter().map(|(_, counts)| counts[protocol as usize]).sum::<Count>());
+    let is_whole =
+        saved.len() == minutes_in(&epochs) && saved.iter().all(|(status, _)| *status == Status::Complete);
+    let rows = Protocol::ALL.into_iter().zip(counts).filter(|(_, count)| *count != Count::ZERO);
+    let rows = rows.map(|(protocol, count)| Row::from((protocol.to_string(), count)));
+    let is_known = !saved.is_empty();
+    Interval {
+        epoch: epochs.start,
+        status: is_known.then_some(if is_whole { Status::Complete } else { Status::Partial }),
+        missing: Vec::new(),
+        seconds: 60 * saved.len() as i64,
+        count: is_known.then(|| counts.into_iter().sum()),
+        rows: is_known.then(|| rows.collect()),
+    }
+}
+
+fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
+    let counts: Vec<(Epoch, Count)> =
+        minutes.iter().map(|(epoch, (_, counts))| (*epoch, counts.iter().copied().sum())).collect();
+    let mean = |minutes: &[(Epoch, Count)]| {
+        minutes
+            .iter()
+            .map(|(_, count)| *count)
+            .sum::<Count>()
+            .map(|sum| sum / (60 * minutes.len() as u64))
+            .volume()
+    };
+    let samples: Vec<_> =
+        counts.chunk_by(|a, b| a.0 / SAMPLE_SECONDS == b.0 / SAMPLE_SECONDS).map(mean).collect();
+    let percentile = |unit: fn(&Volume) -> u64| {
+        let mut amounts: Vec<_> = samples.iter().map(unit).collect();
+        amounts.sort_unstable();
+        amounts.iter().copied().nth_back(amounts.len() / 20)
+    };
+    Some(Usage {
+        percentile_95: Volume {
+            packets: percentile(|one| one.packets)?,
+            bytes: percentile(|one| one.bytes)?,
+        },
+        minutes: minutes_in(&epochs),
+        saved_minutes: minutes.len(),
+        partial_minutes: minutes.values().filter(|(status, _)| *status != Status::Complete).count(),
+        total: counts.iter().map(|(_, count)| *count).sum(),
+        mean: mean(&counts),
+        peak: counts.chunks(1).map(mean).fold(Volume::ZERO, |peak, minute| peak.zip(minute, u64::max)),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Complete minutes of UDP at these packets a second.
+    fn saved(rates: impl IntoIterator<Item = (Epoch, u64)>) -> Minutes {
+        let minute = |pps: u64| {
+            let mut counts = [Count::ZERO; 6];
+            counts[Protocol::Udp as usize] = Count { records: pps, packets: 60 * pps, bytes: 6000 * pps };
+            (Status::Complete, counts)
+        };
+        rates.into_iter().map(|(number, pps)| (60 * number, minute(pps))).collect()
+    }
+
+    #[test]
+    fn the_percentile_leaves_out_the_top_twentieth_of_five_minute_means_and_takes_no_gap_for_zero() {
+        // A hundred samples at 1 to 100, and then as long again with nothing saved.
+        let minutes = saved((0..500).map(|minute| (minute, minute as u64 / 5 + 1)));
+        let usage = usage(&minutes, 0..60_000).unwrap();
+        assert_eq!(usage.percentile_95, Volume { packets: 95, bytes: 9500 });
+        assert_eq!((usage.peak.packets, usage.mean.bytes), (100, 5050));
+        assert_eq!((usage.saved_minutes, usage.minutes), (500, 1000));
+        assert_eq!(super::usage(&Minutes::new(), 0..60), None);
+    }
+
+    #[test]
+    fn a_step_that_lacks_minutes_is_partial_and_says_how_long_it_was_counted_for() {
+        let minutes = saved([(0, 10), (1, 10), (2, 30)]);
+        let [whole, half, none] = [0, 120, 240].map(|start| interval(&minutes, start..start + 120));
+        assert_eq!((whole.status, whole.seconds), (Some(Status::Complete), 120));
+        assert_eq!(
+            (half.status, half.seconds, half.count.unwrap().packets),
+            (Some(Status::Partial), 60, 1800)
+        );
+        assert_eq!((none.status, none.count), (None, None));
+    }
+
+    #[test]
+    fn minutes_with_nothing_under_a_name_say_so() {
+        let note = |rates: [u64; 2]| name_note(&Subject::Customer("new".into()), &saved((0..).zip(rates)));
+        assert!(note([0, 0]).unwrap().starts_with("These minutes hold no traffic under this name"));
+        assert!(note([0, 5]).unwrap().starts_with("The first of these minutes"));
+        assert_eq!(note([5, 0]), None);
+    }
+}

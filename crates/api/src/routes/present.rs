@@ -1,0 +1,121 @@
+//! How rules fare now: their traffic, their edges, and what stays dropped without them.
+
+use floodwall_attacks::{Attacks, Figure, Present};
+use floodwall_controller::Handle;
+use floodwall_model::{NodeName, Time, Volume};
+use floodwall_rules::{Context, Decider, Ledger, RuleView, State};
+use ipnet::IpNet;
+
+use super::rule::{Live, Rate, Rule, Stage};
+
+/// Until a rule is this old, its readings are of seconds that the flood did not fill.
+const FIRST_READING_MS: i64 = 4000;
+/// The most names in one sentence.
+const NAMED: usize = 3;
+
+/// `a, b, c and 5 more`.
+pub(crate) fn some_of(names: &[impl ToString]) -> String {
+    let named = names.iter().take(NAMED).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    if names.len() > NAMED { format!("{named} and {} more", names.len() - NAMED) } else { named }
+}
+
+/// What one controller knew of the edges at one moment.
+#[derive(Clone, Debug)]
+pub(crate) struct Moment {
+    now: Time,
+    /// Each with the version of the rule set that it last reported.
+    unreachable: Vec<(NodeName, Option<u64>)>,
+}
+
+impl Moment {
+    pub(crate) fn new(decider: &Decider, context: Context<'_>) -> Self {
+        Self { now: context.now, unreachable: decider.unreachable_edges(context) }
+    }
+
+    pub(crate) fn present(&self, rule: &floodwall_rules::Rule, attacks: &Attacks) -> Present {
+        let mut present = attacks.present(rule.target(), rule.id());
+        let is_new = self.now.ms_since(rule.detected_at) < FIRST_READING_MS;
+        if let Some(load) =
+            super::rule::measured_load(rule).filter(|load| is_new && present.load < Some(*load))
+        {
+            (present.seen, present.load) =
+                (Figure { volume: Some(rule.measured()), is_complete: false }, Some(load));
+        }
+        if rule.is_alert() {
+            present.dropping = Figure { volume: Some(Volume::ZERO), is_complete: true };
+        }
+        present
+    }
+
+    pub(crate) fn rule(&self, view: &RuleView, attacks: &Attacks) -> Rule {
+        let rule = &view.rule;
+        let state = match view.state {
+            State::Pending => Stage::Pending,
+            State::Installed => Stage::Installed,
+            State::Withdrawing => Stage::Withdrawing,
+            State::Alert => Stage::Alert,
+        };
+        let live = rule.ending.is_none().then(|| {
+            let Present { seen, dropping, load } = self.present(rule, attacks);
+            let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
+            Live {
+                limit: view.limit.map(Rate::from),
+                seen: seen.volume,
+                seen_complete: seen.is_complete,
+                dropping: dropping.volume,
+                dropping_complete: dropping.is_complete,
+                load,
+                dropped: (dropping.volume.is_some() || view.dropped != Volume::ZERO).then_some(view.dropped),
+                quiet_seconds: view.quiet_seconds,
+                hold_seconds: rule.hold_seconds,
+                held: view.held.as_ref().map(ToString::to_string),
+                edges_installed: view.edges.0.saturating_sub(had_it.count()),
+                edges_unreachable: self.unreachable.len(),
+                edges_total: view.edges.1,
+            }
+        });
+        Rule { state, installed_at: view.installed_at, live, ..Rule::recorded(rule) }
+    }
+
+    pub(crate) fn ended(&self, rule: &floodwall_rules::Rule, controller: &Handle) -> Rule {
+        Rule {
+            still_dropped: controller.peek(|ledger| self.still_dropped(rule, ledger)),
+            ..Rule::recorded(rule)
+        }
+    }
+
+    /// What keeps traffic from a rule's target now that it has ended, or would if it ended now.
+    pub(crate) fn still_dropped(&self, rule: &floodwall_rules::Rule, ledger: &Ledger) -> Vec<String> {
+        let (target, ending) = (rule.target(), rule.ending.as_ref());
+        if rule.is_alert() {
+            return Vec::new();
+        }
+        let overlaps = |other: &&std::sync::Arc<floodwall_rules::Rule>| {
+            !other.filter.except.iter().any(|spared| spared.contains(&target))
+                && other.target() != target
+                && ending.is_none_or(|ending| other.first_version <= ending.version)
+        };
+        let wider =
+            std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| ledger.rule(net));
+        let mut reasons: Vec<_> = (wider.filter(overlaps).map(|other| Rule::recorded(other)))
+            .map(|other| format!("rule {} on {} still stops {}", other.id, other.target, other.matches()))
+            .collect();
+        if target.prefix_len() < target.max_prefix_len() {
+            let inside = ledger.rules().filter(|other| target.contains(&other.target())).filter(overlaps);
+            let inside: Vec<_> = inside.map(|other| other.target()).collect();
+            reasons.extend((!inside.is_empty()).then(|| format!("the rules on {} stay", some_of(&inside))));
+        }
+        reasons.extend(self.lingering(rule));
+        reasons
+    }
+
+    /// Names the unreachable edges that may hold a rule's filter, and so would not hear of its end.
+    pub(crate) fn lingering(&self, rule: &floodwall_rules::Rule) -> Option<String> {
+        let versions = rule.first_version..rule.ending.as_ref().map_or(u64::MAX, |ending| ending.version);
+        let holding =
+            self.unreachable.iter().filter(|(_, version)| version.is_none_or(|at| versions.contains(&at)));
+        let holding: Vec<_> = holding.map(|(name, _)| name).collect();
+        (!holding.is_empty())
+            .then(|| format!("{} cannot be reached, and may go on dropping it", some_of(&holding)))
+    }
+}

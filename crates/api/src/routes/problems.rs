@@ -1,0 +1,138 @@
+//! What needs an operator's attention, and what follows from it. The dashboard and `floodwall status` both show this.
+
+use axum::Json;
+use axum::extract::State;
+use floodwall_model::{ExporterState, Role};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::cluster::{self, Exporter, Node, Status};
+use crate::Api;
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problems {
+    /// The gravest first.
+    pub problems: Vec<Problem>,
+}
+
+/// Some faults that have the same consequence.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// Such as `collector-0 is down`.
+    pub faults: Vec<String>,
+    pub consequence: String,
+    /// Some traffic is not being counted, so every figure of the present is a lower bound.
+    pub hides_traffic: bool,
+}
+
+/// Everything that needs attention, as this controller sees it. It needs no leader.
+#[utoipa::path(get, path = "/problems", tag = "cluster", responses((status = OK, body = Problems)))]
+pub(super) async fn list(State(api): State<Api>) -> Json<Problems> {
+    let (status, exporters) =
+        (cluster::status(State(api.clone())).await, cluster::exporters(State(api.clone())).await);
+    Json(Problems { problems: of(&api, &status, &exporters.exporters) })
+}
+
+fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
+    let words = |node: &Node| format!("{} is {}", node.name, if node.up { "catching up" } else { "down" });
+    nodes.filter(|node| !node.ready).map(words).collect()
+}
+
+pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let mut add = |faults: Vec<String>, consequence: &str, hides_traffic| {
+        problems.extend((!faults.is_empty()).then(|| Problem {
+            faults,
+            consequence: consequence.into(),
+            hides_traffic,
+        }));
+    };
+    let with_role = |role| status.nodes.iter().filter(move |node| node.role == role);
+    let reported = |field: &str| -> Vec<_> {
+        let words =
+            |node: &Node| Some(format!("{}: {}", node.name, node.detail.as_ref()?.pointer(field)?.as_str()?));
+        status.nodes.iter().filter_map(words).collect()
+    };
+
+    let mut controllers = not_serving(with_role(Role::Controller));
+    if status.leader.is_none() {
+        let faults =
+            ["the controllers have no leader".into()].into_iter().chain(controllers.drain(..)).collect();
+        add(faults, "no rule can be read, changed or ended, and the edges keep their filters", false);
+    }
+    let (mut spare, mut replicas) = (Vec::new(), with_role(Role::Aggregator).collect::<Vec<_>>());
+    replicas.sort_by_key(|node| node.shard);
+    for shard in replicas.chunk_by(|a, b| a.shard == b.shard) {
+        let (faults, number) = (not_serving(shard.iter().copied()), shard[0].shard.unwrap_or_default());
+        match shard.len() - faults.len() {
+            0 => add(
+                faults,
+                &format!(
+                    "floods on the customers of shard {number} are not detected, and their traffic is neither shown nor saved"
+                ),
+                true,
+            ),
+            ready if ready <= shard.len() / 2 => {
+                add(
+                    faults,
+                    &format!(
+                        "shard {number} has no majority, so its minutes are not saved and floods on its customers may be blocked late"
+                    ),
+                    true,
+                );
+            }
+            _ => spare.extend(faults),
+        }
+    }
+    add(
+        not_serving(with_role(Role::Enforcer)),
+        "no filter is added or removed at those edges, and what they drop is unknown",
+        false,
+    );
+    add(reported("/trouble"), "those edges may not hold the filters that they should", false);
+    add(
+        not_serving(with_role(Role::Collector)),
+        "traffic through the routers that export there is neither counted nor protected",
+        true,
+    );
+    let is_live = |one: &Exporter| matches!(one.health.state, ExporterState::Live | ExporterState::WarmingUp);
+    let heard: std::collections::BTreeSet<_> =
+        exporters.iter().filter(|one| is_live(one)).map(|one| one.health.address).collect();
+    let silence = |Exporter { collector, health }: &Exporter| {
+        format!(
+            "router {} has sent {collector} nothing for {} s",
+            health.address,
+            health.last_heard_ms_ago / 1000
+        )
+    };
+    let (elsewhere, silent): (Vec<_>, Vec<_>) =
+        exporters.iter().filter(|one| !is_live(one)).partition(|one| heard.contains(&one.health.address));
+    add(
+        silent.into_iter().map(silence).collect(),
+        "any traffic through those routers is neither counted nor protected",
+        true,
+    );
+    let faults = exporters.iter().filter(|one| is_live(one)).flat_map(|Exporter { health, .. }| {
+        let verdict = if health.sampling_rates.is_empty() { " is not counted" } else { "" };
+        health.faults.iter().map(move |fault| format!("router {}{verdict}: {fault}", health.address))
+    });
+    add(
+        faults.collect(),
+        "some traffic through those routers is not counted, or could not be blocked",
+        false,
+    );
+    add(reported("/archive/failure"), "those replicas save no minutes", false);
+    let ignored: Vec<_> = api.controller.registry(|registry| registry.ignored().cloned().collect());
+    add(
+        ignored
+            .iter()
+            .map(|name| format!("{name} started with edited files that are not based on the plan in force"))
+            .collect(),
+        "those files are not used, and `floodwall plan DIR diff` shows how they differ",
+        false,
+    );
+    add(controllers, "the other controllers carry on, with fewer to spare", false);
+    add(spare, "the other replicas carry on, and a shard that loses another has no majority", false);
+    add(elsewhere.into_iter().map(silence).collect(), "another collector still hears those routers", false);
+    problems
+}

@@ -1,0 +1,185 @@
+//! `floodwall attacks`: searches the record of attacks, shows one, and writes its report.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use floodwall_api::report;
+use floodwall_api::routes::attacks::{Attack, Attacks, Record, Totals};
+use floodwall_config::parse_network;
+use floodwall_model::{Epoch, NodeName, Time};
+use ipnet::IpNet;
+
+use crate::client::{Client, Cluster, Route};
+use crate::output::{self, Table, or_dash};
+use crate::rules::{self, print, section};
+use crate::units::{self, bounded, moment};
+
+/// The most attacks in one answer.
+const PAGE: usize = 1000;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(flatten)]
+    search: Search,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Args)]
+struct Search {
+    /// Only those that had not ended by then: a Unix second, a time such as 2027-01-05T12:00Z, or how long ago (7d)
+    #[arg(long, value_name = "TIME", value_parser = units::parse_moment)]
+    from: Option<Epoch>,
+    /// Only those that began before then
+    #[arg(long, value_name = "TIME", value_parser = units::parse_moment)]
+    to: Option<Epoch>,
+    /// Only this customer's
+    #[arg(long, value_name = "NAME")]
+    customer: Option<String>,
+    /// Only those whose target overlaps this network or address
+    #[arg(long, value_name = "NETWORK", value_parser = parse_network)]
+    within: Option<IpNet>,
+    /// The most to show, or 0 for all
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
+    limit: usize,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// One attack's totals, vectors, edges and curve
+    Show {
+        /// Its id, or an address or network for the latest attack on it
+        attack: String,
+    },
+    /// Write a report for the customer: one HTML file with a plot
+    Report {
+        /// Its id, or an address or network for the latest attack on it
+        attack: String,
+        /// Where to write it, or - for standard output [default: attack-ID.html]
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (client, json) = (args.cluster.connect()?, args.cluster.json);
+    match args.action {
+        None => print(json, search(&client, &args.search)?, list),
+        Some(Action::Show { attack }) => {
+            print(json, client.get(Route::new("attacks").item(&id_of(&client, attack)?))?, show)
+        }
+        Some(Action::Report { attack, output }) => {
+            let id = id_of(&client, attack)?;
+            let record = client.get(Route::new("attacks").item(&id).with("points", report::POINTS))?;
+            let report = report::render(&record, Time(jiff::Timestamp::now().as_millisecond()));
+            match output.unwrap_or_else(|| format!("attack-{id}.html").into()) {
+                path if path.as_os_str() == "-" => output::line(report),
+                path => {
+                    std::fs::write(&path, report)
+                        .with_context(|| format!("cannot write {}", path.display()))?;
+                    output::line(format!("Wrote {}.", path.display()))
+                }
+            }
+        }
+    }
+}
+
+fn search(client: &Client, search: &Search) -> Result<Attacks> {
+    let mut all = Attacks { attacks: Vec::new(), next: None, unheard: Vec::new() };
+    let most = if search.limit == 0 { usize::MAX } else { search.limit };
+    loop {
+        let route = (Route::new("attacks").with("limit", PAGE.min(most - all.attacks.len())))
+            .maybe("from", search.from)
+            .maybe("to", search.to)
+            .maybe("customer", search.customer.as_ref())
+            .maybe("within", search.within)
+            .maybe("before", all.next.take());
+        let page: Attacks = client.get(route)?;
+        all.attacks.extend(page.attacks);
+        (all.next, all.unheard) = (page.next, page.unheard);
+        if all.next.is_none() || all.attacks.len() >= most {
+            return Ok(all);
+        }
+    }
+}
+
+fn id_of(client: &Client, id_or_target: String) -> Result<String> {
+    let Ok(target) = parse_network(&id_or_target) else { return Ok(id_or_target) };
+    let found: Attacks = client.get(Route::new("attacks").with("within", target).with("limit", 1))?;
+    let none = || output::Exit::NotFound(format!("no attack on {target} is on record"));
+    Ok(found.attacks.first().ok_or_else(none)?.rule.id.to_string())
+}
+
+fn duration(totals: &Totals) -> String {
+    or_dash(
+        totals.flood_seconds.map(|seconds| format!("{}{seconds} s", if totals.complete { "" } else { "≥ " })),
+    )
+}
+
+pub(crate) fn in_words(totals: &Totals) -> String {
+    format!(
+        "Peak: {}. Over the limit for: {}. Volume: {}. Dropped: {}.",
+        bounded(totals.peak, totals.complete, units::traffic),
+        duration(totals),
+        bounded(totals.volume, totals.complete, units::amount),
+        bounded(totals.dropped, totals.complete, units::amount),
+    )
+}
+
+fn table(attacks: &[Attack]) -> Result<()> {
+    let mut table =
+        Table::new(&["ID", "BEGAN", "TARGET", "CUSTOMER", "STOPPED", "STATE", "LASTED", "PEAK", "VOLUME"]);
+    for Attack { rule, totals } in attacks {
+        table.row([
+            rule.id.to_string(),
+            moment(rule.detected_at),
+            rule.target.to_string(),
+            rule.customer.clone(),
+            if units::name(rule.origin) == "alert" { "nothing".into() } else { rule.matches() },
+            rules::state(rule),
+            duration(totals),
+            bounded(totals.peak, totals.complete, units::traffic),
+            bounded(totals.volume, totals.complete, units::amount),
+        ]);
+    }
+    table.print()
+}
+
+fn note_unheard(unheard: &[NodeName]) -> Result<()> {
+    unheard.iter().try_for_each(|name| output::line(format!("{name} did not answer, and may know more.")))
+}
+
+fn list(found: Attacks) -> Result<()> {
+    if found.attacks.is_empty() { output::line("None.") } else { table(&found.attacks) }?;
+    if found.next.is_some() {
+        output::line("There are earlier ones; `--limit 0` shows all.")?;
+    }
+    note_unheard(&found.unheard)
+}
+
+fn show(record: Record) -> Result<()> {
+    table(std::slice::from_ref(&record.attack))?;
+    output::line(format!("\n{}", in_words(&record.attack.totals)))?;
+    section(&["TIME", "STEP"], record.timeline.iter().map(|step| vec![moment(step.at), step.what.clone()]))?;
+    let edges = record.edges.iter();
+    let edges =
+        edges.map(|edge| vec![edge.name.to_string(), units::amount(edge.dropped), units::traffic(edge.peak)]);
+    section(&["EDGE", "DROPPED", "PEAK"], edges)?;
+    rules::shares([
+        record.vectors,
+        record.exporters,
+        record.source_ports,
+        record.destination_ports,
+        record.source_networks,
+    ])?;
+    let points = record.curve.iter().map(|point| {
+        let figure = |volume| bounded(volume, point.complete, units::traffic);
+        vec![moment(Time::start_of(point.epoch)), figure(point.seen), figure(point.dropped)]
+    });
+    let first =
+        if record.step == 1 { "SECOND".into() } else { format!("BUSIEST OF {} SECONDS", record.step) };
+    section(&[&first, "SEEN", "DROPPED"], points)?;
+    note_unheard(&record.unheard)
+}
