@@ -3,7 +3,7 @@
 type Volume = { packets: number; bytes: number };
 type Count = Volume & { records: number };
 type Share = Volume & { key: string };
-type Row = Count & { key: string };
+type Row = Count & { key: string; exact?: boolean };
 type Rate = { pps: number | null; bps: number | null };
 type Status = "open" | "complete" | "partial";
 type Missing = { kind: string; name: string; reason: string };
@@ -15,7 +15,21 @@ type Point = {
   missing: Missing[];
   count: Count | null;
   rows: Row[] | null;
+  /** False if the count may include its neighbours' traffic. */
+  exact?: boolean;
+  /** For a step of saved minutes, the seconds that its count is of. */
+  seconds?: number;
 };
+type Usage = {
+  minutes: number;
+  saved_minutes: number;
+  partial_minutes: number;
+  total: Count;
+  mean: Volume;
+  peak: Volume;
+  percentile_95: Volume;
+};
+type SavedMinutes = { points: Point[]; network: string | null; note: string | null; summary: Usage | null };
 type WindowReport = { epoch: number; status: Status; missing: Missing[]; rows: Row[]; saved?: boolean };
 
 type Prefix = {
@@ -24,16 +38,21 @@ type Prefix = {
   limits: Record<string, number | null>;
   rate_limit_bps: number | null;
   alert_only: boolean;
+  divert: boolean;
+  divert_above: Rate | null;
   blackhole: boolean;
+  blackhole_above: Rate | null;
   shard: number;
 };
-type Prefixes = { rows: Prefix[]; more: boolean };
-type Explanation = { blocked: boolean; verdict: string };
+type Prefixes = { rows: Prefix[]; more: boolean; matching: number; network: string | null };
+type Review = { target: string; owner: Prefix; except: string[]; existing: Rule | null };
+type Explanation = { blocked: boolean; verdict: string; notes: string[] };
 
 type Rule = {
   id: string;
   target: string;
   customer: string;
+  mitigation: "filter" | "divert" | "blackhole";
   protocols: string[];
   signatures: string[];
   except: string[];
@@ -44,7 +63,11 @@ type Rule = {
   reason: string | null;
   level: string | null;
   crossed: Rate | null;
+  crossed_limit: string | null;
   measured: Volume | null;
+  measured_load: number | null;
+  suppressed_until?: number;
+  still_dropped?: string[];
   detected_at: number;
   acknowledged_at: number;
   installed_at: number | null;
@@ -52,13 +75,17 @@ type Rule = {
   ended_because: string | null;
   live: null | {
     limit: Rate | null;
-    seen: Volume;
-    dropping: Volume;
-    dropped: Volume;
+    seen: Volume | null;
+    seen_complete: boolean;
+    dropping: Volume | null;
+    dropping_complete: boolean;
+    load: number | null;
+    dropped: Volume | null;
     quiet_seconds: number;
     hold_seconds: number | null;
     held: string | null;
     edges_installed: number;
+    edges_unreachable: number;
     edges_total: number;
   };
 };
@@ -67,8 +94,8 @@ type Edge = {
   state: string;
   installed_at: number | null;
   trouble: string | null;
-  dropped: Volume;
-  peak: Volume;
+  dropped: Volume | null;
+  peak: Volume | null;
 };
 type Story = Rule & {
   span_end: number | null;
@@ -79,13 +106,33 @@ type Story = Rule & {
   source_ports: Share[];
   destination_ports: Share[];
   source_networks: Share[];
-  drops: [number, Volume][];
+  would_still_drop: string[];
 };
+type Totals = {
+  peak: Volume | null;
+  volume: Volume | null;
+  dropped: Volume | null;
+  flood_from: number | null;
+  flood_seconds: number | null;
+  complete: boolean;
+};
+type Attack = Rule & { totals: Totals };
+type Attacks = { attacks: Attack[]; next: string | null; unheard: string[] };
+type AttackRecord = Attack &
+  Pick<Story, "timeline" | "exporters" | "source_ports" | "destination_ports" | "source_networks"> & {
+    vectors: Share[];
+    edges: { name: string; dropped: Volume; peak: Volume }[];
+    step: number;
+    curve: { epoch: number; seen: Volume | null; dropped: Volume | null; complete: boolean }[];
+  };
+type Problem = { faults: string[]; consequence: string; hides_traffic: boolean };
 type Tally = {
   rules: number;
   pending: number;
   alerts: number;
-  dropping: Volume;
+  dropping: Volume | null;
+  dropping_complete: boolean;
+  suppressions: number;
   budget: number;
   paused: boolean;
 };
@@ -95,6 +142,7 @@ type RulePage = {
   pages: number;
   rules: Rule[];
   suppressions: { target: string; until: number }[];
+  matching_suppressions: number;
 };
 
 type Member = {
@@ -144,6 +192,7 @@ type Pulse = {
   exporters: number;
   exporters_live: number;
   tally: Tally | null;
+  problems: Problem[];
 };
 
 type Query = Record<string, string | number | null | undefined>;

@@ -1,72 +1,21 @@
 // The dashboard in headless Chromium, against a real cluster. The tests share the cluster, and run in order.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
 import { rate } from "../web/format.js";
-import { Cluster, PATIENCE_MS, eventually } from "./cluster.js";
+import { SERVER, follow, isLive, press, see, withBrowser } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
 
-/** @import { Browser, Page } from "playwright-core" */
+/** @import { Page } from "playwright-core" */
 
 const MARKUP = `<img src=x onerror=alert(1)><b id=injected>&amp; #?'`;
 const CUSTOMERS = `customer,prefix,host_pps\nacme,198.18.0.0/16,200000\n${MARKUP},198.19.0.0/16,200000\n`;
-const SERVER = "controller-0";
 
-const cluster = new Cluster();
-/** @type {Browser} */
-let browser;
-/** Whatever no page may do: throw, open a dialog, break its policy, or reach outside the cluster. @type {string[]} */
-const offences = [];
+const cluster = new Cluster(0);
+const [router] = cluster.routers;
+router.traffic.set("198.18.3.7", 5).set("198.19.0.9", 2);
+const { open, signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS), { width: 1440, height: 900 });
 
-before(async () => {
-  cluster.traffic.set("198.18.3.7", 5).set("198.19.0.9", 2);
-  await cluster.start(CUSTOMERS);
-  const executablePath = execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-});
-
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  assert.deepEqual(offences.splice(0), []);
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster.stop();
-});
-
-/** @param {string} hash @param {(page: Page) => Promise<unknown>} [prepare] */
-async function open(hash, prepare) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  const urls = [0, 1, 2].map((number) => cluster.url(`controller-${number}`));
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("pageerror", (error) => offences.push(`${error.stack}`));
-  page.on("dialog", (dialog) => offences.push(`a dialog: ${dialog.message()}`));
-  page.on(
-    "console",
-    (line) => /Content Security Policy|Trusted/.test(line.text()) && offences.push(line.text()),
-  );
-  page.on(
-    "request",
-    (request) => urls.some((url) => request.url().startsWith(url)) || offences.push(request.url()),
-  );
-  await prepare?.(page);
-  await page.goto(cluster.url(SERVER) + hash);
-  return page;
-}
-
-/** @param {string} [view] @param {(page: Page) => Promise<unknown>} [prepare] */
-const signedIn = (view = "", prepare) =>
-  open(`#/${view}${view.includes("?") ? "&" : "?"}token=${cluster.token}`, prepare);
-/** @param {Page} page @param {string | RegExp} text */
-const see = (page, text, where = "body") => page.locator(where).getByText(text).first().waitFor();
-/** @param {Page} page @param {string} name */
-const follow = (page, name) => page.locator("td").getByRole("link", { name, exact: true }).first().click();
-/** @param {Page} page @param {string} name */
-const press = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
-/** @param {Page} page */
-const isLive = (page) => see(page, /^Live · /, "#freshness");
 const filtered = async () =>
   (await cluster.get("enforcer-0", "filters")).filters.map((/** @type {Rule} */ filter) => filter.target);
 
@@ -152,7 +101,7 @@ test("a pinned second shows the API's own counts", async () => {
 test("a second that lost records is partial, and names the router", async () => {
   const page = await signedIn();
 
-  cluster.loseRecords();
+  router.loseRecords();
   const lostAt = Math.floor(Date.now() / 1000);
   const { epoch } = await eventually("a second is partial", async () => {
     const { points } = await cluster.get(SERVER, `series/seconds?from=${lostAt - 1}&to=${lostAt + 2}`);
@@ -209,7 +158,7 @@ test("a block is made and withdrawn only once it is confirmed, and a refusal say
     await press(page, "Review…");
   };
   await review("203.0.113.1");
-  await see(page, "is no customer's", "dialog");
+  await see(page, "not inside one row of the customer file", "dialog");
   await press(page, "Cancel");
 
   await review("198.18.9.9");
@@ -228,7 +177,7 @@ test("a block is made and withdrawn only once it is confirmed, and a refusal say
 
 test("a flood shows with its evidence and timeline, and counts down once it stops", async () => {
   const page = await signedIn("attacks");
-  cluster.traffic.set("198.18.7.7", 500);
+  router.traffic.set("198.18.7.7", 500);
   await follow(page, "198.18.7.7");
   for (const text of [
     "the host limit of 200 kpps",
@@ -237,7 +186,7 @@ test("a flood shows with its evidence and timeline, and counts down once it stop
     "192.0.2.0/24",
   ])
     await see(page, text);
-  cluster.traffic.delete("198.18.7.7");
+  router.traffic.delete("198.18.7.7");
   await see(page, /quiet, ends in \d+ s/);
 });
 

@@ -1,34 +1,34 @@
-// A real cluster on loopback, a process for each node, and one router whose traffic the tests choose.
+// A real cluster on loopback, a process for each node, and routers whose traffic the tests choose.
 
-import { execFileSync, spawn } from "node:child_process";
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Router } from "./router.js";
 
 const BINARY = process.env.FLOODWALL ?? join(import.meta.dirname, "../../../target/debug/floodwall");
-const PORTS = 32;
-const SAMPLING = 100;
-const DATAGRAM_MS = 10;
-/** Long enough for the first minute to end and be saved. */
-export const PATIENCE_MS = 120_000;
+const PORTS = 48;
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
+/** Long enough for a whole minute to begin, end and be saved. */
+export const MINUTE_PATIENCE_MS = 240_000;
 
 /** @template T @param {string} what @param {() => Promise<T>} probe @returns {Promise<NonNullable<T>>} */
-export async function eventually(what, probe) {
-  for (const giveUp = Date.now() + PATIENCE_MS; Date.now() < giveUp; await sleep(100)) {
+export async function eventually(what, probe, patienceMs = PATIENCE_MS) {
+  for (const giveUp = Date.now() + patienceMs; Date.now() < giveUp; await sleep(100)) {
     const found = await probe();
     if (found) return found;
   }
   throw new Error(`gave up waiting until ${what}`);
 }
 
-/** A range below the kernel's own, and below those of the Rust tests. */
-async function freePorts() {
-  const base = randomInt(10_000, 20_000 - PORTS);
+/** A range below the kernel's own, and below those of the Rust tests. @param {number} lane */
+async function freePorts(lane) {
+  const base = 10_000 + 1000 * lane + randomInt(1000 - PORTS);
   const isFree = (/** @type {number} */ port) =>
     new Promise((resolve) => {
       const server = createServer().on("error", () => resolve(false));
@@ -41,48 +41,46 @@ async function freePorts() {
 }
 
 export class Cluster {
-  #folder = mkdtempSync(join(tmpdir(), "floodwall-dashboard-"));
-  #dir = join(this.#folder, "cluster");
+  folder = mkdtempSync(join(tmpdir(), "floodwall-dashboard-"));
+  #dir = join(this.folder, "cluster");
   /** @type {Map<string, import("node:child_process").ChildProcess>} */
   #processes = new Map();
-  /** @type {{ name: string, http: string, flows?: string }[]} */
+  /** @type {{ name: string, http: string, data_dir: string, flows?: string }[]} */
   #nodes = [];
-  #socket = createSocket("udp4");
-  #sequence = 0;
+  #lane;
   token = "";
   readOnlyToken = "";
-  /** @type {NodeJS.Timeout | undefined} */
-  #exporting;
-  /** The sampled packets that each datagram reports for each address. @type {Map<string, number>} */
-  traffic = new Map();
+  /** Each exports to the collector with its own number. */
+  routers;
 
-  /** @param {string} customers the customer file's text */
-  async start(customers) {
-    const file = join(this.#folder, "customers.csv");
+  /** @param {number} lane from 0 to 9, and another for each file of tests, as they run side by side */
+  constructor(lane, routers = 1) {
+    this.#lane = lane;
+    this.routers = Array.from({ length: routers }, (_, number) => new Router(`127.0.0.${number + 1}`));
+  }
+
+  /** @param {string} customers the customer file's text @param {{ options?: string[], config?: (text: string) => string }} [setup] */
+  async start(customers, { options = [], config = (text) => text } = {}) {
+    const [file, port] = [
+      join(this.folder, "customers.csv"),
+      await eventually("ports are free", () => freePorts(this.#lane)),
+    ];
     writeFileSync(file, customers);
-    this.#command(
-      "init",
-      "--customers",
-      file,
-      "--collectors",
-      "2",
-      "--base-port",
-      `${await eventually("ports are free", freePorts)}`,
-    );
-    this.#nodes = JSON.parse(this.#command("nodes", "--json"));
-    this.token = this.#command("token").trim();
-    this.readOnlyToken = this.#command("token", "--read-only").trim();
+    await this.output("init", "--customers", file, "--collectors", "2", "--base-port", `${port}`, ...options);
+    this.edit("floodwall.toml", config);
+    this.#nodes = JSON.parse(await this.output("nodes", "--json"));
+    this.token = (await this.output("token")).trim();
+    this.readOnlyToken = (await this.output("token", "--read-only")).trim();
     this.#nodes.forEach(({ name }) => this.run(name));
     await this.ready();
-    const [host, port] = `${this.#nodes.find((node) => node.flows)?.flows}`.split(":");
-    this.#exporting = setInterval(() => this.#socket.send(this.#datagram(), Number(port), host), DATAGRAM_MS);
+    const collectors = this.#nodes.flatMap((node) => node.flows ?? []);
+    this.routers.forEach((router, number) => router.start(collectors[number]));
   }
 
   async stop() {
-    clearInterval(this.#exporting);
-    this.#socket.close();
+    this.routers.forEach((router) => router.stop());
     await Promise.all([...this.#processes.keys()].map((name) => this.kill(name)));
-    rmSync(this.#folder, { recursive: true });
+    rmSync(this.folder, { recursive: true });
   }
 
   async ready() {
@@ -101,11 +99,11 @@ export class Cluster {
     return `${this.#nodes.find((node) => node.name === name)?.http}/`;
   }
 
-  /** @param {string} name @param {string} path @returns {Promise<any>} */
-  async get(name, path) {
-    return (
-      await fetch(`${this.url(name)}api/v1/${path}`, { headers: { authorization: `Bearer ${this.token}` } })
-    ).json();
+  /** A `GET`, or with a body a `POST`. @param {string} name @param {string} path @param {object} [body] @returns {Promise<any>} */
+  async get(name, path, body) {
+    const request = { headers: { authorization: `Bearer ${this.token}` }, method: body ? "POST" : "GET" };
+    const answer = await fetch(`${this.url(name)}api/v1/${path}`, { ...request, body: JSON.stringify(body) });
+    return JSON.parse((await answer.text()) || "null");
   }
 
   /** @param {string} name */
@@ -126,37 +124,41 @@ export class Cluster {
     this.#processes.get(name)?.kill(signal);
   }
 
-  /** Leaves a gap in the router's sequence numbers. */
-  loseRecords() {
-    this.#sequence += 50;
-  }
-
-  /** @param {string} subcommand @param {string[]} options */
-  #command(subcommand, ...options) {
-    return execFileSync(BINARY, [subcommand, this.#dir, ...options], { encoding: "utf8" });
-  }
-
-  /** NetFlow v5, with a record of 500-byte UDP packets for each address. */
-  #datagram() {
-    const [now, bytes] = [Date.now(), Buffer.alloc(24 + 48 * this.traffic.size)];
-    const uptime = 1_000_000 + now - Math.floor(performance.timeOrigin);
-    bytes.writeUInt16BE(5, 0);
-    bytes.writeUInt16BE(this.traffic.size, 2);
-    [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) =>
-      bytes.writeUInt32BE(word, 4 + 4 * index),
+  /** Runs a subcommand on the cluster's folder. It does not hold up the routers. @param {string} subcommand @param {string[]} options */
+  command(subcommand, ...options) {
+    /** @type {Promise<{ code: number, out: string, error: string }>} */
+    const done = new Promise((resolve) =>
+      execFile(BINARY, [subcommand, this.#dir, ...options], { cwd: this.folder }, (failure, out, error) =>
+        resolve({ code: Number(failure?.code ?? 0), out, error }),
+      ),
     );
-    bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
-    [...this.traffic].forEach(([address, packets], index) => {
-      const record = bytes.subarray(24 + 48 * index);
-      record.set([192, 0, 2, 1, ...address.split(".").map(Number)]);
-      [packets, 500 * packets, uptime, uptime].forEach((word, index) =>
-        record.writeUInt32BE(word, 16 + 4 * index),
-      );
-      record.writeUInt16BE(40_000, 32);
-      record.writeUInt16BE(443, 34);
-      record[38] = 17;
+    return done;
+  }
+
+  /** What a subcommand prints. It must succeed. @param {string} subcommand @param {string[]} options */
+  async output(subcommand, ...options) {
+    const { code, out, error } = await this.command(subcommand, ...options);
+    assert.equal(code, 0, error);
+    return out;
+  }
+
+  /** Waits until a subcommand prints something. @param {RegExp} pattern @param {string} subcommand @param {string[]} options */
+  prints(pattern, subcommand, ...options) {
+    return eventually(`${subcommand} prints ${pattern}`, async () => {
+      const done = await this.command(subcommand, ...options);
+      return pattern.test(done.out) ? done : null;
     });
-    this.#sequence += this.traffic.size;
-    return bytes;
+  }
+
+  /** @param {string} name a file in the cluster's folder @param {(text: string) => string} change */
+  edit(name, change) {
+    writeFileSync(join(this.#dir, name), change(readFileSync(join(this.#dir, name), "utf8")));
+  }
+
+  /** @param {string} name */
+  wipe(name) {
+    rmSync(resolve(this.#dir, `${this.#nodes.find((node) => node.name === name)?.data_dir}`), {
+      recursive: true,
+    });
   }
 }

@@ -29,7 +29,12 @@ test("a gap stays a gap in every layer, and a key that is not listed is left in 
 
 test("a key that is not listed had no traffic only if the listed ones had all of it", () => {
   const seconds = span(point({ a: 30 }), point({ b: 100 }), point({ b: 60 }), undefined);
-  assert.deepEqual(trend(seconds, "a"), [30, 0, undefined, undefined]);
+  assert.deepEqual(
+    trend(seconds, "a").map((value) => value?.packets),
+    [30, 0, undefined, undefined],
+  );
+  const lacking = span(point({ a: 30 }, "partial"), point({}, "partial", 0), point({}, "open", 0));
+  assert.deepEqual(trend(lacking, "a"), [{ packets: 30, isLacking: true }, undefined, undefined]);
 });
 
 test("a newcomer takes the lightest key's colour, and the others keep theirs", () => {

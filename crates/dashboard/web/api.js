@@ -66,6 +66,11 @@ export class Answer {
     this.#lifeMs = lifeMs;
   }
 
+  /** Changes how long the next answers last. @param {number} ms */
+  set lifeMs(ms) {
+    this.#lifeMs = ms;
+  }
+
   get value() {
     if (performance.now() >= this.#dueAt) this.#refresh();
     return this.#value;

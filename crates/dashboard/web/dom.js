@@ -32,21 +32,37 @@ export function byId(id) {
 
 /**
  * Makes `parent` hold `children`, changing only what differs. Focus, selection and a click in progress all
- * survive the redraw of each second.
+ * survive the redraw of each second. An element with a `data-key` only ever stands for that key, so a button
+ * that has the focus keeps its meaning when rows come and go.
  * @param {Element} parent
  * @param {Child[]} children
  */
 export function patch(parent, ...children) {
-  const wanted = nodes(children);
+  const [wanted, focused] = [nodes(children), document.activeElement];
+  const keys = new Set(wanted.map(keyOf));
+  const kept = /** @type {Map<string | null, ChildNode[]>} */ (new Map());
+  for (const old of [...parent.childNodes]) {
+    if (!keys.has(keyOf(old))) old.remove();
+    else kept.get(keyOf(old))?.push(old) ?? kept.set(keyOf(old), [old]);
+  }
   wanted.forEach((node, index) => {
-    const old = parent.childNodes[index];
-    if (!old) parent.append(node);
-    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    const old = kept.get(keyOf(node))?.shift();
+    if (old?.nodeName !== node.nodeName) old?.remove();
     else if (old instanceof Element)
       imitate(/** @type {HTMLElement} */ (old), /** @type {HTMLElement} */ (node));
     else if (old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
+    const [placed, there] = [old?.parentNode ? old : node, parent.childNodes[index]];
+    if (placed !== there) parent.insertBefore(placed, there ?? null);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+  // An element loses the focus when it is moved.
+  if (focused instanceof HTMLElement && focused !== document.activeElement && parent.contains(focused))
+    focused.focus({ preventScroll: true });
+}
+
+/** @param {Node} node */
+function keyOf(node) {
+  return node instanceof Element ? node.getAttribute("data-key") : null;
 }
 
 /** @param {HTMLElement} old @param {HTMLElement} model */

@@ -23,6 +23,15 @@ export function rate(volume, unit, seconds = 1) {
   return si(volume && (volume[unit] * UNITS[unit].scale) / seconds, UNITS[unit].symbol);
 }
 
+/**
+ * Marks a figure that may be too low or too high. With both doubts, it is only a rough one.
+ * @param {string} figure @param {boolean} mayBeLow @param {boolean} [mayBeHigh]
+ */
+export function bounded(figure, mayBeLow, mayBeHigh = false) {
+  const sign = mayBeLow ? (mayBeHigh ? "≈ " : "≥ ") : mayBeHigh ? "≤ " : "";
+  return figure === UNKNOWN ? figure : sign + figure;
+}
+
 /** @param {Rate} limit */
 export function limit({ pps, bps }) {
   return [pps && si(pps, "pps"), bps && si(bps, "bit/s")].filter(Boolean).join(" · ") || "none";
@@ -67,7 +76,7 @@ export const instant = formatter({
 
 /** Names the second or the minute that starts at `epoch`. @param {number} epoch @param {number} step */
 export function period(epoch, step) {
-  return step === 1 ? time(epoch * 1000) : `${day(epoch * 1000)} ${minute(epoch * 1000)}`;
+  return step < 60 ? time(epoch * 1000) : `${day(epoch * 1000)} ${minute(epoch * 1000)}`;
 }
 
 /** A single address without its length. @param {string} network */

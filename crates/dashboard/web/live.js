@@ -54,6 +54,11 @@ class Live {
     return this.ageMs() > STALE_AFTER_MS || (this.hasTime && performance.now() - this.#heardAt > SILENCE_MS);
   }
 
+  /** Whether a collector, a router or a shard is away, so that figures of the present are lower bounds. */
+  get isBlind() {
+    return !!this.pulse?.problems.some((problem) => problem.hides_traffic);
+  }
+
   /** Whether a new chart's earlier seconds are still on their way. */
   get isFillingIn() {
     return this.#filledFrom > this.now() / 1000 - KEPT_SECONDS + 5;

@@ -25,12 +25,16 @@ const VIEWS = new Map([
 
 /** @type {View | undefined} */
 let view;
+/** @type {string | null} */
+let openedWith = null;
 let [drawnAt, isDrawDue] = [0, false];
 
 function open() {
   const given = takeToken();
   if (given) token.set(given);
   const { path, query } = current();
+  if (token.get() !== openedWith) document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  openedWith = token.get();
   view?.close?.();
   view = token.get() ? (VIEWS.get(path) ?? trafficView)(query) : undefined;
   byId("bar").hidden = byId("banners").hidden = byId("view").hidden = !view;
@@ -71,6 +75,8 @@ byId("sign-out").onclick = () => signOut("");
 byId("block").onclick = () => askToBlock(current().query.within ?? "");
 addEventListener("unauthorized", () => view && signOut("The controller did not accept the token."));
 addEventListener("hashchange", open);
+// Another tab has signed in or out.
+addEventListener("storage", () => token.get() !== openedWith && open());
 document.addEventListener("visibilitychange", connect);
 addEventListener("news", () => {
   if (!isDrawDue) setTimeout(draw, GATHER_MS);

@@ -31,3 +31,8 @@ export function takeToken() {
   history.replaceState(null, "", location.hash.replace(found, found[0]).replace(/[?&]$/, ""));
   return token;
 }
+
+/** A parameter that is a whole number of seconds. @param {string | undefined} text */
+export function epochOf(text) {
+  return text && /^\d{1,10}$/.test(text) ? Number(text) : undefined;
+}

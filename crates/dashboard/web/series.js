@@ -17,7 +17,9 @@ export function span(points, from, to, step) {
   return {
     from,
     step,
-    points: Array.from({ length: (to - from) / step }, (_, index) => points.get(from + index * step)),
+    points: Array.from({ length: Math.ceil((to - from) / step) }, (_, index) =>
+      points.get(from + index * step),
+    ),
   };
 }
 
@@ -92,13 +94,19 @@ function weigh(points) {
   return new Map([...weights].map(([key, cubes]) => [key, Math.cbrt(cubes)]));
 }
 
-/** One key's packets at each point. One that is not listed had none only if the rows leave none over. @param {Span} span @param {string} key */
+/**
+ * One key's packets at each point. A key that is not listed had none only if the point is complete and its rows
+ * leave none over.
+ * @param {Span} span @param {string} key
+ */
 export function trend({ points }, key) {
   return points.map((point) => {
-    const { rows, count } = point ?? {};
-    if (!rows || !count) return undefined;
-    const isWhole = () => rows.reduce((sum, row) => sum + row.packets, 0) === count.packets;
-    return rows.find((row) => row.key === key)?.packets ?? (isWhole() ? 0 : undefined);
+    if (!point?.rows || !point.count) return undefined;
+    const { rows, count, status } = point;
+    const hadNone = () =>
+      status === "complete" && rows.reduce((sum, row) => sum + row.packets, 0) === count.packets;
+    const packets = rows.find((row) => row.key === key)?.packets ?? (hadNone() ? 0 : undefined);
+    return packets === undefined ? undefined : { packets, isLacking: isLacking(point) };
   });
 }
 

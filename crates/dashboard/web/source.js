@@ -1,111 +1,163 @@
 // Where the traffic view's numbers come from: pushed seconds or saved minutes, the newest or a pinned one.
 
 import { Answer, Refusal, call } from "./api.js";
-import { minuteOf, minutes } from "./history.js";
+import { duration, target } from "./format.js";
+import { MOST_MARKS, marks, minuteOf, minutes, stepFor } from "./history.js";
 import { KEPT_SECONDS, live } from "./live.js";
+import { epochOf } from "./route.js";
 import { current, span } from "./series.js";
 
 /** @import { Scope } from "./scope.js" */
 /** @import { Span } from "./series.js" */
 /** The second or minute that the tables describe. @typedef {{ step: number, point?: Point, protocols: Row[], error?: string }} Moment */
 
+const DAY = 86_400;
 export const RANGES = new Map([
   ["", { label: "Live", seconds: KEPT_SECONDS }],
   ["1h", { label: "1 h", seconds: 3600 }],
   ["6h", { label: "6 h", seconds: 6 * 3600 }],
-  ["24h", { label: "24 h", seconds: 24 * 3600 }],
-  ["7d", { label: "7 d", seconds: 7 * 24 * 3600 }],
+  ["24h", { label: "24 h", seconds: DAY }],
+  ["7d", { label: "7 d", seconds: 7 * DAY }],
+  ["30d", { label: "30 d", seconds: 30 * DAY }],
 ]);
-const HISTORY_LIFE_MS = 30_000;
+/** A chart zooms to no less than this, and no more. */
+const [SHORTEST_SECONDS, LONGEST_SECONDS] = [300, 366 * DAY];
+/** The most rows of a pushed second, and of a second or minute that is fetched. */
+export const [PUSHED_ROWS, ROWS] = [40, 500];
+const HISTORY_LIFE_MS = 15_000;
 
 /** The pushed seconds of a topic, up to the newest that should have come. @param {string} topic */
-export function liveSpan(topic) {
+function liveSpan(topic) {
   const points = live.seconds[topic];
   // A second is pushed a moment after it ends, and is no gap until it is overdue.
   const to = Math.max(Math.floor(live.now() / 1000) - 1, ...[...points.keys()].map((epoch) => epoch + 1));
   return span(points, to - KEPT_SECONDS, to, 1);
 }
 
-/** @param {string | undefined} text */
-const epochOf = (text) => (text && /^\d{1,10}$/.test(text) ? Number(text) : undefined);
-
 export class Source {
   #filters;
   #seconds;
+  #step;
   #end;
-  /** @type {Answer<Span>} */
-  #history = new Answer(() => this.#loadHistory(), HISTORY_LIFE_MS);
+  #history;
+  #marks;
   /** @type {{ epoch: number, answer: Answer<Moment> } | undefined} */
   #fetched;
 
-  /** @param {Scope} scope @param {string} by @param {string | undefined} protocol @param {Record<string, string | undefined>} query */
+  /**
+   * `range` is a name from `RANGES`, or for a zoomed chart a number of seconds.
+   * @param {Scope} scope @param {string} by @param {string | undefined} protocol @param {Record<string, string | undefined>} query
+   */
   constructor(scope, by, protocol, query) {
-    this.range = query.range && RANGES.has(query.range) ? query.range : "";
+    const zoomed = epochOf(query.range);
+    this.range = query.range && (zoomed || RANGES.has(query.range)) ? query.range : "";
     this.isLive = this.range === "";
     this.at = epochOf(query.at);
     this.scope = scope;
     this.#filters = { by, protocol };
-    this.#seconds = RANGES.get(this.range)?.seconds ?? KEPT_SECONDS;
+    const seconds = Math.min(Math.max(minuteOf((zoomed ?? 0) + 59), SHORTEST_SECONDS), LONGEST_SECONDS);
+    this.#seconds = RANGES.get(this.range)?.seconds ?? seconds;
+    this.#step = stepFor(this.#seconds);
     this.#end = epochOf(query.end);
+    const lifeMs = Math.max(HISTORY_LIFE_MS, 100 * this.#step);
+    const subject = { ...scope.query, protocol };
+    this.#history = new Answer(() => minutes(subject, ...this.#bounds(), this.#step), lifeMs);
+    this.#marks = new Answer(() => marks(scope.query, ...this.#bounds()), lifeMs);
   }
 
-  /** Where the history ends. It is null when live. */
-  end() {
-    return this.isLive ? null : minuteOf(this.#end ?? live.now() / 1000);
+  /** Whether the history is held at a time in the past, and does not follow the present. */
+  get isHeld() {
+    return !this.isLive && this.#end !== undefined;
+  }
+
+  /** The history follows the present, unless it is held or a pinned minute would leave it. @returns {[number, number]} */
+  #bounds() {
+    const now = live.now() / 1000;
+    const end = minuteOf(this.#end ?? Math.min(now, (this.at ?? now) + this.#seconds));
+    return [end - this.#seconds, end];
   }
 
   /** The ends of the ranges before and after this one. Null is the present. */
   neighbours() {
-    const end = this.end() ?? 0;
-    return [end - this.#seconds, end + this.#seconds < live.now() / 1000 - 60 ? end + this.#seconds : null];
+    const [start, end] = this.#bounds();
+    return [start, this.#endAt(end + this.#seconds)];
+  }
+
+  /** The parameters that show `from..to`. @param {number} from @param {number} to */
+  zoomedTo(from, to) {
+    const [start, end] = [minuteOf(from), minuteOf(to + 59)];
+    const spare = minuteOf(Math.max(0, SHORTEST_SECONDS - (end - start)) / 2);
+    return { range: Math.max(end - start, SHORTEST_SECONDS), end: this.#endAt(end + spare), at: null };
+  }
+
+  zoomedOut() {
+    const [start, end] = this.#bounds();
+    return this.zoomedTo(start - this.#seconds / 2, end + this.#seconds / 2);
+  }
+
+  /** @param {number} end */
+  #endAt(end) {
+    return end < minuteOf(live.now() / 1000) ? end : null;
+  }
+
+  /** The saved minutes, once they have come. */
+  history() {
+    return !this.isLive && live.hasTime ? this.#history.value : undefined;
+  }
+
+  marks() {
+    return !this.isLive && live.hasTime ? this.#marks.value?.all : undefined;
   }
 
   /** @returns {Span} */
   span() {
-    if (this.isLive) return liveSpan("traffic");
-    const [end, canAsk] = [this.end() ?? 0, live.hasTime && (!this.scope.within || this.scope.owner)];
-    return (canAsk && this.#history.value) || span(new Map(), end - this.#seconds, end, 60);
+    return this.isLive
+      ? liveSpan("traffic")
+      : (this.history()?.span ?? span(new Map(), ...this.#bounds(), this.#step));
   }
 
   /** Whether the charts show exactly the scope. Series of minutes go no narrower than a row. */
   isOfScope() {
-    const { within, owner } = this.scope;
-    return this.isLive || !within || owner?.prefix === within;
+    const [network, { within }] = [this.history()?.network, this.scope];
+    return !network || target(network) === within;
   }
 
   remark() {
     if (this.isLive) return "";
+    if (this.#history.error) return this.#whyNoMinute();
+    const marked = this.#marks.error
+      ? `Attacks are not marked: ${this.#marks.error}.`
+      : this.#marks.value?.isCutShort && `Only the latest ${MOST_MARKS} attacks are marked.`;
+    const words = [
+      !this.isOfScope() && `The charts show all of ${this.history()?.network}.`,
+      `Each step is the mean of ${this.#step === 60 ? "a minute" : duration(1000 * this.#step)}.`,
+      marked,
+      `Drag to zoom, or click a step to ${this.#step === 60 ? "break it down" : "open it"}.`,
+    ];
+    return words.filter(Boolean).join(" ");
+  }
+
+  #whyNoMinute() {
     if (this.#history.error) return `The saved minutes cannot be read: ${this.#history.error}.`;
-    const { owner } = this.scope;
-    const charted = this.isOfScope()
-      ? "Each minute's mean."
-      : owner
-        ? `The charts show all of ${owner.prefix}.`
-        : "No one prefix holds all of this network.";
-    return `${charted} Click a minute to break it down.`;
+    return this.history() ? "No minute is saved in this range." : "Loading…";
+  }
+
+  /** The newest minute that is likely to be saved. A long step does not say which of its minutes are. */
+  #lastMinute() {
+    const last = this.span().points.findLast(Boolean);
+    if (!last || this.#step === 60) return last?.epoch;
+    return Math.min(last.epoch + (last.seconds ?? 60), this.#bounds()[1]) - 60;
   }
 
   /** @returns {Moment} */
   moment() {
-    const { points } = this.span();
-    const epoch = this.at ?? (this.isLive ? current(this.span()) : points.findLast(Boolean))?.epoch;
-    if (epoch === undefined)
-      return { step: 1, protocols: [], error: this.isLive ? "" : "No minute is saved in this range." };
+    const epoch = this.at ?? (this.isLive ? current(this.span())?.epoch : this.#lastMinute());
+    if (epoch === undefined) return { step: 1, protocols: [], error: this.isLive ? "" : this.#whyNoMinute() };
     const pushed = live.seconds.traffic.get(epoch);
     if (pushed) return { step: 1, point: pushed, protocols: live.seconds.protocols.get(epoch)?.rows ?? [] };
     if (this.#fetched?.epoch !== epoch)
       this.#fetched = { epoch, answer: new Answer(() => this.#loadMoment(epoch), HISTORY_LIFE_MS) };
     return this.#fetched.answer.value ?? { step: 1, protocols: [], error: this.#fetched.answer.error };
-  }
-
-  #loadHistory() {
-    const [{ customer, owner }, end] = [this.scope, this.end() ?? 0];
-    const subject = {
-      customer: owner?.customer ?? customer,
-      prefix: owner?.prefix,
-      protocol: this.#filters.protocol,
-    };
-    return minutes(subject, end - this.#seconds, end);
   }
 
   /** A link to a second outlives the second, and then shows its minute. @param {number} epoch */
@@ -122,13 +174,13 @@ export class Source {
   async #loadPeriod(path, step) {
     const ask = (/** @type {Query} */ filters) => call("GET", path, { ...this.scope.query, ...filters });
     /** @type {WindowReport[]} */
-    const [report, { rows: protocols }] = await Promise.all([ask(this.#filters), ask({ by: "protocol" })]);
+    const [report, { rows: protocols }] = await Promise.all([
+      ask({ ...this.#filters, limit: ROWS }),
+      ask({ by: "protocol" }),
+    ]);
     const counted = protocols.filter(({ key }) => key === (this.#filters.protocol ?? key));
     const sum = (/** @type {keyof Count} */ unit) => counted.reduce((sum, row) => sum + row[unit], 0);
-    return {
-      step,
-      protocols,
-      point: { ...report, count: { records: sum("records"), packets: sum("packets"), bytes: sum("bytes") } },
-    };
+    const count = { records: sum("records"), packets: sum("packets"), bytes: sum("bytes") };
+    return { step, protocols, point: { ...report, count, exact: counted.every((row) => row.exact) } };
   }
 }

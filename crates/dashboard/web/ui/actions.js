@@ -1,12 +1,14 @@
 // What an operator can change. Each change is confirmed in a dialog that says what it will do.
 
-import { Refusal, call } from "../api.js";
+import { Refusal, call, describe } from "../api.js";
 import { h } from "../dom.js";
 import { target } from "../format.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
+import { matched } from "./rules.js";
 
 const NAME = "floodwall.operator";
+const MOST_SPARED = 5;
 const SUPPRESSIONS = {
   300: "5 minutes",
   3600: "1 hour",
@@ -84,26 +86,47 @@ export function askToBlock(network) {
       ...remarks(form),
     };
     if (rule.protocols.length === 0) throw new Refusal(400, "Choose at least one protocol.");
-    const owner = /** @type {Prefix} */ (
-      await call("GET", `lookup/${encodeURIComponent(rule.target.split("/")[0])}`)
-    );
+    /** @type {Review} */
+    const { owner, except, existing } = await call("GET", "rules/review", { target: rule.target });
     const what = rule.protocols.length === PROTOCOLS.length ? "all" : rule.protocols.join(", ");
     const verb = owner.rate_limit_bps ? "limit" : "drop";
-    const warning = h(
-      "p",
-      null,
-      `Every edge will ${verb} ${what} traffic to ${rule.target}, which belongs to `,
-      h("strong", null, owner.customer),
-      ". The rule stays until it is withdrawn.",
-    );
-    confirm(`Block ${rule.target}?`, "Block", warning, async () => {
+    const spared = [
+      ...except.slice(0, MOST_SPARED).map(target),
+      ...(except.length > MOST_SPARED ? [`${except.length - MOST_SPARED} more`] : []),
+    ];
+    const warnings = [
+      h(
+        "p",
+        null,
+        `Every edge will ${verb} ${what} traffic to ${rule.target}, which belongs to `,
+        h("strong", null, owner.customer),
+        ". The rule stays until it is withdrawn.",
+      ),
+      except.length > 0 &&
+        h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),
+      owner.blackhole &&
+        !owner.blackhole_above &&
+        !owner.rate_limit_bps &&
+        h(
+          "p.bad",
+          null,
+          "This customer's rules are blackholes, which drop all traffic whatever its protocol.",
+        ),
+      existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
+    ];
+    confirm(`Block ${rule.target}?`, "Block", warnings, async () => {
       location.hash = link("attack", { id: (await call("POST", "rules", {}, rule)).id });
     });
   });
 }
 
 /** @param {Rule} rule */
-export function askToWithdraw(rule) {
+export async function askToWithdraw(rule) {
+  /** @type {string[]} */
+  const remaining = await call("GET", `rules/${encodeURIComponent(rule.id)}`).then(
+    (/** @type {Story} */ story) => story.would_still_drop,
+    (error) => [`what else drops it is unknown, as ${describe(error)}`],
+  );
   const spans = Object.entries(SUPPRESSIONS).map(([value, label]) =>
     h("option", { value, selected: value === "300" }, label),
   );
@@ -111,10 +134,13 @@ export function askToWithdraw(rule) {
     h(
       "p",
       null,
-      "Every edge will let traffic to ",
+      remaining.length > 0 ? "This ends the rule for " : "Every edge will let traffic to ",
       h("strong", null, rule.customer),
-      " through again, flood or no flood.",
+      remaining.length > 0
+        ? ", but not all of its traffic will flow again:"
+        : " through again, flood or no flood.",
     ),
+    remaining.map((why) => h("p.warn", null, why)),
     h("label", null, "Do not block it again for", h("select", { name: "seconds" }, spans)),
     remarkFields(),
   ];

@@ -1,7 +1,7 @@
 // A pair of charts, packets and bits, in which each second or minute is one step that shows its status.
 
 import { h, patch } from "../dom.js";
-import { UNITS, UNKNOWN, day, minute, period, rate, si, time } from "../format.js";
+import { UNITS, UNKNOWN, bounded, day, minute, period, rate, si, time } from "../format.js";
 import { explain, isLacking } from "../series.js";
 import { swatch } from "./parts.js";
 
@@ -13,20 +13,33 @@ import { swatch } from "./parts.js";
  * @property {boolean} [overlaid] each layer stands on zero, not on the one before
  * @property {Rate | null} [limit]
  * @property {number} [pinned] the epoch to mark
+ * @property {Mark[]} [marks] the attacks to mark
+ * @property {Volume | null} [percentile] the 95th, to draw as a line
+ */
+/** @typedef {{ from: number, to: number, label: string, peak: Volume | null, href: string }} Mark */
+/**
+ * What a click on a step does, and what a drag across some does.
+ * @typedef {{ pick?: (epoch: number, step: number) => void, zoom?: (from: number, to: number) => void }} Handlers
  */
 
 /** Six keys and the rest. */
 const MOST_LAYERS = 7;
-const TICK_SECONDS = [1, 5, 15, 30, 60, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400, 172800];
+const TICK_SECONDS = [
+  ...[1, 2, 5, 15, 30, 60, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200],
+  ...[1, 2, 5, 10, 30, 90].map((days) => 86_400 * days),
+];
+/** A shorter drag is a click, and a pointer this near to a mark is on it. */
+const NEAR_PIXELS = 5;
+const MOST_MARKS_IN_TIP = 3;
 
 const rem = () => parseFloat(getComputedStyle(document.documentElement).fontSize);
 /** A canvas knows nothing of CSS variables. @param {string} variable such as `var(--text)` */
 const paint = (variable) =>
   getComputedStyle(document.documentElement).getPropertyValue(variable.slice(4, -1));
 
-/** @param {(epoch: number) => void} [pick] called with the step that is clicked */
-export function chartPair(pick) {
-  const charts = [new Chart("packets", pick), new Chart("bytes", pick)];
+/** @param {Handlers} handlers */
+export function chartPair(handlers) {
+  const charts = [new Chart("packets", handlers), new Chart("bytes", handlers)];
   const [keys, note] = [h(".keys"), h(".chart-note")];
   const statuses = ["open", "partial", "gap"].map((status) => {
     const point = status === "gap" ? undefined : { status: /** @type {Status} */ (status), missing: [] };
@@ -52,7 +65,7 @@ export function chartPair(pick) {
 
 class Chart {
   #unit;
-  #pick;
+  #handlers;
   #box = h(".plot");
   #tip = h(".tip", { hidden: true });
   /** @type {Picture} */
@@ -62,16 +75,13 @@ class Chart {
   #rem = 0;
   #resizes = new ResizeObserver(() => this.draw(this.#picture));
 
-  /** @param {Unit} unit @param {(epoch: number) => void} [pick] */
-  constructor(unit, pick) {
+  /** @param {Unit} unit @param {Handlers} handlers */
+  constructor(unit, handlers) {
     this.#unit = unit;
-    this.#pick = pick;
+    this.#handlers = handlers;
     this.element = h("figure", null, h("figcaption", null, UNITS[unit].title), this.#box, this.#tip);
-    this.#box.onclick = () => {
-      const { from, step, points } = this.#picture.span;
-      if (points[this.#hovered()]) this.#pick?.(from + step * this.#hovered());
-    };
-    this.#box.classList.toggle("pickable", !!pick);
+    this.#box.onclick = () => this.#handleClick();
+    this.#box.classList.toggle("pickable", !!handlers.pick);
     this.#resizes.observe(this.#box);
   }
 
@@ -107,7 +117,8 @@ class Chart {
       span.points.flatMap((point, index) => {
         const volume = layers[layer]?.volumes[index];
         if (overlaid ? !volume : !point || !layers[layer]) return [null, null];
-        const height = ((volume?.[this.#unit] ?? 0) * UNITS[this.#unit].scale) / span.step;
+        const height =
+          ((volume?.[this.#unit] ?? 0) * UNITS[this.#unit].scale) / (point?.seconds ?? span.step);
         heights[index] = overlaid ? height : heights[index] + height;
         return [heights[index], heights[index]];
       }),
@@ -133,7 +144,12 @@ class Chart {
       padding: [0.6 * this.#rem, this.#rem, 0, 0],
       legend: { show: false },
       drawOrder: /** @type {import("uplot").DrawOrderKey[]} */ (["series", "axes"]),
-      cursor: { y: false, points: { show: false }, drag: { x: false, y: false }, sync: { key: "time" } },
+      cursor: {
+        y: false,
+        points: { show: false },
+        drag: { x: !!this.#handlers.zoom, y: false, setScale: false, dist: NEAR_PIXELS },
+        sync: { key: "time" },
+      },
       scales: { y: { range: (_, _least, most) => [0, 1.12 * Math.max(most ?? 0, this.#limit() ?? 0, 10)] } },
       series: [{}, ...layers],
       axes: [
@@ -156,6 +172,7 @@ class Chart {
       hooks: {
         draw: [(plot) => this.#drawStatuses(plot), (plot) => this.#drawMarks(plot)],
         setCursor: [() => this.#drawTip()],
+        setSelect: [(plot) => this.#handleDrag(plot)],
       },
     };
   }
@@ -186,9 +203,21 @@ class Chart {
 
   /** @param {import("uplot")} plot */
   #drawMarks(plot) {
-    const [{ ctx, bbox }, { span, pinned }, limit] = [plot, this.#picture, this.#limit()];
+    const [{ ctx, bbox }, { span, pinned, marks = [], percentile }, limit] = [
+      plot,
+      this.#picture,
+      this.#limit(),
+    ];
     const unit = this.#rem * uPlot.pxRatio;
     ctx.save();
+    ctx.fillStyle = paint("var(--bad)");
+    for (const mark of marks.filter((mark) => mark.to >= span.from)) {
+      const [left, right] = [Math.max(mark.from, span.from), mark.to].map((at) =>
+        plot.valToPos(at, "x", true),
+      );
+      const width = Math.max(Math.min(right, bbox.left + bbox.width) - left, unit / 3);
+      ctx.fillRect(left, bbox.top, width, unit / 2);
+    }
     ctx.fillStyle = paint("var(--text)");
     if (pinned !== undefined && pinned >= span.from) {
       ctx.fillRect(
@@ -198,12 +227,22 @@ class Chart {
         bbox.height,
       );
     }
-    if (limit) {
-      const y = Math.round(plot.valToPos(limit, "y", true));
-      for (let x = bbox.left; x < bbox.left + bbox.width - unit / 2; x += 0.8 * unit)
-        ctx.fillRect(x, y, unit / 2, unit / 10);
-      Object.assign(ctx, { textAlign: "left", textBaseline: "bottom" });
-      ctx.fillText(`limit ${si(limit, UNITS[this.#unit].symbol)}`, bbox.left + unit / 3, y - unit / 8);
+    const { scale, symbol } = UNITS[this.#unit];
+    /** @type {[string, number | null | undefined, CanvasTextAlign][]} */
+    const lines = [
+      ["limit", limit, "left"],
+      ["95th percentile", percentile && percentile[this.#unit] * scale, "right"],
+    ];
+    for (const [label, value, textAlign] of lines) {
+      if (!value) continue;
+      const [y, right] = [Math.round(plot.valToPos(value, "y", true)), bbox.left + bbox.width - unit / 2];
+      for (let x = bbox.left; x < right; x += 0.8 * unit) ctx.fillRect(x, y, unit / 2, unit / 10);
+      Object.assign(ctx, { textAlign, textBaseline: "bottom" });
+      ctx.fillText(
+        `${label} ${si(value, symbol)}`,
+        textAlign === "left" ? bbox.left + unit / 3 : right,
+        y - unit / 8,
+      );
     }
     ctx.restore();
   }
@@ -214,10 +253,35 @@ class Chart {
     return this.#plot && left >= 0 ? Math.floor((this.#plot.posToVal(left, "x") - from) / step) : -1;
   }
 
+  /** The attacks at the pointer's time. */
+  #hoveredMarks() {
+    const [plot, left] = [this.#plot, this.#plot?.cursor.left ?? -1];
+    if (!plot || left < 0) return [];
+    const [from, to] = [-NEAR_PIXELS, NEAR_PIXELS].map((offset) => plot.posToVal(left + offset, "x"));
+    return (this.#picture.marks ?? []).filter((mark) => mark.from <= to && mark.to >= from);
+  }
+
+  #handleClick() {
+    const [{ from, step, points }, [mark]] = [this.#picture.span, this.#hoveredMarks()];
+    if (mark && (this.#plot?.cursor.top ?? Infinity) < this.#rem) location.hash = mark.href;
+    else if (points[this.#hovered()]) this.#handlers.pick?.(from + step * this.#hovered(), step);
+  }
+
+  /** @param {import("uplot")} plot */
+  #handleDrag(plot) {
+    const { left, width } = plot.select;
+    if (width < NEAR_PIXELS) return;
+    const [from, to] = [left, left + width].map((at) => plot.posToVal(at, "x"));
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    this.#handlers.zoom?.(Math.floor(from), Math.ceil(to));
+  }
+
   #drawTip() {
     const [index, { span, layers }] = [this.#hovered(), this.#picture];
     this.#tip.hidden = index < 0 || !this.#box.matches(":hover");
     if (this.#tip.hidden) return;
+    const [point, marks] = [span.points[index], this.#hoveredMarks()];
+    const seconds = point?.seconds ?? span.step;
     /** @param {Layer} layer */
     const line = ({ label, color, volumes }) =>
       h(
@@ -225,9 +289,8 @@ class Chart {
         null,
         swatch(color),
         h("span", null, label),
-        volumes[index] ? rate(volumes[index], this.#unit, span.step) : UNKNOWN,
+        volumes[index] ? rate(volumes[index], this.#unit, seconds) : UNKNOWN,
       );
-    const point = span.points[index];
     patch(
       this.#tip,
       h(
@@ -235,10 +298,19 @@ class Chart {
         null,
         h("strong", null, period(span.from + index * span.step, span.step)),
         h("span"),
-        h("strong", null, rate(point?.count, this.#unit, span.step)),
+        h(
+          "strong",
+          null,
+          bounded(rate(point?.count, this.#unit, seconds), isLacking(point), point?.exact === false),
+        ),
       ),
       point && layers.toReversed().map(line),
       explain(point).map((words) => h(isLacking(point) ? ".warn" : ".muted", null, words)),
+      marks
+        .slice(0, MOST_MARKS_IN_TIP)
+        .map(({ label, peak }) => h(".bad", null, `${label}, peak ${rate(peak, this.#unit)}`)),
+      marks.length > MOST_MARKS_IN_TIP && h(".bad", null, `and ${marks.length - MOST_MARKS_IN_TIP} more`),
+      marks.length > 0 && h(".muted", null, "Click a red mark to open its attack."),
     );
     this.#tip.classList.toggle("left", index > span.points.length / 2);
   }

@@ -9,6 +9,7 @@ import { askToPause } from "./actions.js";
 import { chip } from "./parts.js";
 
 const THEME = "floodwall.theme";
+const MOST_BANNERS = 2;
 
 /** @param {string} title */
 export function drawFrame(title) {
@@ -20,12 +21,13 @@ export function drawFrame(title) {
   patch(
     byId("freshness"),
     h("span.muted", null, pulse && `${pulse.controller} · ${zonedTime(live.now())}`),
+    live.hasTime && !live.operator && chip("plain", "Read-only", "This token cannot change anything"),
     isStale
       ? h("span.state.bad", null, "Stale")
       : h(
-          "span.state.good",
+          `span.state.${!pulse ? "plain" : live.isBlind ? "warn" : "good"}`,
           { title: "The time since the newest second ended" },
-          live.hasTime ? `Live · ${(age / 1000).toFixed(1)} s` : "Connecting",
+          pulse ? `${live.isBlind ? "Incomplete" : "Live"} · ${(age / 1000).toFixed(1)} s` : "Connecting",
         ),
   );
   patch(byId("banners"), isStale && staleBanner(age), pulse && !live.isSilent && clusterBanners(pulse));
@@ -38,20 +40,17 @@ function navigation(pulse) {
   /** @param {string} to @param {Child[]} label */
   const tab = (to, ...label) => h("a", { href: `#/${to}`, "aria-current": to === section && "page" }, label);
   const { rules = 0, alerts = 0 } = pulse?.tally ?? {};
-  const troubles = pulse ? pulse.nodes - pulse.nodes_ready + pulse.exporters - pulse.exporters_live : 0;
+  const troubles = pulse?.problems.length ?? 0;
   return [
     tab("", "Traffic"),
     tab(
       "attacks",
       "Attacks",
+      pulse?.tally === null && chip("warn", "?", "The rules cannot be read"),
       rules > 0 && chip("info", whole(rules), "Rules in force"),
       alerts > 0 && chip("bad", whole(alerts), "Floods that are not blocked"),
     ),
-    tab(
-      "health",
-      "Health",
-      troubles > 0 && chip("warn", whole(troubles), "Nodes and exporters that are not serving"),
-    ),
+    tab("health", "Health", troubles > 0 && chip("warn", whole(troubles), "Problems")),
   ];
 }
 
@@ -82,14 +81,21 @@ function staleBanner(age) {
 }
 
 /** @param {Pulse} pulse */
-function clusterBanners({ leader, controller, tally }) {
+function clusterBanners({ tally, problems }) {
+  const isOnHealth = current().path === "health";
   return [
-    !leader &&
-      h(
-        ".banner.warn",
-        null,
-        h("strong", null, "No leader"),
-        h("span", null, `${controller} cannot read or change rules. The edges keep their filters.`),
+    problems
+      .slice(0, isOnHealth ? Infinity : MOST_BANNERS)
+      .map(({ faults, consequence }, index) =>
+        h(
+          ".banner.warn.problem",
+          null,
+          h("span", null, h("strong", null, faults), `: ${consequence}.`),
+          !isOnHealth &&
+            index === MOST_BANNERS - 1 &&
+            problems.length > MOST_BANNERS &&
+            h("a", { href: "#/health" }, `${problems.length - MOST_BANNERS} more`),
+        ),
       ),
     tally?.paused &&
       h(

@@ -1,6 +1,7 @@
 // The small pieces that the views are made of.
 
 import { h, patch } from "../dom.js";
+import { whole } from "../format.js";
 import { changed } from "../route.js";
 
 /** @typedef {"good" | "warn" | "bad" | "info" | "plain"} Tone */
@@ -24,14 +25,21 @@ export function bar(share, color = "var(--accent)") {
   );
 }
 
-/** Columns from zero to their own peak. A known zero is a thin line, and an unknown value is nothing. @param {(number | undefined)[]} values @param {string} color */
+/**
+ * Columns from zero to their own peak. A known zero is a thin line, a lower bound is faint, and an unknown value is a gap.
+ * @param {({ packets: number, isLacking: boolean } | undefined)[]} values @param {string} color
+ */
 export function sparkline(values, color) {
-  const peak = Math.max(1, ...values.map((value) => value ?? 0));
-  const columns = values.map((value, x) =>
-    value === undefined ? "" : `M${x} 100h1V${Math.round(92 - (92 * value) / peak)}h-1`,
-  );
+  const peak = Math.max(1, ...values.map((value) => value?.packets ?? 0));
+  /** @param {boolean} isLacking */
+  const path = (isLacking) => {
+    const columns = values.map((value, x) =>
+      value?.isLacking === isLacking ? `M${x} 100h1V${Math.round(92 - (92 * value.packets) / peak)}h-1` : "",
+    );
+    return h(isLacking ? "path.faint" : "path", { d: columns.join(""), style: `fill: ${color};` });
+  };
   const box = { viewBox: `0 0 ${values.length} 100`, preserveAspectRatio: "none", "aria-hidden": "true" };
-  return h("svg.sparkline", box, h("path", { d: columns.join(""), style: `fill: ${color};` }));
+  return h("svg.sparkline", box, path(false), path(true));
 }
 
 /** @param {string} color */
@@ -53,6 +61,11 @@ export function figure(label, value, note, tone = "plain") {
 /** @param {Child[]} words */
 export function empty(...words) {
   return h("p.empty", null, words);
+}
+
+/** Says that a list is cut short, if it is. @param {number} shown @param {number} all @param {Child} [advice] */
+export function cutShort(shown, all, advice) {
+  return shown < all && empty(`These are the first ${whole(shown)} of ${whole(all)}. `, advice);
 }
 
 /** @param {Child} title @param {Child} aside @param {Child[]} content */
@@ -79,14 +92,17 @@ export function mainPanel(...parts) {
  * @typedef {[Child, (row: T) => Child, string?]} Column
  */
 
-/** @template T @param {T[]} rows @param {(Column<T> | false)[]} columns */
-export function table(rows, columns) {
+/**
+ * @template T @param {T[]} rows @param {(Column<T> | false)[]} columns
+ * @param {(row: T) => string} [key] a row's identity, for a table whose rows come and go
+ */
+export function table(rows, columns, key) {
   const shown = columns.filter((column) => column !== false);
   /** @param {T} row */
   const line = (row) =>
     h(
       "tr",
-      null,
+      { "data-key": key?.(row) },
       shown.map(([, cell, style]) => h(`td.${style ?? ""}`, null, cell(row))),
     );
   const headings = shown.map(([heading, , style]) => h(`th.${style ?? ""}`, { scope: "col" }, heading));
@@ -123,7 +139,7 @@ export function filterBox(placeholder, value, apply) {
     h("input", { type: "search", placeholder, value, "aria-label": placeholder })
   );
   box.oninput = () => {
-    history.replaceState(null, "", changed({ q: box.value, page: null }));
+    history.replaceState(null, "", changed({ q: box.value, page: null, before: null }));
     apply(box.value);
   };
   return box;

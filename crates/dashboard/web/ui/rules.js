@@ -1,14 +1,11 @@
 // How a rule is put into words, wherever it is shown.
 
 import { h } from "../dom.js";
-import { UNKNOWN, si, target } from "../format.js";
-import { live } from "../live.js";
+import { UNKNOWN, bounded, day, duration, rate, si, target, time } from "../format.js";
+import { live as clock } from "../live.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { bar, state } from "./parts.js";
-
-/** Until a rule is this old, its readings and drops are of seconds that the flood did not fill. */
-const FIRST_READING_MS = 4000;
 
 const STATES = /** @type {const} */ ({
   installed: ["good", "blocked"],
@@ -21,8 +18,25 @@ const STATES = /** @type {const} */ ({
 /** @param {Rule} rule */
 export function ruleState(rule) {
   if (rule.lifted) return state("warn", "lifted to look");
+  if (rule.still_dropped?.length) return state("warn", "ended, still dropped");
   const [tone, word] = STATES[rule.state];
-  return state(tone, rule.state === "installed" && rule.rate_limit_bps ? "limited" : word);
+  if (rule.state !== "installed") return state(tone, word);
+  const done = {
+    filter: rule.rate_limit_bps ? "limited" : "blocked",
+    divert: "diverted",
+    blackhole: "blackholed",
+  };
+  if (rule.live?.edges_unreachable && !rule.live.edges_installed) return state("warn", "unknown");
+  return state(rule.mitigation === "blackhole" ? "bad" : tone, done[rule.mitigation]);
+}
+
+/** How many edges have a rule. What an unreachable one holds is unknown. @param {Rule} rule */
+export function edgeCount({ live, state }) {
+  if (!live || state === "alert") return UNKNOWN;
+  const { edges_installed, edges_unreachable, edges_total } = live;
+  if (!edges_unreachable) return `${edges_installed} / ${edges_total}`;
+  const title = `${edges_unreachable} cannot be reached`;
+  return h("span.warn", { title }, `${edges_installed ? `≥ ${edges_installed}` : "?"} / ${edges_total}`);
 }
 
 /** @param {Rule} rule */
@@ -36,43 +50,57 @@ export function customerLink(customer) {
 }
 
 /** What it matches, such as `udp (dns, fragment), icmp`. @param {Rule} rule */
-export function matched({ protocols, signatures, rate_limit_bps }) {
+export function matched({ mitigation, protocols, signatures, rate_limit_bps }) {
+  if (mitigation === "blackhole") return "everything (blackhole)";
   const named = protocols.map((protocol) => {
     const parts = signatures.filter((signature) => protocol === (signature === "syn" ? "tcp" : "udp"));
     return parts.length > 0 ? `${protocol} (${parts.join(", ")})` : protocol;
   });
   const what =
     protocols.length === PROTOCOLS.length && signatures.length === 0 ? "everything" : named.join(", ");
+  if (mitigation === "divert") return `${what} (diverted)`;
   return rate_limit_bps ? `${what} over ${si(rate_limit_bps, "bit/s")}` : what;
 }
 
+/** Whether more may be sent at the target than is seen or dropped. @param {NonNullable<Rule["live"]>} live */
+const mayBeMore = (live) => !live.seen_complete || !live.dropping_complete;
+
 /**
- * The least that is being sent at the target. Some routers export what they drop, so the two cannot be added.
- * @param {Rule} rule
+ * What is being sent at the target. Some routers export what they drop, so the two cannot be added.
+ * @param {Rule} rule @param {Unit} unit
  */
-export function offered({ live: now, measured, detected_at }) {
-  if (!now) return null;
-  const isNew = live.now() - detected_at < FIRST_READING_MS;
-  const volumes = [now.seen, now.dropping, ...(isNew && measured ? [measured] : [])];
-  const most = (/** @type {Unit} */ unit) => Math.max(...volumes.map((volume) => volume[unit]));
-  return { packets: most("packets"), bytes: most("bytes") };
+export function offered({ live }, unit) {
+  const [most] = [live?.seen, live?.dropping].filter((volume) => !!volume).sort((a, b) => b[unit] - a[unit]);
+  const isUnknown = !live || !most || (mayBeMore(live) && most[unit] === 0);
+  return isUnknown ? UNKNOWN : bounded(rate(most, unit), mayBeMore(live));
 }
 
-/** Traffic as a multiple of a limit. @param {Volume | null | undefined} volume @param {Rate | null | undefined} limit */
-export function load(volume, limit) {
-  if (!volume || !limit) return UNKNOWN;
-  const times = Math.max(
-    volume.packets / (limit.pps ?? Infinity),
-    (8 * volume.bytes) / (limit.bps ?? Infinity),
-  );
-  return h(times >= 1 ? "span" : "span.muted", null, `${times.toFixed(times < 10 ? 1 : 0)}×`);
+/** What the edges drop, for one rule or for many. @param {Rule["live"] | Tally | undefined} of @param {Unit} unit */
+export function dropping(of, unit) {
+  return bounded(rate(of?.dropping, unit), !of?.dropping_complete);
+}
+
+/** The traffic as a multiple of the limit that it crossed: now, or for an ended rule at its detection. @param {Rule} rule */
+export function load({ live, measured_load, crossed_limit }) {
+  const times = live ? live.load : measured_load;
+  if (times === null || (live && mayBeMore(live) && times === 0)) return UNKNOWN;
+  const figure = bounded(`${times.toFixed(times < 10 ? 1 : 0)}×`, !!live && mayBeMore(live));
+  const isOfPart = crossed_limit && !["host", "subnet", "prefix"].includes(crossed_limit);
+  return h(times >= 1 ? "span" : "span.muted", null, figure, isOfPart && ` ${crossed_limit}`);
+}
+
+/** @param {number} until */
+export function suppressionEnd(until) {
+  return `${day(until)} ${time(until)}, in ${duration(until - clock.now())}`;
 }
 
 /** The countdown to a rule's end, or why there is none. @param {Rule} rule */
-export function outlook({ live, origin, reason, ended_because }) {
-  const words = (/** @type {string | null} */ text) => h("span.muted", { title: text }, text);
-  if (!live) return words(ended_because);
-  if (origin === "alert") return words(reason);
+export function outlook({ live, origin, reason, suppressed_until, ended_because, still_dropped = [] }) {
+  const words = (/** @type {string | null} */ text) => h("span.muted.outlook", { title: text }, text);
+  const isSuppressed = suppressed_until && suppressed_until > clock.now();
+  const suppression = isSuppressed ? [`not blocked until ${suppressionEnd(suppressed_until)}`] : [];
+  if (!live) return words([ended_because, ...suppression, ...still_dropped].join("; "));
+  if (origin === "alert") return words([...suppression, reason].join("; "));
   if (origin === "operator") return words(`by hand, ${reason}`);
   if (live.held || !live.hold_seconds) return words(live.held);
   const left = Math.max(0, live.hold_seconds - live.quiet_seconds);

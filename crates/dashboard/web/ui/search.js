@@ -7,8 +7,6 @@ import { link } from "../route.js";
 import { empty } from "./parts.js";
 
 const SHOWN = 12;
-/** Whether it really is one is for the server to say, by finding the row that holds it. */
-const LOOKS_LIKE_NETWORK = /^(\d+(\.\d+){3}|[\da-f:]*::[\da-f:]*|([\da-f]+:){7}[\da-f]+)(\/\d+)?$/i;
 
 export function startSearch() {
   const [box, found] = [/** @type {HTMLInputElement} */ (byId("search")), byId("found")];
@@ -49,7 +47,9 @@ export function startSearch() {
 
 /** @param {string} text */
 async function find(text) {
-  const { rows, more } = /** @type {Prefixes} */ (await call("GET", "customers", { q: text, limit: 100 }));
+  const { rows, more, network } = /** @type {Prefixes} */ (
+    await call("GET", "customers", { q: text, limit: 100 })
+  );
   if (rows.length === 0) return empty("No customer has such a name or address.");
   /** @param {Query} query @param {string} name @param {string} note */
   const result = (query, name, note) =>
@@ -57,13 +57,13 @@ async function find(text) {
   const names = [...new Set(rows.map((row) => row.customer))].filter((name) =>
     name.toLowerCase().includes(text.toLowerCase()),
   );
+  const note = network && `${target(network).includes("/") ? "network" : "address"} of ${rows[0].customer}`;
+  const isHeld = network && Number(rows[0].prefix.split("/")[1]) <= Number(network.split("/")[1]);
   const results = [
-    ...(LOOKS_LIKE_NETWORK.test(text)
-      ? [result({ within: target(text) }, text, text.includes("/") ? "network" : "address")]
+    ...(network
+      ? [result({ within: target(network) }, target(network), isHeld ? `${note}` : "network")]
       : []),
-    ...names
-      .sort((a, b) => a.length - b.length)
-      .map((customer) => result({ customer }, customer, "customer")),
+    ...names.map((customer) => result({ customer }, customer, "customer")),
     ...rows.map((row) => result({ within: target(row.prefix) }, row.prefix, row.customer)),
   ];
   return [results.slice(0, SHOWN), (more || results.length > SHOWN) && empty("There are more. Keep typing.")];

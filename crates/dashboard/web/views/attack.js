@@ -1,20 +1,16 @@
 // One rule or alert: its traffic against the limit, what proved it, what was done and when, and each edge.
 
-import { Answer } from "../api.js";
+import { Answer, call, describe, send } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, day, delay, duration, instant, limit, rate, si, target, time } from "../format.js";
-import { minuteOf, minutes } from "../history.js";
-import { KEPT_SECONDS, live } from "../live.js";
-import { link } from "../route.js";
-import { Scope } from "../scope.js";
-import { COLORS, PROTOCOLS, Palette, span } from "../series.js";
-import { liveSpan } from "../source.js";
+import { UNKNOWN, bounded, day, delay, duration, instant, limit, rate, si, target, time } from "../format.js";
+import { live } from "../live.js";
+import { changed, epochOf, link } from "../route.js";
+import { COLORS } from "../series.js";
 import { askToBlock, askToWithdraw } from "../ui/actions.js";
 import { chartPair } from "../ui/chart.js";
 import { bar, empty, facts, figure, mainPanel, panel, slot, state, swatch, table } from "../ui/parts.js";
-import { customerLink, load, matched, offered, outlook, ruleState } from "../ui/rules.js";
+import { customerLink, dropping, load, matched, offered, outlook, ruleState } from "../ui/rules.js";
 
-/** @import { Layer, Span } from "../series.js" */
 /** @import { Tone } from "../ui/parts.js" */
 
 /** @type {Record<string, Tone>} */
@@ -25,13 +21,12 @@ const ORIGINS = {
   operator: "by hand",
   alert: "alert",
 };
-/** How much is charted before and after an attack that is long over, and the most in all. */
-const MARGIN_SECONDS = 900;
-const LONGEST_SECONDS = 86_400;
 const MOST_SHARES = 4;
+/** A record's last seconds come in for this long after its end. */
+const SETTLING_MS = 20_000;
 
 /** @param {Record<string, string | undefined>} query @returns {View} */
-export function attackView({ id = "?" }) {
+export function attackView({ id = "?", ...query }) {
   const [heading, figures, story, evidence, edges] = [
     slot(".heading"),
     slot(".figures"),
@@ -39,24 +34,31 @@ export function attackView({ id = "?" }) {
     slot(".stack"),
     slot(".stack"),
   ];
-  const [charts, body] = [chartPair(), h(".thirds", null, story.element, evidence.element, edges.element)];
-  /** @type {{ scope: Scope, history: Answer<Span> } | undefined} */
-  let subject;
+  const [path, zoomed] = [
+    `attacks/${encodeURIComponent(id)}`,
+    { from: epochOf(query.from), to: epochOf(query.to) },
+  ];
+  const charts = chartPair({ zoom: (from, to) => (location.hash = changed({ from, to })) });
+  const body = h(".thirds", null, story.element, evidence.element, edges.element);
+  /** @type {Answer<AttackRecord>} */
+  const recorded = new Answer(() => call("GET", path, zoomed), 1000);
+  let failure = "";
 
-  /** Which traffic to ask for is known only once the rule has come. @param {Story} rule */
-  function follow(rule) {
-    const scope = new Scope({ within: rule.target });
-    Object.assign(view, { title: `Attack on ${scope.name}` });
-    if (!isLongOver(rule)) {
-      Object.assign(view, { topics: ["rule", "protocols"], query: { id, within: rule.target } });
-      live.watch(view.topics, view.query);
-      live.latest.rule = rule;
+  async function saveReport() {
+    try {
+      const href = URL.createObjectURL(await (await send(`${path}/report`, {}, {})).blob());
+      h("a", { href, download: `attack-${id}.html` }).click();
+      URL.revokeObjectURL(href);
+      failure = "";
+    } catch (error) {
+      failure = `No report: ${describe(error)}.`;
     }
-    return { scope, history: new Answer(() => around(live.latest.rule ?? rule, scope), 30_000) };
   }
 
   function draw() {
-    const { rule } = live.latest;
+    const record = recorded.value;
+    // The record needs no leader, so an attack that has ended can be shown without one.
+    const rule = live.latest.rule ?? (record?.ended_at ? storyOf(record) : live.latest.rule);
     figures.element.hidden = charts.element.hidden = body.hidden = !rule;
     if (!rule)
       return heading.draw(
@@ -66,25 +68,26 @@ export function attackView({ id = "?" }) {
             : (live.errors.get("rule") ?? ""),
         ),
       );
-    const { scope, history } = (subject ??= follow(rule));
-    heading.draw(title(rule));
-    figures.draw(headline(rule));
-    if (isLongOver(rule) || !view.topics.includes("protocols")) {
-      const saved =
-        (scope.owner && history.value) ||
-        span(new Map(), minuteOf(rule.detected_at / 1000), minuteOf(rule.detected_at / 1000) + 60, 60);
-      const layers = new Palette(PROTOCOLS).layers(saved);
-      const remark =
-        history.error ||
-        `Each saved minute's mean for all of ${scope.owner?.prefix ?? "the prefix"}. The line marks the detection.`;
-      charts.draw({ span: saved, layers, pinned: minuteOf(rule.detected_at / 1000) }, legend(layers), remark);
-    } else {
-      const picture = { ...recent(rule), limit: rule.live?.limit ?? rule.crossed, overlaid: true };
-      charts.draw(picture, legend(picture.layers));
-    }
+    const isSettled = rule.ended_at !== null && live.now() - rule.ended_at > SETTLING_MS;
+    recorded.lifeMs = isSettled ? 30_000 : 1000 * Math.min(record?.step ?? 1, 30);
+    view.title = `Attack on ${target(rule.target)}`;
+    heading.draw(
+      title(rule),
+      failure && h("span.bad", null, failure),
+      zoomed.from && h("a.button.warn", { href: changed({ from: null, to: null }) }, "Zoomed ✕"),
+      h("button", { type: "button", onclick: saveReport }, "Report"),
+    );
+    figures.draw(headline(rule, record?.totals));
+    const picture = curve(rule, record);
+    const remark = record?.step && record.step > 1 && `Each step is the busiest of ${record.step} seconds. `;
+    charts.draw(
+      picture,
+      picture.layers.map(({ label, color }) => h("span", null, swatch(color), label)),
+      recorded.error ? `No curve: ${recorded.error}.` : [remark, "Drag to zoom."],
+    );
     story.draw(timelinePanel(rule), rulePanel(rule));
-    evidence.draw(evidencePanel(rule));
-    edges.draw(edgesPanel(rule));
+    evidence.draw(evidencePanel(rule, record?.vectors));
+    edges.draw(edgesPanel(rule, record));
   }
 
   /** @type {View} */
@@ -99,41 +102,33 @@ export function attackView({ id = "?" }) {
   return view;
 }
 
-/** Whether the seconds still kept would show little of it. @param {Rule} rule */
-function isLongOver({ ended_at }) {
-  return ended_at !== null && live.now() - ended_at > (KEPT_SECONDS / 2) * 1000;
+/** @param {AttackRecord} record @returns {Story} */
+function storyOf(record) {
+  return { ...record, span_end: null, edges: [], classes: [], would_still_drop: [] };
 }
 
-/** @param {Rule} rule @param {Scope} scope */
-function around({ detected_at, ended_at }, { owner }) {
-  const from = minuteOf(detected_at / 1000 - MARGIN_SECONDS);
-  const to = minuteOf(
-    Math.min((ended_at ?? detected_at) / 1000 + MARGIN_SECONDS, live.now() / 1000, from + LONGEST_SECONDS),
-  );
-  return minutes({ customer: owner?.customer, prefix: owner?.prefix }, from, to);
-}
-
-/** @param {Story} rule */
-function recent(rule) {
-  const [span, drops] = [liveSpan("protocols"), new Map(rule.drops)];
+/** @param {Rule} rule @param {AttackRecord | undefined} record @returns {import("../ui/chart.js").Picture} */
+function curve(rule, record) {
+  const steps = record?.curve ?? [];
+  const points = steps.map(({ epoch, seen, dropped, complete }) => {
+    const [most] = [seen, dropped].filter((volume) => !!volume).sort((a, b) => b.packets - a.packets);
+    const status = /** @type {Status} */ (complete ? "complete" : "partial");
+    return most && { epoch, status, missing: [], rows: null, seconds: 1, count: { ...most, records: 0 } };
+  });
   const layers = [
-    {
-      label: "seen by the routers",
-      color: COLORS[0],
-      volumes: span.points.map((point) => point?.count ?? undefined),
-    },
+    { label: "seen by the routers", color: COLORS[0], volumes: steps.map((step) => step.seen ?? undefined) },
     {
       label: "dropped at the edge",
       color: "var(--series-dropped)",
-      volumes: span.points.map((_, index) => drops.get(span.from + index)),
+      volumes: steps.map((step) => step.dropped ?? undefined),
     },
   ];
-  return { span, layers };
-}
-
-/** @param {Layer[]} layers */
-function legend(layers) {
-  return layers.map(({ label, color }) => h("span", null, swatch(color), label));
+  return {
+    span: { from: steps[0]?.epoch ?? 0, step: record?.step ?? 1, points },
+    layers: layers.slice(0, rule.origin === "alert" ? 1 : 2),
+    limit: rule.crossed ?? rule.live?.limit,
+    overlaid: true,
+  };
 }
 
 /** @param {Story} rule */
@@ -155,34 +150,42 @@ function title(rule) {
   ];
 }
 
-/** @param {Story} rule */
-function headline(rule) {
-  const { live: now, detected_at, installed_at } = rule;
-  const bound = now?.limit ?? rule.crossed;
+/** @param {Story} rule @param {Totals | undefined} totals */
+function headline(rule, totals) {
+  const { live: now, detected_at, installed_at, origin } = rule;
+  const [bound, total] = [
+    rule.crossed ?? now?.limit,
+    (/** @type {string} */ text) => bounded(text, !totals?.complete),
+  ];
+  const lasted = totals?.flood_seconds ? duration(1000 * totals.flood_seconds) : UNKNOWN;
   return [
-    now
-      ? figure("Traffic now", [rate(offered(rule), "packets")], rate(offered(rule), "bytes"))
-      : figure("Traffic at detection", rate(rule.measured, "packets"), rate(rule.measured, "bytes")),
-    figure(
-      "Against the limit",
-      load(now ? offered(rule) : rule.measured, bound),
-      bound && `of ${limit(bound)}`,
-    ),
-    now &&
+    now && [
+      figure("Traffic now", offered(rule, "packets"), offered(rule, "bytes")),
+      figure("Against the limit", load(rule), bound && `of ${limit(bound)}`),
+    ],
+    figure("Peak", total(rate(totals?.peak, "bytes")), total(rate(totals?.peak, "packets"))),
+    !now &&
+      figure(
+        "Volume",
+        total(si(totals?.volume?.bytes, "B")),
+        `${total(si(totals?.volume?.packets))} packets`,
+      ),
+    origin !== "alert" && [
       figure(
         "Dropped at the edge",
-        rate(now.dropping, "packets"),
-        `${si(now.dropped.packets)} packets so far`,
+        now ? dropping(now, "packets") : total(si(totals?.dropped?.bytes, "B")),
+        totals?.dropped ? `${total(si(totals.dropped.packets))} packets in all` : "no edge has counted",
       ),
+      figure(
+        origin === "operator" && !rule.measured ? "Made to installed" : "Detected to installed",
+        installed_at ? delay(installed_at - detected_at) : UNKNOWN,
+        installed_at ? "at the slowest edge" : "not at every edge",
+      ),
+    ],
     figure(
-      "Detected to installed",
-      installed_at ? delay(installed_at - detected_at) : UNKNOWN,
-      installed_at ? "at the slowest edge" : "not at every edge",
-    ),
-    figure(
-      now ? "Age" : "Lasted",
-      duration((rule.ended_at ?? live.now()) - detected_at),
-      `since ${day(detected_at)} ${time(detected_at)}`,
+      now ? "Age" : "Flood lasted",
+      now ? duration(live.now() - detected_at) : total(lasted),
+      `from ${day(detected_at)} ${time(detected_at)}`,
     ),
     h(
       ".figure.wide",
@@ -225,17 +228,18 @@ function rulePanel(rule) {
     ["Spares", rule.except.map(target).join(", ")],
     ["Origin", ORIGINS[rule.origin]],
     ["Reason", rule.reason],
-    ["Crossed", rule.crossed && `the ${rule.level} limit of ${limit(rule.crossed)}`],
-    ["With", rule.measured && `${rate(rule.measured, "packets")} · ${rate(rule.measured, "bytes")}`],
+    ["Crossed", rule.crossed && `the ${rule.crossed_limit} limit of ${limit(rule.crossed)}`],
+    ["Proved at", rule.measured && `${rate(rule.measured, "packets")} · ${rate(rule.measured, "bytes")}`],
   ]);
   return panel(rule.origin === "alert" ? "Alert" : "Rule", h("code", null, rule.id), content);
 }
 
-/** @param {Story} rule */
-function evidencePanel(rule) {
+/** @param {Story} rule @param {Share[] | undefined} vectors */
+function evidencePanel(rule, vectors) {
+  const classes = vectors ?? rule.classes;
   /** @type {[string, Share[]][]} */
   const kinds = [
-    ["Kind of traffic", rule.classes],
+    ["Vector", classes],
     ["Source port", rule.source_ports],
     ["Destination port", rule.destination_ports],
     ["Source network", rule.source_networks],
@@ -248,10 +252,14 @@ function evidencePanel(rule) {
     .filter(([, shares]) => shares.length > 0)
     .map(([heading, shares]) =>
       table(shares.slice(0, MOST_SHARES), [
-        [heading, (share) => share.key, "fill"],
+        [
+          shares.length > MOST_SHARES ? `${heading}, top ${MOST_SHARES}` : heading,
+          (share) => share.key,
+          "fill",
+        ],
         ["Packets", (share) => rate(share, "packets"), "num"],
         ["Bits", (share) => rate(share, "bytes"), "num"],
-        ["", (share) => bar(share.packets / (shares === rule.classes ? sum(shares) : sighted)), "meter"],
+        ["", (share) => bar(share.packets / (shares === classes ? sum(shares) : sighted)), "meter"],
       ]),
     );
   return mainPanel(
@@ -261,8 +269,19 @@ function evidencePanel(rule) {
   );
 }
 
-/** @param {Story} rule */
-function edgesPanel({ edges, detected_at, origin }) {
+/** @param {Story} rule @param {AttackRecord | undefined} record */
+function edgesPanel({ edges, detected_at, origin, ended_at }, record) {
+  if (ended_at !== null && record?.edges.length) {
+    const content = table(record.edges, [
+      ["Edge", (edge) => edge.name, "wrap"],
+      ["Dropped", (edge) => si(edge.dropped.packets), "num"],
+      ["Peak", (edge) => rate(edge.peak, "packets"), "num"],
+    ]);
+    return mainPanel("Edges", "those that dropped any of it", content);
+  }
+  /** @param {Edge} edge @param {string} figure */
+  const counted = ({ state, dropped }, figure) =>
+    state !== "unreachable" ? figure : dropped?.packets ? bounded(figure, true) : UNKNOWN;
   const rank = (/** @type {Edge} */ edge) => Object.keys(EDGE_TONES).indexOf(edge.state);
   const content = table(
     edges.toSorted((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true })),
@@ -270,15 +289,16 @@ function edgesPanel({ edges, detected_at, origin }) {
       ["Edge", (edge) => [edge.name, edge.trouble && h(".bad", null, edge.trouble)], "wrap"],
       ["State", (edge) => state(EDGE_TONES[edge.state], edge.state)],
       ["After", (edge) => (edge.installed_at ? delay(edge.installed_at - detected_at) : UNKNOWN), "num"],
-      ["Dropped", (edge) => si(edge.dropped?.packets), "num"],
-      ["Peak", (edge) => rate(edge.peak, "packets"), "num"],
+      ["Dropped", (edge) => counted(edge, si(edge.dropped?.packets)), "num"],
+      ["Peak", (edge) => counted(edge, rate(edge.peak, "packets")), "num"],
     ],
   );
   const installed = edges.filter((edge) => edge.state === "installed").length;
-  const none = origin === "alert" ? "An alert installs nothing." : "The rule has ended.";
+  const unknown = edges.filter((edge) => edge.state === "unreachable").length;
+  const none = origin === "alert" ? "An alert installs nothing." : "No edge reported a drop.";
   return mainPanel(
     "Edges",
-    edges.length > 0 && `${installed} of ${edges.length} have it`,
+    edges.length > 0 && `${installed} of ${edges.length} have it${unknown ? `, ${unknown} unknown` : ""}`,
     edges.length > 0 ? content : empty(none),
   );
 }

@@ -2,23 +2,34 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, day, delay, duration, rate, target, time, whole } from "../format.js";
+import { UNKNOWN, bounded, day, duration, rate, si, target, time, whole } from "../format.js";
 import { live } from "../live.js";
-import { changed } from "../route.js";
+import { changed, epochOf } from "../route.js";
 import { askToPause, askToUnsuppress, askToWithdraw } from "../ui/actions.js";
-import { choice, empty, figure, filterBox, mainPanel, panel, slot, table } from "../ui/parts.js";
-import { customerLink, load, matched, offered, outlook, ruleLink, ruleState } from "../ui/rules.js";
+import { choice, cutShort, empty, figure, filterBox, mainPanel, slot, table } from "../ui/parts.js";
+import {
+  customerLink,
+  dropping,
+  edgeCount,
+  load,
+  matched,
+  offered,
+  outlook,
+  ruleLink,
+  ruleState,
+  suppressionEnd,
+} from "../ui/rules.js";
 
 /** @type {[string, string][]} */
 const TABS = [
   ["", "Current"],
   ["alerts", "Not blocked"],
   ["manual", "By hand"],
+  ["suppressed", "Suppressed"],
   ["past", "Past"],
 ];
 const ORDERS = ["newest", "packets", "bits", "target"];
-const PAGE = 100;
-const MOST_PAST = 2000;
+const PAST_LIFE_MS = 5000;
 
 /** @param {Record<string, string | undefined>} query @returns {View} */
 export function attacksView({ customer, within, q = "", ...query }) {
@@ -29,11 +40,20 @@ export function attacksView({ customer, within, q = "", ...query }) {
     within,
     q,
     order,
-    only: show === "past" ? "" : show,
+    only: ["alerts", "manual"].includes(show) ? show : "",
     page: /^\d{1,6}$/.test(`${query.page}`) ? Number(query.page) : 0,
   };
-  /** @type {Answer<{ rules: Rule[] }>} */
-  const past = new Answer(() => call("GET", "rules/history", { customer, within, limit: MOST_PAST }), 10_000);
+  const search = {
+    customer,
+    within,
+    q,
+    from: epochOf(query.from),
+    to: epochOf(query.to),
+    before: query.before,
+  };
+  /** @returns {Answer<Attacks>} */
+  const searchPast = () => new Answer(() => call("GET", "attacks", search), PAST_LIFE_MS);
+  let past = searchPast();
   const [title, actions, figures, content] = [
     slot(".trail"),
     slot(".actions"),
@@ -43,13 +63,22 @@ export function attacksView({ customer, within, q = "", ...query }) {
   const topics = show === "past" ? [] : ["rules"];
   const filter = filterBox("Filter by customer or target", q, (text) => {
     Object.assign(pushed, { q: text, page: 0 });
+    Object.assign(search, { q: text, before: undefined });
+    past = searchPast();
     live.watch(topics, pushed);
     draw();
   });
 
   function draw() {
     const [scope, tally, page] = [within ?? customer, live.pulse?.tally, live.latest.rules];
-    const tabs = choice("show", show, TABS, { page: null });
+    const counted = TABS.map(
+      ([value, label]) =>
+        /** @type {[string, string]} */ ([
+          value,
+          value === "suppressed" && tally?.suppressions ? `${label} (${whole(tally.suppressions)})` : label,
+        ]),
+    );
+    const tabs = choice("show", show, counted, { page: null, before: null });
     title.draw(
       scope
         ? [h("a", { href: changed({ customer: null, within: null }) }, "Attacks"), h("h1", null, scope)]
@@ -61,12 +90,19 @@ export function attacksView({ customer, within, q = "", ...query }) {
         h("button", { type: "button", onclick: () => askToPause(true) }, "Pause blocking…"),
     );
     figures.draw(headline(tally));
-    if (show === "past") content.draw(pastPanel(tabs, past, pushed));
-    else
-      content.draw(currentPanel(tabs, page, order), !!page?.suppressions.length && suppressionsPanel(page));
+    if (show === "past") content.draw(pastPanel(tabs, past, !!search.before));
+    else if (show === "suppressed") content.draw(suppressionsPanel(tabs, page));
+    else content.draw(currentPanel(tabs, page, order));
   }
 
-  const heading = h(".heading", null, title.element, filter, actions.element);
+  const heading = h(
+    ".heading",
+    null,
+    title.element,
+    show === "past" && [timeBox("from", "From", search.from), timeBox("to", "To", search.to)],
+    filter,
+    actions.element,
+  );
   return {
     title: "Attacks",
     element: h(".page", null, heading, figures.element, content.element),
@@ -76,9 +112,27 @@ export function attacksView({ customer, within, q = "", ...query }) {
   };
 }
 
+/** A local date and time, kept in the address as a Unix second. @param {string} name @param {string} label @param {number | undefined} epoch */
+function timeBox(name, label, epoch) {
+  const box = /** @type {HTMLInputElement} */ (h("input", { type: "datetime-local" }));
+  if (epoch)
+    box.valueAsNumber = 60_000 * (Math.floor(epoch / 60) - new Date(epoch * 1000).getTimezoneOffset());
+  // A change is reported at each key of a year that is being typed, so the box applies when it is left.
+  const apply = () =>
+    (location.hash = changed({ [name]: new Date(box.value).getTime() / 1000 || null, before: null }));
+  box.onchange = () => {
+    box.onblur = apply;
+    box.onkeydown = (event) => event.key === "Enter" && box.blur();
+  };
+  return h("label.muted", null, `${label} `, box);
+}
+
 /** @param {Tally | null | undefined} tally */
 function headline(tally) {
   const count = (/** @type {number | undefined} */ value) => (value === undefined ? UNKNOWN : whole(value));
+  const counters =
+    tally &&
+    (tally.dropping_complete ? "by all edges" : `${tally.dropping ? "not every" : "no"} edge has counted`);
   return [
     figure(
       "Rules in force",
@@ -93,8 +147,8 @@ function headline(tally) {
       "alerts going on now",
       tally?.alerts ? "bad" : "plain",
     ),
-    figure("Packets dropped", rate(tally?.dropping, "packets"), "by all edges"),
-    figure("Bits dropped", rate(tally?.dropping, "bytes"), "by all edges"),
+    figure("Packets dropped", dropping(tally, "packets"), counters),
+    figure("Bits dropped", dropping(tally, "bytes"), counters),
   ];
 }
 
@@ -123,25 +177,24 @@ function currentPanel(tabs, page, order) {
     rule.live &&
     rule.state !== "alert" &&
     h("button.small", { type: "button", onclick: () => askToWithdraw(rule) }, "Withdraw…");
-  const content = table(page.rules, [
-    ["State", ruleState],
-    [sorts("Target", "target"), ruleLink],
-    ["Customer", (rule) => customerLink(rule.customer), "clip"],
-    ["Matches", matched, "clip"],
-    [sorts("Age", "newest"), (rule) => duration(live.now() - rule.detected_at), "num"],
-    [sorts("Packets", "packets"), (rule) => rate(offered(rule), "packets"), "num"],
-    [sorts("Bits", "bits"), (rule) => rate(offered(rule), "bytes"), "num"],
-    ["Limit", (rule) => load(offered(rule), rule.live?.limit), "num"],
-    ["Dropped", (rule) => rate(rule.live?.dropping, "packets"), "num"],
+  const content = table(
+    page.rules,
     [
-      "Edges",
-      ({ live, state }) =>
-        live && state !== "alert" ? `${live.edges_installed} / ${live.edges_total}` : UNKNOWN,
-      "num",
+      ["State", ruleState],
+      [sorts("Target", "target"), ruleLink],
+      ["Customer", (rule) => customerLink(rule.customer), "name"],
+      ["Matches", matched, "text"],
+      [sorts("Age", "newest"), (rule) => duration(live.now() - rule.detected_at), "num"],
+      [sorts("Packets", "packets"), (rule) => offered(rule, "packets"), "num"],
+      [sorts("Bits", "bits"), (rule) => offered(rule, "bytes"), "num"],
+      ["Limit", load, "num"],
+      ["Dropped", (rule) => (rule.state === "alert" ? UNKNOWN : dropping(rule.live, "packets")), "num"],
+      ["Edges", edgeCount, "num"],
+      ["Outlook", outlook, "prose"],
+      live.operator && ["", withdraw],
     ],
-    ["Outlook", outlook, "fill"],
-    live.operator && ["", withdraw],
-  ]);
+    (rule) => rule.id,
+  );
   return mainPanel(
     tabs,
     [`${whole(page.tally.rules + page.tally.alerts)} in all`, pager(page.page, page.pages)],
@@ -149,48 +202,74 @@ function currentPanel(tabs, page, order) {
   );
 }
 
-/** @param {Child} tabs @param {Answer<{ rules: Rule[] }>} past @param {{ q: string, page: number }} selection */
-function pastPanel(tabs, past, selection) {
-  const [all, text] = [past.value?.rules, selection.q.trim().toLowerCase()];
-  const rules = all?.filter(
-    (rule) => rule.customer.toLowerCase().includes(text) || rule.target.includes(text),
+/** @param {Child} tabs @param {Answer<Attacks>} past @param {boolean} isLaterPage */
+function pastPanel(tabs, past, isLaterPage) {
+  const found = past.value;
+  const unheard = found?.unheard.map((name) =>
+    h(".notice.warn", null, `${name} did not answer, and may know more.`),
   );
-  if (!rules?.length) return mainPanel(tabs, null, empty(rules ? "None." : past.error));
-  const pages = Math.ceil(rules.length / PAGE);
-  const page = Math.min(selection.page, pages - 1);
-  const content = table(rules.slice(page * PAGE, (page + 1) * PAGE), [
-    ["Began", (rule) => `${day(rule.detected_at)} ${time(rule.detected_at)}`],
-    ["Target", ruleLink],
-    ["Customer", (rule) => customerLink(rule.customer), "clip"],
+  if (!found?.attacks.length) return mainPanel(tabs, null, unheard, empty(found ? "None." : past.error));
+  /** @param {(totals: Totals) => string} show @returns {(attack: Attack) => string} */
+  const total =
+    (show) =>
+    ({ totals }) =>
+      bounded(show(totals), !totals.complete);
+  const content = table(
+    found.attacks,
     [
-      "Matched",
-      (rule) => (rule.origin === "alert" ? h("span.bad", null, "not blocked") : matched(rule)),
-      "clip",
+      ["Began", (attack) => `${day(attack.detected_at)} ${time(attack.detected_at)}`],
+      ["Target", ruleLink],
+      ["Customer", (attack) => customerLink(attack.customer), "name"],
+      [
+        "Stopped",
+        (attack) => (attack.origin === "alert" ? h("span.bad", null, "not blocked") : matched(attack)),
+        "text",
+      ],
+      [
+        "Flood lasted",
+        total(({ flood_seconds }) => (flood_seconds ? duration(1000 * flood_seconds) : UNKNOWN)),
+        "num",
+      ],
+      ["Peak", total(({ peak }) => rate(peak, "packets")), "num"],
+      ["", total(({ peak }) => rate(peak, "bytes")), "num"],
+      ["Volume", total(({ volume }) => si(volume?.bytes, "B")), "num"],
+      ["Why it ended", (attack) => (attack.ended_at === null ? "It goes on." : outlook(attack)), "prose"],
     ],
-    ["Lasted", (rule) => duration((rule.ended_at ?? rule.detected_at) - rule.detected_at), "num"],
-    ["Packets at detection", (rule) => rate(rule.measured, "packets"), "num"],
-    ["Bits", (rule) => rate(rule.measured, "bytes"), "num"],
-    [
-      "Detected to installed",
-      (rule) => (rule.installed_at ? delay(rule.installed_at - rule.detected_at) : UNKNOWN),
-      "num",
-    ],
-    ["Why it ended", outlook, "fill"],
-  ]);
-  const count = `${whole(rules.length)}${all?.length === MOST_PAST ? ` of the latest ${whole(MOST_PAST)}` : " in all"}`;
-  return mainPanel(tabs, [count, pager(page, pages)], content);
+    (attack) => attack.id,
+  );
+  const pages =
+    (isLaterPage || found.next) &&
+    h(
+      ".choice",
+      null,
+      h("a", { href: isLaterPage && changed({ before: null }) }, "Latest"),
+      h("a", { href: found.next && changed({ before: found.next }) }, "Earlier"),
+    );
+  const count = `${whole(found.attacks.length)} ${found.next || isLaterPage ? "on this page" : "in all"}`;
+  return mainPanel(tabs, [count, pages], unheard, content);
 }
 
-/** @param {RulePage} page */
-function suppressionsPanel({ suppressions }) {
-  const content = table(suppressions, [
-    ["Target", (one) => target(one.target)],
-    ["Not blocked until", ({ until }) => `${time(until)}, in ${duration(until - live.now())}`, "fill"],
-    live.operator && [
-      "",
-      (one) =>
-        h("button.small", { type: "button", onclick: () => askToUnsuppress(one.target) }, "Allow blocking…"),
+/** @param {Child} tabs @param {RulePage | undefined} page */
+function suppressionsPanel(tabs, page) {
+  if (!page?.suppressions.length)
+    return mainPanel(tabs, null, empty(page ? "None." : (live.errors.get("rules") ?? "")));
+  const content = table(
+    page.suppressions,
+    [
+      ["Target", (one) => target(one.target)],
+      ["Not blocked until", ({ until }) => suppressionEnd(until), "fill"],
+      live.operator && [
+        "",
+        (one) =>
+          h(
+            "button.small",
+            { type: "button", onclick: () => askToUnsuppress(one.target) },
+            "Allow blocking…",
+          ),
+      ],
     ],
-  ]);
-  return panel("Suppressed by an operator", null, content);
+    (one) => one.target,
+  );
+  const more = cutShort(page.suppressions.length, page.matching_suppressions, "Filter to find any other.");
+  return mainPanel(tabs, "An operator withdrew their rules, so floods on these only alert.", content, more);
 }

@@ -1,7 +1,7 @@
 // Nodes, shards and exporters, with whatever needs attention first.
 
 import { h } from "../dom.js";
-import { UNKNOWN, delay, duration, si, whole } from "../format.js";
+import { UNKNOWN, bounded, delay, duration, si, whole } from "../format.js";
 import { live } from "../live.js";
 import { empty, figure, filterBox, mainPanel, panel, slot, state, table } from "../ui/parts.js";
 
@@ -44,7 +44,7 @@ export function healthView({ q = "" }) {
 }
 
 /** @param {Health} health */
-function headline({ nodes, exporters, leader, plan }) {
+function headline({ nodes, exporters, leader, plan, unheard }) {
   /** @param {string} role @param {string} label @param {Child} note */
   const ready = (role, label, note) => {
     const all = nodes.filter((node) => node.role === role);
@@ -59,16 +59,26 @@ function headline({ nodes, exporters, leader, plan }) {
   const active = exporters.filter((exporter) => exporter.state === "live");
   const records = active.reduce((sum, exporter) => sum + exporter.records_per_second, 0);
   const warned = exporters.filter((exporter) => exporter.warnings.length > 0).length;
+  const enforcers = nodes.filter((node) => node.role === "enforcer");
+  const [failing, down] = [
+    enforcers.filter((node) => node.detail?.trouble),
+    enforcers.filter((node) => !node.up),
+  ];
+  const troubles = [
+    (failing.length > 0 || down.length === 0) && `${failing.length} cannot install`,
+    down.length > 0 && `${down.length} down, with filters unknown`,
+  ];
+  const isSomeUnheard = unheard.length > 0;
   return [
     ready("controller", "Controllers", leader ? `${leader} leads` : "no leader"),
     ready("aggregator", "Aggregators", plan === null ? "catching up" : `configuration ${plan}`),
-    ready("collector", "Collectors", `${si(records)} records a second`),
-    ready("enforcer", "Enforcers", `${nodes.filter((node) => node.detail?.trouble).length} cannot install`),
+    ready("collector", "Collectors", `${bounded(si(records), isSomeUnheard)} records a second`),
+    ready("enforcer", "Enforcers", troubles.filter(Boolean).join(", ")),
     figure(
       "Exporters live",
-      `${active.length} / ${exporters.length}`,
+      `${active.length} / ${isSomeUnheard ? "?" : exporters.length}`,
       `${warned} with warnings`,
-      active.length === exporters.length ? "plain" : "warn",
+      active.length === exporters.length && !isSomeUnheard ? "plain" : "warn",
     ),
   ];
 }
@@ -141,13 +151,17 @@ function nodesPanel(health, text) {
   const nodes = health.nodes
     .filter((node) => `${node.name} ${node.role}`.toLowerCase().includes(text))
     .sort((a, b) => rank(a) - rank(b));
-  const content = table(nodes, [
-    ["Node", (node) => node.name],
-    ["State", (node) => state(...condition(node))],
-    ["For", (node) => (node.since === null ? UNKNOWN : duration(live.now() - node.since)), "num"],
-    ["Clock", (node) => offset(node.clock_error_ms), "num"],
-    ["", (node) => remarks(node, health), "fill"],
-  ]);
+  const content = table(
+    nodes,
+    [
+      ["Node", (node) => node.name],
+      ["State", (node) => state(...condition(node))],
+      ["For", (node) => (node.since === null ? UNKNOWN : duration(live.now() - node.since)), "num"],
+      ["Clock", (node) => offset(node.clock_error_ms), "num"],
+      ["", (node) => remarks(node, health), "fill"],
+    ],
+    (node) => node.name,
+  );
   return mainPanel("Nodes", `as ${health.controller} sees them`, nodes.length > 0 ? content : empty("None."));
 }
 
@@ -195,7 +209,7 @@ function exportersPanel({ exporters, unheard }, text) {
     matching.length > 0
       ? content
       : empty(
-          text
+          text || unheard.length > 0
             ? "None."
             : [
                 "No router has exported yet. ",

@@ -2,17 +2,18 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, limit, percent, period, rate, si, target, whole } from "../format.js";
+import { UNKNOWN, bounded, limit, percent, period, rate, si, target, whole } from "../format.js";
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
 import { PROTOCOLS, Palette, explain, isLacking, rest, trend } from "../series.js";
-import { RANGES, Source } from "../source.js";
+import { PUSHED_ROWS, RANGES, ROWS, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
 import {
   bar,
   chip,
   choice,
+  cutShort,
   empty,
   facts,
   figure,
@@ -23,7 +24,7 @@ import {
   swatch,
   table,
 } from "../ui/parts.js";
-import { load, matched, offered, ruleLink, ruleState } from "../ui/rules.js";
+import { dropping, load, matched, offered, ruleLink, ruleState } from "../ui/rules.js";
 
 /** @import { Layer } from "../series.js" */
 /** @import { Moment } from "../source.js" */
@@ -48,8 +49,13 @@ export function trafficView(query) {
   const palette = new Palette(by === "protocol" || !source.isLive ? PROTOCOLS : undefined);
   /** @type {Answer<Explanation>} */
   const verdict = new Answer(() => call("GET", `explain/${encodeURIComponent(`${scope.within}`)}`), 2000);
+  const notice = slot(".notice.warn");
   const [heading, figures, rows, side] = [slot(".heading"), slot(".figures"), slot(".stack"), slot(".stack")];
-  const charts = chartPair((at) => (location.hash = changed({ at, end: source.end() })));
+  /** @param {number} from @param {number} to */
+  const zoom = (from, to) => (location.hash = changed(source.zoomedTo(from, to)));
+  /** @param {number} at @param {number} step */
+  const pick = (at, step) => (step > 60 ? zoom(at, at + step) : (location.hash = changed({ at })));
+  const charts = chartPair({ pick, zoom: source.isLive ? undefined : zoom });
   const showsRest = query.others !== "hidden";
 
   function draw() {
@@ -61,10 +67,13 @@ export function trafficView(query) {
       span,
       layers: hasOthers && showsRest ? [...layers, others] : layers,
       pinned: source.at,
+      marks: source.marks(),
+      percentile: source.history()?.summary?.percentile_95,
     };
     const legend = [
       layers.map((layer) => key(layer, source.isLive ? by : "protocol")),
       hasOthers && restKey(others, showsRest),
+      !!source.marks()?.length && h("span", null, swatch("var(--bad)"), "attack"),
       source.isLive && live.isFillingIn && h("span.muted", null, "loading earlier seconds…"),
     ];
     heading.draw(
@@ -75,9 +84,12 @@ export function trafficView(query) {
           { href: changed({ at: null }) },
           `Pinned to ${period(source.at, source.isLive ? 1 : 60)} ✕`,
         ),
+      source.isHeld && h("a.button.warn", { href: changed({ end: null, at: null }) }, "In the past ✕"),
       controls(source, protocol),
     );
-    figures.draw(headline(moment));
+    const note = source.history()?.note;
+    figures.draw(headline(source, moment));
+    notice.draw(note);
     charts.draw(
       { ...picture, limit: source.isOfScope() && !protocol ? scope.limit : null },
       legend,
@@ -87,7 +99,7 @@ export function trafficView(query) {
       rowsPanel(source, by, moment, palette),
       scope.level !== "carrier" && ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
     );
-    side.draw(by !== "protocol" && protocolsPanel(moment, protocol), attacksPanel(scope));
+    side.draw(by !== "protocol" && protocolsPanel(source, moment, protocol), attacksPanel(scope));
   }
 
   return {
@@ -97,6 +109,7 @@ export function trafficView(query) {
       null,
       heading.element,
       figures.element,
+      notice.element,
       charts.element,
       h(".split", null, rows.element, side.element),
     ),
@@ -158,25 +171,60 @@ function controls(source, protocol) {
       { at: null, end: null },
     ),
     !source.isLive &&
-      h(".choice", null, step("‹", "Earlier", { end: earlier }), step("›", "Later", { end: later })),
+      h(
+        ".choice",
+        null,
+        step("‹", "Earlier", { end: earlier }),
+        step("−", "Zoom out", source.zoomedOut()),
+        step("›", "Later", { end: later }),
+      ),
   ];
 }
 
-/** @param {Moment} moment */
-function headline({ point, step }) {
-  const [count, tally, { pulse }] = [point?.count, live.latest.rules?.tally, live];
-  const isWell = pulse && pulse.nodes_ready === pulse.nodes && pulse.exporters_live === pulse.exporters;
-  const [atLeast, when] = [
-    isLacking(point) ? "≥ " : "",
-    point && `${period(point.epoch, step)}, ${point.status}`,
-  ];
+/** A router's silence shows in the cluster's health before it shows in a window. @param {Source} source @param {Moment} moment */
+function mayBeLow(source, { point }) {
+  return isLacking(point) || (source.isLive && source.at === undefined && live.isBlind);
+}
+
+/** @param {Source} source @param {Moment} moment */
+function headline(source, moment) {
+  const [{ point, step }, history] = [moment, source.history()];
+  const count = history?.note && !point?.count?.packets ? undefined : point?.count;
+  const shown = (/** @type {Unit} */ unit) =>
+    bounded(rate(count, unit, step), mayBeLow(source, moment), point?.exact === false);
+  const when = point && `${period(point.epoch, step)}, ${count ? point.status : "none under this name"}`;
   return [
-    figure("Packets", atLeast + rate(count, "packets", step), when),
+    figure("Packets", shown("packets"), when),
+    figure("Bits", shown("bytes"), count && `from ${si(count.records / step)} records a second`),
+    source.isLive
+      ? presentFigures()
+      : usageFigures(history?.note && !history.summary?.total.packets ? null : history?.summary),
+  ];
+}
+
+/** @param {Usage | null | undefined} usage */
+function usageFigures(usage) {
+  const isLow = !!usage?.partial_minutes;
+  /** @param {string} label @param {Volume | undefined} volume */
+  const both = (label, volume) =>
+    figure(label, bounded(rate(volume, "bytes"), isLow), volume && bounded(rate(volume, "packets"), isLow));
+  const saved = usage && `${whole(usage.saved_minutes)} of ${whole(usage.minutes)} minutes saved`;
+  return [
+    both("95th percentile", usage?.percentile_95),
+    both("Mean", usage?.mean),
+    both("Busiest minute", usage?.peak),
     figure(
-      "Bits",
-      atLeast + rate(count, "bytes", step),
-      count && `from ${si(count.records / step)} records a second`,
+      "Volume",
+      bounded(si(usage?.total.bytes, "B"), isLow || usage?.saved_minutes !== usage?.minutes),
+      saved,
     ),
+  ];
+}
+
+function presentFigures() {
+  const [tally, { pulse }] = [live.latest.rules?.tally, live];
+  const isWell = pulse?.problems.length === 0;
+  return [
     figure(
       "Rules in force now",
       tally ? whole(tally.rules) : UNKNOWN,
@@ -184,8 +232,8 @@ function headline({ point, step }) {
     ),
     figure(
       "Dropped at the edge now",
-      rate(tally?.dropping, "packets"),
-      tally && rate(tally.dropping, "bytes"),
+      dropping(tally, "packets"),
+      tally && (tally.dropping ? dropping(tally, "bytes") : "no edge has counted"),
     ),
     figure(
       "Floods not blocked",
@@ -196,14 +244,15 @@ function headline({ point, step }) {
     figure(
       "Nodes ready",
       pulse ? `${pulse.nodes_ready} / ${pulse.nodes}` : UNKNOWN,
-      pulse && `${pulse.exporters_live} / ${pulse.exporters} exporters live`,
+      pulse && `${pulse.exporters_live} exporters live`,
       !pulse || isWell ? "plain" : "warn",
     ),
   ];
 }
 
 /** @param {Source} source @param {string} by @param {Moment} moment @param {Palette} palette */
-function rowsPanel(source, by, { point, step, error }, palette) {
+function rowsPanel(source, by, moment, palette) {
+  const { point, step, error } = moment;
   const [span, isCharted] = [source.span(), source.isLive || by === "protocol"];
   const [rows, total] = [point?.rows ?? [], point?.count?.packets || 1];
   const [meaning, ...missing] = explain(point);
@@ -214,27 +263,36 @@ function rowsPanel(source, by, { point, step, error }, palette) {
   /** @param {Row} row */
   const name = ({ key }) =>
     h("a", { href: drill(key, by), title: key }, isCharted && swatch(palette.color(key)), key);
-  const content = table(rows, [
-    [NOUNS[by], name, "fill"],
-    source.isLive && ["Last two minutes", ({ key }) => sparkline(trend(span, key), palette.color(key))],
-    ["Packets", (row) => rate(row, "packets", step), "num"],
-    ["Bits", (row) => rate(row, "bytes", step), "num"],
+  const content = table(
+    rows,
     [
-      "Mean size",
-      (row) => (row.packets ? `${whole(Math.round(row.bytes / row.packets))} B` : UNKNOWN),
-      "num",
+      [NOUNS[by], name, "fill"],
+      source.isLive && ["Last two minutes", ({ key }) => sparkline(trend(span, key), palette.color(key))],
+      ...rateColumns(source, moment),
+      [
+        "Mean size",
+        (row) => (row.packets ? `${whole(Math.round(row.bytes / row.packets))} B` : UNKNOWN),
+        "num",
+      ],
+      ["Share", (row) => percent(Math.min(row.packets / total, 1)), "num"],
+      [
+        "",
+        (row) => bar(row.packets / (rows[0].packets || 1), isCharted ? palette.color(row.key) : undefined),
+        "meter",
+      ],
     ],
-    ["Share", (row) => percent(Math.min(row.packets / total, 1)), "num"],
-    [
-      "",
-      (row) => bar(row.packets / (rows[0].packets || 1), isCharted ? palette.color(row.key) : undefined),
-      "meter",
-    ],
-  ]);
+    (row) => row.key,
+  );
+  const isPushed = point && live.seconds.traffic.get(point.epoch) === point;
+  const more =
+    rows.length === (isPushed ? PUSHED_ROWS : ROWS) &&
+    empty(
+      `These are the ${rows.length} heaviest. Search for any other, or list all with floodwall ${step === 1 ? "top -n 0" : "export"}.`,
+    );
   const nothing =
     by === "host" && point?.count?.packets
       ? "No address here is heavy enough to be listed. Search for one to see its count."
-      : "No traffic was counted.";
+      : (source.history()?.note && "No traffic was counted under this name.") || "No traffic was counted.";
   return mainPanel(
     choice(
       "by",
@@ -244,19 +302,30 @@ function rowsPanel(source, by, { point, step, error }, palette) {
     aside,
     isLacking(point) &&
       h(".notice.warn", null, meaning, " Missing: ", missing.join("; ") || "the rest of the minute"),
-    rows.length > 0 ? content : empty(point ? nothing : error || "No data yet."),
+    rows.length > 0 ? [content, more] : empty(point ? nothing : error || "No data yet."),
   );
 }
 
-/** @param {Moment} moment @param {string | undefined} chosen */
-function protocolsPanel({ protocols, step }, chosen) {
+/** @param {Source} source @param {Moment} moment @returns {import("../ui/parts.js").Column<Row>[]} */
+function rateColumns(source, moment) {
+  /** @param {Unit} unit @returns {(row: Row) => string} */
+  const cell = (unit) => (row) =>
+    bounded(rate(row, unit, moment.step), mayBeLow(source, moment), row.exact === false);
+  return [
+    ["Packets", cell("packets"), "num"],
+    ["Bits", cell("bytes"), "num"],
+  ];
+}
+
+/** @param {Source} source @param {Moment} moment @param {string | undefined} chosen */
+function protocolsPanel(source, moment, chosen) {
+  const { protocols } = moment;
   const total = protocols.reduce((sum, row) => sum + row.packets, 0) || 1;
   /** @param {Row} row */
   const name = ({ key }) => h("a", { href: changed({ protocol: key === chosen ? null : key }) }, key);
   const content = table(protocols, [
     ["Protocol", name, "fill"],
-    ["Packets", (row) => rate(row, "packets", step), "num"],
-    ["Bits", (row) => rate(row, "bytes", step), "num"],
+    ...rateColumns(source, moment),
     ["Share", (row) => percent(row.packets / total), "num"],
     ["", (row) => bar(row.packets / total), "meter"],
   ]);
@@ -280,15 +349,24 @@ function ownerPanel(scope, explanation) {
       ["Address limit", (row) => limitOf(row, "host"), "num"],
       ["Prefix limit", (row) => limitOf(row, "prefix"), "num"],
     ]);
-    return panel("Limits", `${found.rows.length}${found.more ? "+" : ""} in the customer file`, content);
+    return panel(
+      "Limits",
+      `${whole(found.matching)} in the customer file`,
+      content,
+      cutShort(found.rows.length, found.matching, "Search for any other."),
+    );
   }
   const action = owner.rate_limit_bps ? `limit to ${si(owner.rate_limit_bps, "bit/s")}` : "drop";
+  const from = (/** @type {Rate | null} */ size) => (size ? `above ${limit(size)}` : "every rule");
   const content = facts([
     ["Now", explanation && h(explanation.blocked ? "span.bad" : "span", null, explanation.verdict)],
+    ["Note", explanation?.notes.join(" ")],
     ["Each address", limitOf(owner, "host")],
     ["Each subnet", limitOf(owner, "subnet")],
     ["Whole prefix", limitOf(owner, "prefix")],
-    ["Over a limit", owner.alert_only ? "alert only" : `${action}${owner.blackhole ? ", or blackhole" : ""}`],
+    ["Over a limit", owner.alert_only ? "alert only" : action],
+    ["Divert", owner.divert && from(owner.divert_above)],
+    ["Blackhole", owner.blackhole && from(owner.blackhole_above)],
   ]);
   return panel("Limits", `${owner.prefix} · shard ${owner.shard}`, content);
 }
@@ -296,13 +374,17 @@ function ownerPanel(scope, explanation) {
 /** @param {Scope} scope */
 function attacksPanel(scope) {
   const page = live.latest.rules;
-  const content = table(page?.rules.slice(0, SHOWN_RULES) ?? [], [
-    ["Target", ruleLink],
-    ["Matches", (rule) => h("span.muted", null, matched(rule)), "fill"],
-    ["Packets", (rule) => rate(offered(rule), "packets"), "num"],
-    ["Limit", (rule) => load(offered(rule), rule.live?.limit), "num"],
-    ["State", ruleState],
-  ]);
+  const content = table(
+    page?.rules.slice(0, SHOWN_RULES) ?? [],
+    [
+      ["Target", ruleLink],
+      ["Matches", (rule) => h("span.muted", null, matched(rule)), "fill"],
+      ["Packets", (rule) => offered(rule, "packets"), "num"],
+      ["Limit", load, "num"],
+      ["State", ruleState],
+    ],
+    (rule) => rule.id,
+  );
   const all = [
     h("a", { href: link("attacks", scope.query) }, "All"),
     h("a", { href: link("attacks", { ...scope.query, show: "past" }) }, "Past"),
@@ -310,6 +392,8 @@ function attacksPanel(scope) {
   return mainPanel(
     "Heaviest attacks now",
     all,
-    page?.rules.length ? content : empty(page ? "None." : (live.errors.get("rules") ?? "")),
+    page?.rules.length
+      ? [content, cutShort(SHOWN_RULES, page.tally.rules + page.tally.alerts)]
+      : empty(page ? "None." : (live.errors.get("rules") ?? "")),
   );
 }

@@ -1,0 +1,69 @@
+// A router that exports NetFlow v5, and whose traffic the tests choose.
+
+import { createSocket } from "node:dgram";
+
+const SAMPLING = 100;
+const DATAGRAM_MS = 10;
+const [TCP, UDP, SYN] = [6, 17, 2];
+
+export class Router {
+  #socket = createSocket("udp4");
+  #sequence = 0;
+  /** @type {NodeJS.Timeout | undefined} */
+  #exporting;
+  /** The sampled packets that each datagram reports for each address. One stands for 10,000 a second. @type {Map<string, number>} */
+  traffic = new Map();
+  /** The addresses that get SYNs. The others get UDP. @type {Set<string>} */
+  syns = new Set();
+  isSilent = false;
+
+  /** @param {string} address its own, on loopback */
+  constructor(address) {
+    this.address = address;
+    this.#socket.bind(0, address);
+  }
+
+  /** A late timer sends more datagrams, so that the rates hold on a busy machine. @param {string} collector `host:port` */
+  start(collector) {
+    const [host, port] = collector.split(":");
+    let sentAt = Date.now();
+    this.#exporting = setInterval(() => {
+      for (; sentAt + DATAGRAM_MS <= Date.now(); sentAt += DATAGRAM_MS)
+        if (!this.isSilent) this.#socket.send(this.#datagram(sentAt + DATAGRAM_MS), Number(port), host);
+    }, DATAGRAM_MS / 2);
+  }
+
+  stop() {
+    clearInterval(this.#exporting);
+    this.#socket.close();
+  }
+
+  /** Leaves a gap in the sequence numbers. */
+  loseRecords() {
+    this.#sequence += 50;
+  }
+
+  /** NetFlow v5, with a record of 500-byte packets for each address. @param {number} flowsAt */
+  #datagram(flowsAt) {
+    const [now, bytes] = [Date.now(), Buffer.alloc(24 + 48 * this.traffic.size)];
+    const uptime = 1_000_000 + now - Math.floor(performance.timeOrigin);
+    bytes.writeUInt16BE(5, 0);
+    bytes.writeUInt16BE(this.traffic.size, 2);
+    [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) =>
+      bytes.writeUInt32BE(word, 4 + 4 * index),
+    );
+    bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
+    [...this.traffic].forEach(([address, packets], index) => {
+      const record = bytes.subarray(24 + 48 * index);
+      record.set([192, 0, 2, 1, ...address.split(".").map(Number)]);
+      [packets, 500 * packets, uptime - now + flowsAt, uptime - now + flowsAt].forEach((word, index) =>
+        record.writeUInt32BE(word, 16 + 4 * index),
+      );
+      record.writeUInt16BE(40_000, 32);
+      record.writeUInt16BE(443, 34);
+      record.set(this.syns.has(address) ? [SYN, TCP] : [0, UDP], 37);
+    });
+    this.#sequence += this.traffic.size;
+    return bytes;
+  }
+}
