@@ -108,9 +108,10 @@ def cost(folder, kind, enforcers, rules):
 subprocess.check_call(["ip", "link", "set", "lo", "up"])
 if len(json.loads(subprocess.check_output(["ip", "--json", "link", "show", "up"]))) > 1:
     sys.exit("run this under `unshare --net`")
-with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    if CASE in QUIET_CASES:
-        quiet(folder, *QUIET_CASES[CASE])
-    else:  # such as simulated:400:1000 or nftables:1:3000
-        kind, enforcers, rules = CASE.split(":")
-        cost(folder, kind, int(enforcers), int(rules))
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        if CASE in QUIET_CASES:
+            quiet(folder, *QUIET_CASES[CASE])
+        else:  # such as simulated:400:1000 or nftables:1:3000
+            kind, enforcers, rules = CASE.split(":")
+            cost(folder, kind, int(enforcers), int(rules))

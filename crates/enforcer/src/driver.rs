@@ -34,7 +34,7 @@ pub async fn start(
     settings: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
     let (store, saved, devices) = Store::open(&env.disk).await?;
-    let mut installed = Installed::new(settings.hides_drops());
+    let mut installed = Installed::new(settings.clone());
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
             if let Some(at) = installed_at.filter(|_| holds(&settings, filter)) {

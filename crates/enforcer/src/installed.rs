@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Filter, Instant, Time, Volume};
+use floodwall_config::edge::Settings;
+use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
 use floodwall_wire::edge::{Dropped, Drops, EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 
@@ -36,8 +37,7 @@ pub(crate) struct Installed {
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
     unreported: usize,
-    /// What its filters drop shows only in counters that are posted from outside.
-    needs_posts: bool,
+    settings: Settings,
     pub(crate) posted_at: Option<Instant>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
@@ -54,8 +54,8 @@ pub(crate) struct Installed {
 }
 
 impl Installed {
-    pub(crate) fn new(needs_posts: bool) -> Self {
-        Self { needs_posts, ..Self::default() }
+    pub(crate) fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
     }
 
     /// The version of the rule set that the edge holds.
@@ -121,10 +121,16 @@ impl Installed {
     pub(crate) fn report(&mut self, now: Time, instant: Instant) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
-        let is_blind = self.needs_posts && self.posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
+        let lacks_posts = self.posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| {
-            let uncounted = if is_blind { self.entries.keys().copied().collect() } else { Vec::new() };
+            let is_hidden = |filter: &Filter| {
+                self.settings.hides_drops()
+                    || (filter.step() == Mitigation::Divert && self.settings.hides_diverted())
+            };
+            let filters = self.entries.values().map(|entry| &*entry.filter);
+            let uncounted =
+                filters.filter(|filter| lacks_posts && is_hidden(filter)).map(|it| it.target).collect();
             let filters = self.entries.iter_mut().filter_map(|(target, entry)| {
                 entry.meter.take().map(|(rate, added)| Dropped { target: *target, rate, added })
             });
@@ -132,6 +138,12 @@ impl Installed {
         });
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
-        EdgeReport { installed, drops, room_for, ..EdgeReport::default() }
+        EdgeReport {
+            installed,
+            drops,
+            room_for,
+            abilities: self.settings.abilities(),
+            ..EdgeReport::default()
+        }
     }
 }

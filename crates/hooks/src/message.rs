@@ -73,7 +73,7 @@ fn headline(event: &Event) -> String {
 }
 
 fn peak(rule: &Rule) -> Option<String> {
-    (rule.measured() != Volume::ZERO).then(|| traffic(rule.measured()))
+    (rule.peak != Volume::ZERO).then(|| traffic(rule.peak))
 }
 
 fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Limit, Volume};
+use crate::{Action, Limit, Volume};
 
 /// What a rule does about its flood.
 ///
@@ -84,6 +84,12 @@ impl Escalation {
 
     pub fn threshold(self, step: Mitigation) -> Threshold {
         [Threshold::Always, self.divert, self.blackhole][step.strength()]
+    }
+
+    /// Less a blackhole for every rule, where rules only limit the rate. It would leave that limit no use.
+    pub fn for_action(self, action: Action) -> Self {
+        let is_void = self.blackhole == Threshold::Always && action != Action::Drop;
+        if is_void { Self { blackhole: Threshold::Never, ..self } } else { self }
     }
 
     /// Less the steps that no edge can carry out.

@@ -1,6 +1,8 @@
 //! The transitions that the controllers' log holds.
 
-use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, RuleId, Time, Volume};
+use floodwall_model::{
+    Abilities, Action, ClassLimit, ClassSet, Crossing, Filter, Mitigation, RuleId, Time, Volume,
+};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,21 @@ pub enum Command {
     Peaked(Vec<(IpNet, RuleId, Volume)>),
     /// Only in logs of version 0.3.0.
     AnswerV030(Vec<Crossing>),
+    /// Moves rules to another step, as their floods grow or shrink.
+    Escalate(Vec<StepTo>),
+    /// What the edges can do beyond filtering has changed.
+    Abilities(Abilities),
+}
+
+/// A rule, named by its target, id and version, and its next step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepTo {
+    pub target: IpNet,
+    pub id: RuleId,
+    pub version: u64,
+    pub step: Mitigation,
+    /// A second of the flood. It is zero if the cause is not the flood's size.
+    pub size: Volume,
 }
 
 /// What a controller has decided about some floods. The ledger does not judge their evidence again. It only leaves out

@@ -10,7 +10,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Epoch, Instant, NodeName, Plan, Plans, RuleId, Time, Volume};
+use floodwall_model::{Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -18,6 +18,7 @@ use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::edges::Edges;
+use crate::escalation::{self, Sizes};
 use crate::exposure::Exposure;
 use crate::flood;
 use crate::pending::Pending;
@@ -74,6 +75,9 @@ pub(crate) struct Watch {
     lost_touch: Option<Epoch>,
     pub(crate) tally: Tally,
     exposure: Exposure,
+    sizes: Sizes,
+    /// The step that the rule should change to, and the size of its flood.
+    pub(crate) due_step: Option<(Mitigation, Volume)>,
     /// That of the heaviest second so far.
     pub(crate) detail: Detail,
     /// The latest crossing that the rule answers. If the rule's end is already on its way, it starts the next rule.
@@ -239,6 +243,7 @@ impl Decider {
         let watch = self.watch(rule, context);
         watch.tally.handle_reading(source, &reading, rule, context.plan);
         watch.exposure.handle_reading(source.epoch, &reading, rule);
+        watch.sizes.handle_reading(source.epoch, &reading, rule);
         let packets =
             |detail: &Detail| detail.source_ports.iter().map(|(_, volume)| *volume).sum::<Volume>().packets;
         if watch.detail == Detail::default() || packets(&reading.detail) > packets(&watch.detail) {
@@ -256,6 +261,8 @@ impl Decider {
                 lost_touch: None,
                 tally,
                 exposure: Exposure::default(),
+                sizes: Sizes::default(),
+                due_step: None,
                 detail: Detail::default(),
                 last_crossing: None,
             }
@@ -287,6 +294,7 @@ impl Decider {
             for watch in self.watches.values_mut() {
                 (watch.known_since, watch.exposure) = (context.now, Exposure::default());
                 watch.tally.start_over(self.since);
+                watch.sizes = Sizes::default();
             }
         }
         if steady.is_none_or(|(instant, _)| context.instant - instant > STEP_WITHIN) {
@@ -316,6 +324,13 @@ impl Decider {
                 silences: &silences,
             };
             watch.tally.recount(&listener, context.plan);
+            let customers = &context.plan.customers;
+            watch.due_step =
+                customers.covering(rule.target()).filter(|_| !rule.is_lifted()).and_then(|row| {
+                    let steps =
+                        escalation::steps(customers.row(row), &rule.origin, context.ledger.abilities());
+                    watch.sizes.due_step(steps, &listener, &watch.tally)
+                });
         }
     }
 }

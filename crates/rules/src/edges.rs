@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Instant, NodeName, Plan, Role, Time};
+use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time};
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 
@@ -25,6 +25,7 @@ pub(crate) struct Edge {
     pub(crate) dropped_ahead: BTreeSet<IpNet>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
+    abilities: Option<Abilities>,
     has_overdue_filters: bool,
 }
 
@@ -33,6 +34,7 @@ impl Edge {
         self.heard = Some(now);
         self.trouble.clone_from(&report.trouble);
         self.room_for = report.room_for;
+        self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;
         for &(version, at) in &report.installed {
             // An enforcer that lost its disk starts again from a lower version.
@@ -131,6 +133,12 @@ impl Edges {
     /// Whether an edge in reach has held a provisional filter for longer than a commit should take.
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {
         self.by_name.values().any(|edge| edge.has_overdue_filters && edge.is_reachable(now))
+    }
+
+    /// What some edge can do beyond filtering. One that has not been heard may be behind any of what was `known`.
+    pub(crate) fn abilities(&self, known: Abilities) -> Abilities {
+        let each = self.by_name.values().map(|edge| edge.abilities.unwrap_or(known));
+        each.fold(Abilities::NONE, Abilities::union)
     }
 
     /// The version that every edge has. With no edges, that is any version.

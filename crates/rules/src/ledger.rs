@@ -5,6 +5,7 @@
 //! that target's last rule ended. Any controller can therefore name a rule before it is committed.
 
 mod automatic;
+mod escalation;
 mod operator;
 pub mod v030;
 
@@ -75,9 +76,12 @@ impl Ledger {
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
             Command::Lift(_) | Command::FitV030(_) if self.paused => {}
-            Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted),
-            Command::Restore(rules) => self.note_each(rules, at, &Change::Restored),
+            Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
+            Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
             Command::FitV030(rules) => self.replay_fit(*rules, at, plan),
+            Command::Escalate(_) if self.paused => {}
+            Command::Escalate(steps) => self.escalate(steps, at, plan),
+            Command::Abilities(abilities) => self.abilities = *abilities,
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
@@ -98,18 +102,15 @@ impl Ledger {
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
         self.raise_barrier(self.version);
         for rule in self.rules.clone().into_values() {
-            let action = match &rule.origin {
-                Origin::Operator { action, .. } => Some(*action),
-                _ => None,
-            };
+            let is_operators = matches!(rule.origin, Origin::Operator { .. });
             let permit =
                 policy::permit(plan, rule.target()).map_err(Unblocked::Forbidden).and_then(|permit| {
-                    let alert_only = action.is_none() && (plan.policy.alert_only || permit.row.alert_only);
+                    let alert_only = !is_operators && (plan.policy.alert_only || permit.row.alert_only);
                     if alert_only { Err(Unblocked::AlertOnly) } else { Ok(permit) }
                 });
             match permit {
                 Ok(permit) => {
-                    let filter = permit.filter(rule.id().clone(), rule.filter.classes, action.flatten());
+                    let filter = self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin);
                     if filter != rule.filter || permit.row.customer != rule.customer {
                         self.change(rule.target(), at, Change::Replanned, |rule| {
                             rule.filter = filter;

@@ -9,6 +9,7 @@ pub mod budget;
 mod command;
 mod decider;
 mod edges;
+mod escalation;
 mod exposure;
 mod flood;
 mod journal;
@@ -24,7 +25,7 @@ mod verdict;
 pub mod version;
 mod view;
 
-pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, Withdrawal};
+pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
 pub use flood::PROPOSE_WITHIN;
 pub use journal::{Event, EventKind, Progress};

@@ -157,7 +157,12 @@ impl Pending {
                     }
                     self.places += usize::from(is_first);
                     let id = flood.id(ledger);
-                    permit.filter(flood.provisional_id.insert(id).clone(), flood.classes, None)
+                    permit.filter(
+                        flood.provisional_id.insert(id).clone(),
+                        flood.classes,
+                        None,
+                        context.ledger.abilities(),
+                    )
                 }
             };
             if is_first {

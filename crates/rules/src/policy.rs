@@ -1,6 +1,6 @@
 //! What may be blocked, whoever asks.
 
-use floodwall_model::{Action, ClassSet, Filter, Plan, Row, RuleId, Volume};
+use floodwall_model::{Abilities, Action, ClassSet, Filter, Plan, Row, RuleId, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
@@ -28,14 +28,22 @@ pub struct Permit<'a> {
 }
 
 impl Permit<'_> {
-    pub(crate) fn filter(&self, rule_id: RuleId, classes: ClassSet, action: Option<Action>) -> Filter {
+    pub(crate) fn filter(
+        &self,
+        rule_id: RuleId,
+        classes: ClassSet,
+        action: Option<Action>,
+        abilities: Abilities,
+    ) -> Filter {
+        let action = action.unwrap_or(self.row.action);
+        let first = self.row.escalation.for_action(action).within(abilities).step_for(Volume::ZERO);
         Filter {
             rule_id,
             target: self.target,
             classes: classes.as_matched(),
             except: self.except.clone(),
-            action: action.unwrap_or(self.row.action),
-            mitigation: self.row.escalation.step_for(Volume::ZERO),
+            action,
+            mitigation: first,
         }
     }
 }

@@ -7,7 +7,7 @@ use floodwall_wire::delta::Detail;
 
 use crate::budget::{self, Allotment};
 use crate::quiet::Look;
-use crate::{Command, Context, Decider, Decisions, Rule};
+use crate::{Command, Context, Decider, Decisions, Rule, StepTo};
 
 /// A rule is dated from its proposal, unless its commit came more than this much later.
 const PROMPT_COMMIT_MS: i64 = 100;
@@ -27,7 +27,14 @@ impl Decider {
         let recounted = std::mem::take(&mut self.recounted);
         let mut commands = self.decisions(recounted, context);
         if recounted {
-            let records = [Self::datings, Self::installations, Self::descriptions, Self::peaks];
+            let records = [
+                Self::datings,
+                Self::installations,
+                Self::descriptions,
+                Self::peaks,
+                Self::abilities,
+                Self::steps,
+            ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands.extend(self.endings(context));
         }
@@ -121,6 +128,27 @@ impl Decider {
             .map(|(rule, dropped)| (rule.target(), rule.id().clone(), dropped))
             .collect();
         (!risen.is_empty()).then_some(Command::Peaked(risen))
+    }
+
+    fn abilities(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
+        let abilities = self.edges.abilities(ledger.abilities());
+        (abilities != ledger.abilities()).then_some(Command::Abilities(abilities))
+    }
+
+    fn steps(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
+        let steps: Vec<_> = (ledger.rules())
+            .filter_map(|rule| {
+                let (step, size) = self.watch_of(rule)?.due_step?;
+                Some(StepTo {
+                    target: rule.target(),
+                    id: rule.id().clone(),
+                    version: rule.version,
+                    step,
+                    size,
+                })
+            })
+            .collect();
+        (!steps.is_empty() && !ledger.is_paused()).then_some(Command::Escalate(steps))
     }
 
     fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {

@@ -32,7 +32,7 @@ use crate::{Origin, Rule};
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
 pub(crate) const REVISABLE_SECONDS: Epoch = 140;
 /// A second's readings and drops have normally arrived this long after its start.
-const DUE_SECONDS: Epoch = 5;
+pub(crate) const DUE_SECONDS: Epoch = 5;
 /// Each second's drops are kept as long as its window, to be shown beside it.
 const SHOWN_SECONDS: Epoch = 120;
 /// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
@@ -198,10 +198,7 @@ impl Tally {
         let Some(bare_room) = room(rule, &limits, reading, Volume::ZERO) else {
             return self.restart_after(epoch);
         };
-        let part = |amount: u64| (amount as f64 * f64::from(reading.missing_part)) as u64;
-        let flood = self.peak_drops.zip(rule.peak, u64::max);
-        let hidden = Volume { packets: part(flood.packets), bytes: part(flood.bytes) };
-        let allowance = reading.allowance.map(|allowance| allowance.zip(hidden, u64::max));
+        let allowance = reading.allowance_for(self.peak_drops.zip(rule.peak, u64::max));
         let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
         let Some(second) = self.second(epoch) else { return };
         let matched = reading.seen.iter().filter(|(class, _)| rule.matched().contains(*class));
@@ -256,7 +253,15 @@ impl Tally {
 
     /// What the edges dropped in the newest second that all have had time to report.
     pub(crate) fn drop_rate(&self, now: Epoch) -> Volume {
-        self.drops.iter().rfind(|(epoch, _)| *epoch == now - 2).map_or(Volume::ZERO, |(_, sum)| *sum)
+        self.drops_in(now - 2)
+    }
+
+    pub(crate) fn drops_in(&self, second: Epoch) -> Volume {
+        self.drops.iter().rfind(|(epoch, _)| *epoch == second).map_or(Volume::ZERO, |(_, sum)| *sum)
+    }
+
+    pub(crate) fn was_uncounted_since(&self, second: Epoch) -> bool {
+        self.uncounted.as_ref().is_some_and(|(epoch, _)| *epoch >= second)
     }
 
     pub(crate) fn recount(&mut self, listener: &Listener<'_>, plan: &Plan) {

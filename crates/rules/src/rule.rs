@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, RuleId, Time, Volume};
+use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, Mitigation, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -194,6 +194,13 @@ pub enum Origin {
     Alert(Unblocked),
 }
 
+impl Origin {
+    /// The action that an operator chose in place of the row's.
+    pub(crate) fn action(&self) -> Option<Action> {
+        if let Self::Operator { action, .. } = self { *action } else { None }
+    }
+}
+
 /// Why a flood is not blocked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -254,6 +261,11 @@ pub enum Change {
     Restored,
     /// The edges' drops showed the flood to be this large in a second. The filter is as it was.
     Peaked(Volume),
+    /// It moved to another step, when its flood was this large in a second. The size is zero for any other cause.
+    Stepped {
+        to: Mitigation,
+        size: Volume,
+    },
 }
 
 impl fmt::Display for Change {
@@ -272,6 +284,11 @@ impl fmt::Display for Change {
             Self::Unblocked(why) => write!(f, "not blocked: {why}"),
             Self::Ended(by) => write!(f, "ended: {by}"),
             Self::Lifted => f.write_str("filter lifted, to see whether the flood goes on"),
+            Self::Stepped { to, .. } => f.write_str(match to {
+                Mitigation::Filter => "stepped down to a filter",
+                Mitigation::Divert => "diverted to the scrubbing centre",
+                Mitigation::Blackhole => "blackholed: all traffic to the target is dropped",
+            }),
             Self::Restored => f.write_str("filter put back"),
             Self::Peaked(Volume { packets, bytes }) => {
                 write!(f, "peaked at {packets} packets and {} bits a second", bytes.saturating_mul(8))

@@ -100,7 +100,7 @@ impl Decision {
         now: Time,
     ) -> Self {
         Self::Start {
-            filter: permit.filter(ledger.next_id(permit.target), classes, None),
+            filter: permit.filter(ledger.next_id(permit.target), classes, None, ledger.abilities()),
             customer: permit.row.customer.clone(),
             evidence: evidence.clone(),
             hold_seconds: ledger.next_hold(permit.target, now),

@@ -1,6 +1,6 @@
 //! From an enforcer to every controller.
 
-use floodwall_model::{Epoch, NodeName, Time, Volume};
+use floodwall_model::{Abilities, Epoch, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct EdgeReport {
     pub room_for: Option<u32>,
     /// A provisional filter has waited for its commit for longer than that should take.
     pub has_overdue_filters: bool,
+    /// What the edge can do beyond filtering.
+    pub abilities: Abilities,
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,

@@ -31,3 +31,12 @@ pub struct Reading {
     pub missing: Vec<u16>,
     pub detail: Detail,
 }
+
+impl Reading {
+    /// What the missing records could have carried of a flood that has been this large in a second.
+    pub fn allowance_for(&self, flood: Volume) -> Option<Volume> {
+        let part = |amount: u64| (amount as f64 * f64::from(self.missing_part)) as u64;
+        let hidden = Volume { packets: part(flood.packets), bytes: part(flood.bytes) };
+        self.allowance.map(|allowance| allowance.zip(hidden, u64::max))
+    }
+}

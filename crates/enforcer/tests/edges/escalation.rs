@@ -42,7 +42,7 @@ async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_n
     let speakers = Speakers::start();
     let divert =
         "divert = { next_hop_v4 = '192.0.2.77', next_hop_v6 = '100::7', communities = ['64500:777'] }";
-    let rig = Rig::start(&format!("{BGP}\n{divert}\n{BLACKHOLE}")).await;
+    let rig = Rig::start(&format!("{BGP}\n{divert}\n{BLACKHOLE}\nexports_discarded = true")).await;
     let covering = ("10.0.4.0/24", "next_hop: 192.0.2.77; community: (64500,777)");
     let [seven, eight, v6, unwilling] = ["10.0.4.7/32", "10.0.4.8/32", "2001:db8::7/128", "10.0.1.129/32"]
         .map(|target| at(Mitigation::Divert, target));
@@ -51,6 +51,9 @@ async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_n
 
     rig.install(2, &[at(Mitigation::Blackhole, "10.0.4.7/32"), eight.clone()]).await;
     expect(&speakers, &[covering, ("10.0.4.7/32", BLACKHOLED)]).await;
+    // The routers export what they discard, but a diverted flood may never reach them.
+    let uncounted = || Some(rig.reports.lock().unwrap().last()?.drops.as_ref()?.uncounted.clone());
+    until(Some(vec![net("10.0.4.8/32")]), uncounted).await;
     rig.install(3, &[at(Mitigation::Blackhole, "10.0.4.0/22"), eight]).await;
     expect(&speakers, &[("10.0.4.0/22", BLACKHOLED)]).await;
     rig.install(4, &[at(Mitigation::Filter, "10.0.4.8/32")]).await;

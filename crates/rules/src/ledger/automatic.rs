@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Filter, Plan, RuleId, Time};
+use floodwall_model::{ClassSet, Crossing, Filter, Mitigation, Plan, RuleId, Time};
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
-use crate::{Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked};
+use crate::{
+    Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked, policy,
+};
 
 const HOLD_SECONDS: u32 = 60;
 /// A flood that is back this soon after a withdrawal doubles the hold, up to the longest.
@@ -92,11 +94,21 @@ impl Ledger {
         }
     }
 
-    /// Lifts or restores the filter of each rule that is still as it was named.
-    pub(super) fn note_each(&mut self, named: &[(IpNet, RuleId, u64)], at: Time, change: &Change) {
+    /// Lifts or restores the filter of each rule that is still as it was named. The rule returns to its first step,
+    /// since nothing else can bring down a step that hides its own flood.
+    pub(super) fn note_each(
+        &mut self,
+        named: &[(IpNet, RuleId, u64)],
+        at: Time,
+        change: &Change,
+        plan: &Plan,
+    ) {
         for (target, id, version) in named {
-            if self.rule(*target).is_some_and(|rule| rule.id() == id && rule.version == *version) {
-                self.change(*target, at, change.clone(), |_| {});
+            if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
+                && let Ok(permit) = policy::permit(plan, *target)
+            {
+                let filter = self.filter_at(Mitigation::Filter, &permit, &rule.filter, &rule.origin);
+                self.change(*target, at, change.clone(), |rule| rule.filter = filter);
             }
         }
     }

@@ -13,7 +13,10 @@ impl Ledger {
         if let Some(rule) = self.rule(block.target.trunc())
             && let Origin::Operator { by, .. } = &rule.origin
             && let Ok(permit) = policy::permit(plan, block.target)
-            && !stops_all_of(&permit.filter(rule.id().clone(), block.classes, block.action), &rule.filter)
+            && !stops_all_of(
+                &permit.filter(rule.id().clone(), block.classes, block.action, self.abilities),
+                &rule.filter,
+            )
         {
             return Err(Refusal::WouldUnblock {
                 target: rule.target(),
@@ -33,13 +36,17 @@ impl Ledger {
         let origin =
             Origin::Operator { by: block.by.clone(), comment: block.comment.clone(), action: block.action };
 
-        let taken_over = self.change(permit.target, at, Change::TakenOver { by: block.by.clone() }, |rule| {
+        let taken_over = self.rule(permit.target).map(|rule| {
             // Taking a rule over must not let its flood through.
             let classes =
                 if rule.is_automatic() { block.classes | rule.filter.classes } else { block.classes };
-            rule.filter = permit.filter(rule.id().clone(), classes, block.action);
-            rule.origin = origin.clone();
-            rule.hold_seconds = None;
+            let filter = Filter { classes, ..rule.filter.clone() };
+            self.filter_at(rule.filter.step(), &permit, &filter, &origin)
+        });
+        let taken_over = taken_over.and_then(|filter| {
+            self.change(permit.target, at, Change::TakenOver { by: block.by.clone() }, |rule| {
+                (rule.filter, rule.origin, rule.hold_seconds) = (filter, origin.clone(), None);
+            })
         });
         if let Some(rule) = taken_over {
             return Ok(rule);
@@ -50,7 +57,7 @@ impl Ledger {
         if let Some(past) = self.past.get_mut(&permit.target) {
             past.suppressed_until = Time::default();
         }
-        let filter = permit.filter(self.next_id(permit.target), block.classes, block.action);
+        let filter = permit.filter(self.next_id(permit.target), block.classes, block.action, self.abilities);
         Ok(self.start(Rule::new(filter, permit.row.customer.clone(), origin, at)))
     }
 

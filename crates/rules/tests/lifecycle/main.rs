@@ -1,6 +1,7 @@
 //! The life of rules on one controller, with time that the tests turn by hand.
 
 mod budget;
+mod escalation;
 mod operator;
 mod provisional;
 mod quiet;

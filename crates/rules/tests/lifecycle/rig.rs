@@ -69,6 +69,7 @@ pub(crate) struct Second {
     pub(crate) stuck_at: Option<u64>,
     /// The edges are full, with room for this many rules.
     pub(crate) room_for: Option<u32>,
+    pub(crate) abilities: Abilities,
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +92,7 @@ impl Second {
             uncounted: false,
             stuck_at: None,
             room_for: None,
+            abilities: Abilities::ALL,
         }
     }
 
@@ -357,6 +359,7 @@ impl Rig {
                 installed: vec![(second.stuck_at.unwrap_or(self.ledger.version()), self.now)],
                 drops,
                 room_for: second.room_for,
+                abilities: second.abilities,
                 ..EdgeReport::default()
             };
             self.decider.handle_edge(&format!("edge-{index}").into(), &report, context!(self));

@@ -1,0 +1,36 @@
+//! The transitions between a rule's steps.
+
+use floodwall_model::{Action, Filter, Mitigation, Plan, Time};
+
+use crate::policy::{self, Permit};
+use crate::{Change, Ledger, Origin, Rule, StepTo, escalation};
+
+impl Ledger {
+    pub(super) fn escalate(&mut self, steps: &[StepTo], at: Time, plan: &Plan) {
+        for StepTo { target, id, version, step, size } in steps {
+            let is_meant = |rule: &&Rule| rule.id() == id && rule.version == *version && !rule.is_lifted();
+            let Some(rule) = self.rule(*target).map(|rule| &**rule).filter(is_meant) else { continue };
+            let Ok(permit) = policy::permit(plan, *target) else { continue };
+            let filter = self.filter_at(*step, &permit, &rule.filter, &rule.origin);
+            if filter != rule.filter {
+                self.change(*target, at, Change::Stepped { to: filter.step(), size: *size }, |rule| {
+                    (rule.filter, rule.peak) = (filter, rule.peak.zip(*size, u64::max));
+                });
+            }
+        }
+    }
+
+    /// A rule's filter under `permit`, at the allowed step that is nearest to `step`.
+    pub(super) fn filter_at(
+        &self,
+        step: Mitigation,
+        permit: &Permit<'_>,
+        filter: &Filter,
+        origin: &Origin,
+    ) -> Filter {
+        let mitigation = escalation::nearest(escalation::steps(permit.row, origin, self.abilities), step);
+        let filter = permit.filter(filter.rule_id.clone(), filter.classes, origin.action(), self.abilities);
+        let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };
+        Filter { mitigation, action, ..filter }
+    }
+}

@@ -1,0 +1,141 @@
+//! A rule's steps between filter, diversion and blackhole.
+
+use floodwall_model::Mitigation::{Blackhole, Divert, Filter};
+use floodwall_model::{Abilities, Action, Class, Escalation, Mitigation, Row, Threshold};
+use floodwall_rules::Command;
+
+use crate::rig::*;
+
+const STEPS: Escalation = Escalation {
+    divert: Threshold::Above(floodwall_model::Limit { pps: 10 * LIMIT, bps: u64::MAX }),
+    blackhole: Threshold::Above(floodwall_model::Limit { pps: 100 * LIMIT, bps: u64::MAX }),
+};
+
+fn accepting(escalation: Escalation, action: Action) -> Rig {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.customers = vec![Row { escalation, action, ..row("acme", "10.0.0.0/16") }].into());
+    rig
+}
+
+fn flooded() -> Rig {
+    let mut rig = accepting(STEPS, Action::Drop);
+    rig.flood(VICTIM, Class::Udp);
+    rig
+}
+
+fn seen(times_limit: u64) -> Second {
+    Second::seen(&[(Class::Udp, times_limit * LIMIT)])
+}
+
+fn step_after(rig: &mut Rig, seconds: u32, second: &Second) -> Mitigation {
+    rig.pass(seconds, second);
+    rig.rule(VICTIM).filter.step()
+}
+
+#[test]
+fn one_rule_steps_up_with_its_flood_and_back_down_only_when_that_has_stayed_well_under() {
+    let mut rig = flooded();
+    let id = rig.rule(VICTIM).id().clone();
+    for (seconds, times_limit, step) in [
+        (10, 10, Filter),
+        (7, 11, Divert),
+        (7, 101, Blackhole),
+        (90, 81, Blackhole),
+        (30, 79, Blackhole),
+        (7, 79, Divert),
+        (37, 7, Filter),
+        (7, 500, Blackhole),
+        (37, 2, Filter),
+    ] {
+        assert_eq!(step_after(&mut rig, seconds, &seen(times_limit)), step, "{seconds} s at {times_limit}x");
+    }
+    assert_eq!((rig.rule(VICTIM).id(), rig.rule(VICTIM).peak), (&id, packets(500 * LIMIT)));
+}
+
+#[test]
+fn neither_a_spike_nor_innocent_or_missing_traffic_steps_up_but_the_edges_drops_do() {
+    let mut rig = flooded();
+    for _ in 0..5 {
+        rig.pass(2, &seen(1000));
+        assert_eq!(step_after(&mut rig, 1, &seen(2)), Filter);
+    }
+    let innocent = Second::seen(&[(Class::Udp, 2 * LIMIT), (Class::Tcp, 500 * LIMIT)]).missing(500 * LIMIT);
+    assert_eq!(step_after(&mut rig, 20, &innocent), Filter);
+    assert_eq!(step_after(&mut rig, 5, &Second::quiet().dropped([Some(60 * LIMIT); 2])), Blackhole);
+}
+
+#[test]
+fn a_flood_that_may_be_hidden_does_not_step_down() {
+    for (hidden, why) in [
+        (seen(2).missing(90 * LIMIT), "missing records"),
+        (Second { replicas: [None, None, None], ..seen(2) }, "no reading"),
+        (seen(2).dropped([None, Some(0)]), "a silent edge"),
+        (Second { uncounted: true, ..seen(2) }, "an edge that cannot count"),
+    ] {
+        let mut rig = flooded();
+        assert_eq!(
+            step_after(&mut rig, 7, &Second::quiet().dropped([Some(200 * LIMIT), Some(0)])),
+            Blackhole
+        );
+        assert_eq!(step_after(&mut rig, 100, &hidden), Blackhole, "{why}");
+        assert_eq!(step_after(&mut rig, 37, &seen(2)), Filter, "after {why}");
+    }
+}
+
+#[test]
+fn a_step_outlives_a_reload_a_takeover_a_pause_and_a_restart_but_not_the_customers_leave() {
+    let mut rig = flooded();
+    rig.pass(7, &seen(200));
+    rig.replan(|_| {});
+    rig.apply(block(VICTIM)).unwrap();
+    assert_eq!(rig.rule(VICTIM).filter.step(), Blackhole);
+    rig.decider = Default::default();
+    assert_eq!(step_after(&mut rig, 25, &seen(2)), Blackhole);
+    rig.apply(Command::Pause(true)).unwrap();
+    assert_eq!(step_after(&mut rig, 60, &seen(2)), Blackhole);
+
+    let escalation = Escalation { blackhole: Threshold::Never, ..STEPS };
+    rig.replan(|plan| plan.customers = vec![Row { escalation, ..row("acme", "10.0.0.0/16") }].into());
+    assert_eq!(rig.rule(VICTIM).filter.step(), Divert);
+}
+
+#[test]
+fn a_lifted_rule_comes_back_at_its_first_step() {
+    let mut rig = flooded();
+    rig.pass(7, &seen(200));
+    let rule = rig.rule(VICTIM);
+    rig.apply(Command::Lift(vec![(rule.target(), rule.id().clone(), rule.version)])).unwrap();
+    assert_eq!(step_after(&mut rig, 1, &Second::quiet()), Filter);
+    assert!(rig.rule(VICTIM).is_lifted());
+}
+
+#[test]
+fn a_rate_limit_gives_way_to_a_blackhole_only_by_size_and_comes_back() {
+    let action = Action::RateLimit { bps: 1_000_000 };
+    let mut rig = accepting(Escalation::BLACKHOLE, action);
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(step_after(&mut rig, 7, &seen(200)), Filter);
+
+    let mut rig = accepting(STEPS, action);
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(step_after(&mut rig, 7, &seen(200)), Blackhole);
+    assert_eq!((step_after(&mut rig, 37, &seen(2)), rig.rule(VICTIM).filter.action), (Filter, action));
+}
+
+#[test]
+fn a_rule_claims_no_step_that_no_edge_can_take() {
+    let with = |abilities| Second { abilities, ..seen(2) };
+    let mut rig = accepting(Escalation::BLACKHOLE, Action::Drop);
+    rig.pass(2, &with(Abilities::NONE));
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.rule(VICTIM).filter.step(), Filter);
+    assert_eq!(step_after(&mut rig, 3, &with(Abilities::ALL)), Blackhole);
+    // The edge that a restarted controller has not heard may be the one with the blackhole.
+    rig.decider = Default::default();
+    assert_eq!(step_after(&mut rig, 5, &with(Abilities::NONE).dropped([None, Some(0)])), Blackhole);
+    assert_eq!(step_after(&mut rig, 3, &with(Abilities::NONE)), Filter);
+
+    rig.pass(2, &with(Abilities::ALL));
+    rig.hear(rig.crossing("10.0.0.8/32", Class::Udp));
+    assert_eq!(rig.provisional().last().unwrap().step(), Blackhole, "it waits for no commit");
+}
