@@ -5,6 +5,9 @@
 //! A series reads one head and usually one page of the index for each minute. Peaks are kept for each hour too,
 //! so that only the ends of a range need whole minutes.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -200,7 +203,8 @@ impl Store {
         {
             unseal::<(usize, Bytes)>(entry?.1.value())?;
         }
-        Ok(())
+        // This fails if the minute has no index at all.
+        self.series(&Subject::Customer(String::new()), span(start)).map(drop)
     }
 
     pub(crate) fn merit(&self, start: Epoch) -> Result<Merit, Error> {

@@ -31,10 +31,6 @@ pub struct RuleView {
     pub installed_at: Option<Time>,
     /// The limit on all of the target's traffic.
     pub limit: Option<Limit>,
-    /// The traffic seen in the latest second.
-    pub seen: Volume,
-    /// What the edges dropped in the latest second.
-    pub dropping: Volume,
     /// What the edges have dropped since this controller started.
     pub dropped: Volume,
     /// How far it is towards `rule.hold_seconds`.
@@ -99,8 +95,6 @@ impl Decider {
             state: State::Alert,
             installed_at: None,
             limit: quiet::limits(alert, context.plan).first().map(|overall| overall.limit),
-            seen: self.alerts.get(&alert.target()).map_or(alert.measured(), |watch| watch.rate),
-            dropping: Volume::ZERO,
             dropped: Volume::ZERO,
             quiet_seconds: self.quiet_seconds(alert, context.instant),
             held: None,
@@ -178,8 +172,6 @@ impl Decider {
             },
             installed_at,
             limit: quiet::limits(rule, context.plan).first().map(|overall| overall.limit),
-            seen: tally.map_or(rule.measured(), |tally| tally.seen.1),
-            dropping: tally.map_or(Volume::ZERO, |tally| tally.drop_rate(context.now.epoch())),
             dropped: tally.map_or(Volume::ZERO, |tally| tally.dropped),
             quiet_seconds: self.quiet_seconds(rule, context.instant),
             held: match rule.hold_seconds {

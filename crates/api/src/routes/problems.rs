@@ -34,7 +34,10 @@ pub(super) async fn list(State(api): State<Api>) -> Json<Problems> {
 }
 
 fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
-    let words = |node: &Node| format!("{} is {}", node.name, if node.up { "catching up" } else { "down" });
+    let words = |node: &Node| match node.detail.as_ref().and_then(|detail| detail["trouble"].as_str()) {
+        Some(trouble) if node.role == Role::Controller => format!("{} is not serving ({trouble})", node.name),
+        _ => format!("{} is {}", node.name, if node.up { "catching up" } else { "down" }),
+    };
     nodes.filter(|node| !node.ready).map(words).collect()
 }
 
@@ -48,10 +51,10 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         }));
     };
     let with_role = |role| status.nodes.iter().filter(move |node| node.role == role);
-    let reported = |field: &str| -> Vec<_> {
+    let reported = |role, field: &str| -> Vec<_> {
         let words =
             |node: &Node| Some(format!("{}: {}", node.name, node.detail.as_ref()?.pointer(field)?.as_str()?));
-        status.nodes.iter().filter_map(words).collect()
+        with_role(role).filter_map(words).collect()
     };
 
     let mut controllers = not_serving(with_role(Role::Controller));
@@ -89,7 +92,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         "no filter is added or removed at those edges, and what they drop is unknown",
         false,
     );
-    add(reported("/trouble"), "those edges may not hold the filters that they should", false);
+    add(reported(Role::Enforcer, "/trouble"), "those edges may not hold the filters that they should", false);
     add(
         not_serving(with_role(Role::Collector)),
         "traffic through the routers that export there is neither counted nor protected",
@@ -121,7 +124,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         "some traffic through those routers is not counted, or could not be blocked",
         false,
     );
-    add(reported("/archive/failure"), "those replicas save no minutes", false);
+    add(reported(Role::Aggregator, "/archive/failure"), "those replicas save no minutes", false);
     let ignored: Vec<_> = api.controller.registry(|registry| registry.ignored().cloned().collect());
     add(
         ignored

@@ -113,9 +113,11 @@ export function askToBlock(network) {
           "This customer's rules are blackholes, which drop all traffic whatever its protocol.",
         ),
       existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
+      existing?.origin === "operator" &&
+        h("label", null, h("span", null, h("input", { type: "checkbox", name: "replace" }), " Replace it even if that lets some traffic through")),
     ];
-    confirm(`Block ${rule.target}?`, "Block", warnings, async () => {
-      location.hash = link("attack", { id: (await call("POST", "rules", {}, rule)).id });
+    confirm(`Block ${rule.target}?`, "Block", warnings, async (form) => {
+      location.hash = link("attack", { id: (await call("POST", "rules", {}, { ...rule, replace: form.has("replace") || undefined })).id });
     });
   });
 }
