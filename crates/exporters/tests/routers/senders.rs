@@ -1,11 +1,12 @@
 //! Routers behind NAT and replicators, and routers that move.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_exporters::{Router as RouterSettings, Settings};
 use floodwall_flow::Format;
 
-use crate::rig::{FLOW_FORMATS, FORMATS, Rig, Router};
+use crate::rig::{FLOW_FORMATS, FORMATS, Rig, Router, noise};
 
 const TEMPLATED: [Format; 2] = [Format::NetflowV9, Format::Ipfix];
 
@@ -155,4 +156,55 @@ fn sflow_agents_behind_one_socket_go_by_their_own_addresses_and_settings() {
     rig.routers[1].sending = false;
     rig.run_to(90_000).assert_partial(81..86, "silent");
     assert_eq!(rig.verdicts[&85][0].1[0].exporter, Some(second));
+}
+
+/// Up to five routers at one address join at random moments, on a path that loses, repeats and reorders datagrams.
+/// Each announces its own rate some seconds after it starts, and one moves.
+#[test]
+fn no_mix_of_routers_at_one_address_scales_a_record_by_another_routers_rate() {
+    for seed in 0..std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
+        let draw = |what: i64, below: i64| noise(seed * 1_000 + what, below);
+        let (format, count) = (TEMPLATED[seed as usize % 2], 2 + draw(0, 4));
+        let mut rig = Rig::new([]);
+        let loss = [0, 2, 30][draw(1, 3) as usize];
+        let mut sent = seed << 32;
+        rig.network(move |_| {
+            sent += 1;
+            match noise(sent, 100) {
+                chance if chance < loss => vec![],
+                95 => vec![1, 200],
+                96.. => vec![noise(!sent, 300)],
+                _ => vec![1],
+            }
+        });
+        for second in 1..20 {
+            rig.run_to(second * 1_000 + draw(second + 500, 900));
+            if second <= count {
+                let mut router =
+                    neighbour(format, 4000 + draw(second + 10, 2) as u16, draw(second + 20, 1 << 32) as u32);
+                router.uptime = draw(second + 30, 1 << 32);
+                announce(&mut router, None);
+                rig.routers.push(router);
+            }
+            for (router, nth) in
+                rig.routers.iter_mut().zip(1..).filter(|(_, nth)| second >= nth + draw(nth + 40, 8))
+            {
+                announce(router, Some(100 * nth as u32));
+            }
+            if second == 12 {
+                rig.router().source =
+                    ["127.0.0.2:4001", "127.0.0.2:9", "127.0.0.3:4000"][draw(2, 3) as usize].parse().unwrap();
+            }
+        }
+        rig.assert_never_silently_wrong(50);
+        let owners = rig.routers.iter().zip(1..).flat_map(|(router, nth)| {
+            router.exported.iter().map(move |(number, _)| (*number as usize, 100 * nth))
+        });
+        let rates: BTreeMap<_, _> = owners.collect();
+        assert!(rig.counted.iter().all(|counted| counted.rate == rates[&counted.number]), "seed {seed}");
+        assert!(rig.counted.len() * 100 >= rig.truth.len() * (95 - loss as usize), "seed {seed}");
+        if loss == 0 {
+            assert_eq!(rig.run_to(30_000).reasons(25), [""; 0], "seed {seed}");
+        }
+    }
 }
