@@ -91,3 +91,19 @@ never found one unblocked again, not even as the leader and the enforcer were ki
 
 Pairs were rules that are adjacent by address, so a nested row's rule between two of the outer row hid them, and the flood got
 an alert. Rules are now sorted by row first. That changes what a log entry does, so the entries of 0.2.0 keep their variant too.
+
+## All at once
+
+The pass for each flood stopped all commits at 20,000 victims, so the leader now covers a whole batch in [one sort](decisions.md#covers-in-one-sort).
+The entries of 0.1.0 and 0.2.0, which were never released, are gone. Ordinary floods now have 2,700 places and not 3,000, which is why more innocent
+addresses are covered than above. Times are for judging and applying, from the same example.
+
+| floods | among | unblocked | innocent addresses | time |
+| --- | --- | --- | --- | --- |
+| 4,000 | 65,536 | 0 | 9,086 | 11 ms |
+| 10,000 | 65,536 | 0 | 42,204 | 24 ms |
+| 4,000 | 2 M | 0 | 333,429 | 13 ms |
+| 10,000 | 2 M | 0 | 1,585,413 | 29 ms, against 1.1 s |
+| 50,000 | 2 M | 0 | 2,045,424 | 154 ms |
+
+Provisional filters are now sent near the budget too. An edge gives up those that the leader had no place for.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 
 const PLAIN: u8 = 1;
-/// The value is followed by an addition. Version 0.1.0 wrote the same values without one.
+/// The value is followed by an addition.
 const EXTENDED: u8 = 2;
 
 fn seal_as(format: u8, value: &impl Serialize) -> Bytes {
@@ -28,21 +28,18 @@ pub(crate) fn seal_extended(value: &impl Serialize, addition: &impl Serialize) -
     seal_as(EXTENDED, &(value, addition))
 }
 
-/// A plain record has the default addition.
-pub(crate) fn unseal_extended<T: DeserializeOwned, A: DeserializeOwned + Default>(
+pub(crate) fn unseal_extended<T: DeserializeOwned, A: DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<(T, A), Error> {
-    let whole = bytes.split_last_chunk().filter(|(sealed, sum)| xxh3_64(sealed).to_le_bytes() == **sum);
-    let decoded = match whole {
-        Some(([PLAIN, value @ ..], _)) => postcard::from_bytes(value).map(|value| (value, A::default())).ok(),
-        Some(([EXTENDED, both @ ..], _)) => postcard::from_bytes(both).ok(),
-        _ => None,
-    };
-    decoded.ok_or(Error::Damaged)
+    unseal(bytes)
 }
 
+/// Any addition after the value is left unread.
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    unseal_extended(bytes).map(|(value, ())| value)
+    match bytes.split_last_chunk().filter(|(sealed, sum)| xxh3_64(sealed).to_le_bytes() == **sum) {
+        Some(([PLAIN | EXTENDED, value @ ..], _)) => postcard::from_bytes(value).map_err(|_| Error::Damaged),
+        _ => Err(Error::Damaged),
+    }
 }
 
 #[cfg(test)]
@@ -50,8 +47,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_from_before_an_addition_opens_with_the_default_one() {
-        assert_eq!(unseal_extended(&seal(&7u8)).ok(), Some((7u8, 0u64)));
+    fn an_extended_record_opens_with_its_addition_or_without() {
+        assert_eq!(unseal(&seal_extended(&7u8, &9u64)).ok(), Some(7u8));
         assert_eq!(unseal_extended(&seal_extended(&7u8, &9u64)).ok(), Some((7u8, 9u64)));
     }
 

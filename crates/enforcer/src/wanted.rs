@@ -95,7 +95,7 @@ impl Wanted {
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
         targets.into_iter().for_each(|target| self.refresh(target));
-        self.make_room(budget::places(&self.plan, true), true);
+        self.keep_budget();
         self.changed = true;
     }
 
@@ -129,7 +129,7 @@ impl Wanted {
             let proposed = Instant(instant.0 - now.ms_since(settled_at).max(0) * 1000);
             self.provisional.settle(proposed).into_iter().for_each(|target| self.refresh(target));
         }
-        self.make_room(budget::places(&self.plan, true), true);
+        self.keep_budget();
         true
     }
 
@@ -234,6 +234,16 @@ impl Wanted {
         {
             self.provisional.insert(new, committed);
             self.refresh(target);
+        }
+    }
+
+    /// The leader may have given the places to other floods than those that have provisional filters.
+    fn keep_budget(&mut self) {
+        let (ordinary, budget) = (budget::places(&self.plan, false), budget::places(&self.plan, true));
+        if self.filters.len() > ordinary {
+            let large = self.provisional.by_target.values().filter(|awaiting| awaiting.is_large).count();
+            self.make_room(ordinary + large, false);
+            self.make_room(budget, true);
         }
     }
 

@@ -299,3 +299,17 @@ async fn an_edge_that_stands_for_a_script_does_not_claim_to_have_dropped_nothing
     let uncounted = || Some(rig.reports.lock().unwrap().last()?.drops.clone()?.uncounted);
     until(Some(vec![net("10.0.0.7/32")]), uncounted).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn provisional_filters_that_the_leader_had_no_place_for_leave_the_last_tenth_free() {
+    let mut rig = holding(1, &[]).await;
+    rig.replan(|policy| policy.budget = 10);
+    wait_ms(500).await;
+    let hosts =
+        |subnet: u8, count: u8| (0..count).map(move |n| filter(&format!("10.0.{subnet}.{n}/32"), &[]));
+    hosts(2, 9).for_each(|filter| rig.push(1, 0, filter));
+    wait_ms(100).await;
+    rig.change(1..2, &hosts(3, 1).collect::<Vec<_>>(), &[], Time::default());
+    wait_ms(100).await;
+    assert_eq!((rig.targets().len(), &*rig.targets()[8]), (9, "10.0.3.0/32"));
+}
