@@ -77,7 +77,7 @@ def play(replicas):
 
 
 binary, fault, collectors, rate = sys.argv[1:] + ["12", "1500000"][len(sys.argv) - 3 :]
-load = ["--preset", "carrier", "--seconds", SECONDS, "--rate", rate, "--routers", max(60, int(collectors))]
+load = ["--preset", "tidy", "--seconds", SECONDS, "--rate", rate, "--routers", max(60, int(collectors))]
 load += ["--customers", 1000, "--addresses", 300_000, "--floods", 200]
 cores = sorted(os.sched_getaffinity(0))
 os.sched_setaffinity(0, cores[:-3])

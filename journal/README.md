@@ -41,6 +41,7 @@ the sketch. The files follow the data's path.
 - [Separate machines, and ten times the carrier](scale.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
+- [A benchmark on the carrier's real traffic](benchmark.md)
 - [The seeded simulator, and what it found](simulator.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [A new maintainer's review](review.md)

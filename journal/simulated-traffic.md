@@ -94,3 +94,21 @@ second or so, with whole-second headers, fixes a clock too loosely; that is not 
 With every node starved, two filters left an edge about 9 s after onset although their rules are listed as
 acknowledged before then. The timing fits a provisional filter lapsing at an edge that had not yet received
 the committed set.
+
+## Random sampling, and a thousand floods at once
+
+Runs of record numbers suited evenly paced floods. A randomly sampled flood over 400 routers has one to three records a second at
+each, so nearly every record would be a run of its own: by calculation 1.6 M runs a second, or 6 GB a minute. And every thread
+followed every flood's whole schedule, which for the victim with 40% is 4.8 M draws a second in each of 40 threads.
+
+Now time is cut into slots of 4 ms, and all that a router samples in a slot is a pure function of the seed, the router and
+the slot. One Poisson draw says how many flood records the slot has, and each picks its flood in proportion to the rates. That is the
+same distribution as a Poisson process for each flood, at a cost that does not depend on their number. The truth is one range of slots
+for each router, and the judge replays every record for the totals. Only each flood's first seconds are kept record by record, for the ideal detector.
+
+The background's count stays even, and only its addresses are random. With the seeded simulator's 150 records a second, Poisson gaps would pass
+50 ms every few seconds, and a router with whole-second headers is promised nothing then.
+
+The formula for an innocent limit assumed one weight. With records of up to four packets at 1 in 4,096, its constant term alone
+would take 145 kpps of a 200 kpps limit. A Chernoff bound over the real weights replaced it. The tidy load has 32,079 rows under it,
+against 32,092, and the untidy one has 24,926.

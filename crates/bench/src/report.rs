@@ -79,6 +79,9 @@ pub(crate) struct BlockScore {
     pub(crate) late: u32,
     pub(crate) false_blocks: u32,
     pub(crate) over_wide: u32,
+    pub(crate) storm_victims: usize,
+    /// Those of them that were inside some rule.
+    pub(crate) storm_covered: usize,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -197,9 +200,17 @@ impl Report {
         if self.random_breakdown_failures > 0 {
             writeln!(f, "random breakdowns unanswered: {}", self.random_breakdown_failures)?;
         }
-        let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide } = self.blocks;
+        let BlockScore { blocked, spared, withdrawn, missed, late, false_blocks, over_wide, .. } =
+            self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
         writeln!(f, "{missed} missed, {late} late, {false_blocks} false, {over_wide} over-wide")?;
+        if self.blocks.storm_victims > 0 {
+            writeln!(
+                f,
+                "storm: {} of {} victims covered",
+                self.blocks.storm_covered, self.blocks.storm_victims
+            )?;
+        }
         let CountScore {
             checked,
             violations,

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwall_bench::Api;
 use floodwall_config::{Config, Node};
 use floodwall_model::Time;
-use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, wall_clock};
+use floodwall_traffic::{FloodSpec, Format, Pacing, Scenario, Shape, wall_clock};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -120,7 +120,7 @@ pub(crate) struct Load {
     /// They are evenly paced
     #[arg(long, conflicts_with = "random_sampling")]
     even_pacing: bool,
-    /// Add a storm: this many more host floods, which start within a second and last 25 s
+    /// Add a storm: this many victims, ten to a customer, whose floods start within a second and last 25 s
     #[arg(long, value_name = "N")]
     storm: Option<u32>,
     /// When the storm starts [default: half way]
@@ -188,8 +188,14 @@ impl Load {
         }
         if let Some(count) = self.storm {
             let start = self.storm_at.unwrap_or(f64::from(scenario.seconds) / 2.0);
-            let storm =
-                FloodSpec { count, start, start_within: 1.0, seconds: STORM_SECONDS, ..FloodSpec::default() };
+            let storm = FloodSpec {
+                shape: Shape::Storm,
+                count,
+                start,
+                start_within: 1.0,
+                seconds: STORM_SECONDS,
+                ..FloodSpec::default()
+            };
             scenario.floods.push(storm);
         }
         Ok(scenario)

@@ -21,8 +21,8 @@ use crate::scenario::{Pacing, Shape};
 const FOLLOWED_LIMITS: f64 = 4.0;
 /// ...and this many samples.
 const FOLLOWED_SAMPLES: f64 = 2000.0;
-/// Of traffic that may never be blocked, only the onset matters.
-const FOLLOWED_SAMPLES_IF_INNOCENT: f64 = 30.0;
+/// Of traffic that is owed no block, only the onset matters.
+const FOLLOWED_SAMPLES_IF_UNOWED: f64 = 30.0;
 
 #[derive(Clone, Debug)]
 pub struct Flood {
@@ -92,9 +92,9 @@ impl Flood {
 
     /// For how long from its start the truth keeps each of its records.
     pub fn followed_ms(&self) -> i64 {
-        match (self.is_sampled_at_random(), self.is_innocent()) {
+        match (self.is_sampled_at_random(), self.is_innocent() || self.shape == Shape::Storm) {
             (false, _) => self.duration_ms + 1000,
-            (true, true) => (FOLLOWED_SAMPLES_IF_INNOCENT / self.samples_per_ms) as i64 + 10,
+            (true, true) => (FOLLOWED_SAMPLES_IF_UNOWED / self.samples_per_ms) as i64 + 10,
             (true, false) => {
                 (FOLLOWED_LIMITS * 1000.0 / self.times_limit).max(FOLLOWED_SAMPLES / self.samples_per_ms)
                     as i64

@@ -9,6 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use floodwall_model::{Action, Limit, Limits, Row, subnet_of};
 use ipnet::{IpNet, Ipv4Net};
 
+use crate::flood::address_in;
 use crate::packet::MAX_FRAME_BITS;
 use crate::random::Dice;
 use crate::scenario::{NetworkSpec, ScenarioError, Shape, require};
@@ -29,6 +30,7 @@ const V6_PREFIX_LEN: u8 = 44;
 const SCATTER: u64 = 16;
 /// Customers made for wide floods; each takes a /16 or an IPv6 /32.
 const WIDE_CUSTOMERS_MAX: usize = 8000;
+const STORM_VICTIMS_A_CUSTOMER: u32 = 10;
 /// The offset, in each customer's prefix, of an address that has no background. A flood on it, with
 /// the traffic that it gives its victim, is all that the address gets, so its truth needs no other record.
 const VICTIM_OFFSET: u32 = 1;
@@ -93,6 +95,8 @@ pub(crate) struct Network {
     /// Customers that no flood has had yet, in random order.
     unattacked: Vec<usize>,
     wide_rows: Vec<Row>,
+    /// The victims that a storm may still take in its latest customer.
+    storm_victims: Vec<IpNet>,
 }
 
 impl Network {
@@ -147,6 +151,7 @@ impl Network {
             nested_share: spec.nested_share,
             unattacked,
             wide_rows: Vec::new(),
+            storm_victims: Vec::new(),
         })
     }
 
@@ -156,18 +161,24 @@ impl Network {
         let v4 = IpAddr::from(Ipv4Addr::from(V4_WIDE_BASE + ((n as u32) << 16)));
         let (prefix, target_len) = match shape {
             Shape::Host => return self.pick_host(ipv6_host),
+            Shape::Storm if let Some(victim) = self.storm_victims.pop() => return Ok(victim),
+            Shape::Storm => (IpNet::new_assert(v4, 20), 32),
             Shape::Subnet => (IpNet::new_assert(v4, 16), 24),
             Shape::Carpet | Shape::DenseCarpet => (IpNet::new_assert(v4, 16), 16),
             Shape::Spray => {
                 (IpNet::new_assert(Ipv6Addr::from(V6_WIDE_BASE + ((n as u128) << 96)).into(), 32), 32)
             }
         };
-        require(n < WIDE_CUSTOMERS_MAX, "there are more than 8,000 subnet floods, carpets and sprays")?;
+        require(n < WIDE_CUSTOMERS_MAX, "there are more than 8,000 customers of wide floods and storms")?;
         let (host, hosts) = match shape {
             Shape::DenseCarpet => (self.host_pps[0], 250.0),
             _ => (self.host_pps[n % self.host_pps.len()], 50.0),
         };
         self.wide_rows.push(row(format!("wide-{n}"), prefix, [host, 5.0 * host, hosts * host]));
+        if shape == Shape::Storm {
+            let in_subnet = |subnet: u32| IpNet::from(address_in(prefix, (subnet << 8).into()));
+            self.storm_victims.extend((1..STORM_VICTIMS_A_CUSTOMER).map(in_subnet));
+        }
         Ok(IpNet::new_assert(prefix.addr(), target_len))
     }
 
@@ -176,7 +187,7 @@ impl Network {
             return Err(ScenarioError::Invalid("there are more host floods than network.customers".into()));
         };
         let prefixes = if ipv6 { &self.v6_prefixes } else { &self.v4_prefixes };
-        Ok(crate::flood::address_in(prefixes[customer], VICTIM_OFFSET.into()).into())
+        Ok(address_in(prefixes[customer], VICTIM_OFFSET.into()).into())
     }
 
     /// The customer file under which this much background is innocent.

@@ -203,6 +203,8 @@ pub enum Shape {
     DenseCarpet,
     /// Random addresses in an IPv6 /32.
     Spray,
+    /// One of ten addresses in a customer's /20. A storm outgrows the budget of rules, so none is owed one.
+    Storm,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

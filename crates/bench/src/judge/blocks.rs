@@ -5,7 +5,8 @@
 //! would have proved it. None may be blocked before its records pass 0.9 times the limit, and innocent
 //! traffic never.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use floodwall_model::chance::ENOUGH_WORTH;
 use floodwall_model::{ClassSet, Time};
@@ -34,13 +35,25 @@ pub(super) fn judge(
     let mut rules = BTreeMap::<IpNet, Vec<(&str, &Rule)>>::new();
     seen.rules.iter().for_each(|(id, rule)| rules.entry(rule.target).or_default().push((id, rule)));
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
-    world.floods().iter().for_each(|flood| floods.entry(flood.target).or_default().push(flood));
+    let (storm, others): (Vec<_>, Vec<_>) =
+        world.floods().iter().partition(|flood| flood.shape == Shape::Storm);
+    others.into_iter().for_each(|flood| floods.entry(flood.target).or_default().push(flood));
+    // A storm's victims may get rules of their own, covering ones, or none.
+    let row_of = |target| world.customers().covering(target);
+    let stormy_rows: BTreeSet<_> = storm.iter().map(|flood| row_of(flood.target)).collect();
+    let victims: BTreeSet<IpAddr> = storm.iter().map(|flood| flood.target.addr()).collect();
+    let victims_in = |target: IpNet| victims.range(target.network()..=target.broadcast());
+    let is_storms =
+        |target: IpNet| stormy_rows.contains(&row_of(target)) && victims_in(target).next().is_some();
+    let covered = rules.keys().filter(|target| is_storms(**target)).flat_map(|target| victims_in(*target));
+    (judge.score.storm_victims, judge.score.storm_covered) =
+        (storm.len(), covered.collect::<BTreeSet<_>>().len());
 
     let mut targets: Vec<IpNet> =
         rules.keys().copied().chain(seen.sightings.iter().map(|seen| seen.target)).collect();
     targets.sort();
     targets.dedup();
-    for target in targets.into_iter().filter(|target| !floods.contains_key(target)) {
+    for target in targets.into_iter().filter(|target| !floods.contains_key(target) && !is_storms(*target)) {
         judge.stray(target, floods.keys().any(|flooded| target.contains(flooded)));
     }
     for (target, rules) in &rules {
@@ -48,11 +61,11 @@ pub(super) fn judge(
             judge.wrong.push(format!("{target} had {} rules", rules.len()));
         }
     }
-    for sighting in &seen.sightings {
+    for sighting in seen.sightings.iter().filter(|sighting| !is_storms(sighting.target)) {
         judge.sighting(sighting, floods.get(&sighting.target).map_or(&[], Vec::as_slice));
     }
     let outcomes = world.floods().iter().enumerate().filter_map(|(number, flood)| {
-        let is_first = std::ptr::eq(floods[&flood.target][0], flood);
+        let is_first = std::ptr::eq(floods.get(&flood.target)?[0], flood);
         let its_rules = rules.get(&flood.target).into_iter().flatten().copied();
         is_first
             .then(|| judge.flood(number, flood, its_rules.min_by_key(|(_, rule)| first_installed(rule))))?
@@ -67,7 +80,7 @@ fn first_installed(rule: &Rule) -> Time {
 fn kind_of(flood: &Flood) -> FloodKind {
     match flood.shape {
         _ if flood.is_mix => FloodKind::Mix,
-        Shape::Host => FloodKind::Host,
+        Shape::Host | Shape::Storm => FloodKind::Host,
         Shape::Subnet => FloodKind::Subnet,
         Shape::Carpet | Shape::DenseCarpet | Shape::Spray => FloodKind::Carpet,
     }

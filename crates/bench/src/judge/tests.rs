@@ -19,6 +19,7 @@ const SCENARIO: &str = "
         { start = 7, pacing = 'even' },
         { start = 8, times_limit = 0.8, pacing = 'even' },
         { start = 8, times_limit = 0.7, vectors = [] },
+        { start = 9, shape = 'storm', count = 12 },
     ]";
 
 fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
@@ -134,6 +135,19 @@ fn a_false_premature_or_doubled_block_fails() {
 fn a_block_of_too_many_addresses_or_protocols_fails() {
     assert_caught("wider", |seen, world| add_rule(seen, world.floods()[0].target.supernet().unwrap(), START));
     assert_caught("matches tcp", |seen, _| seen.sightings[0].matched.push((START, ClassSet::ALL)));
+}
+
+#[test]
+fn a_storm_may_be_covered_within_its_rows_and_no_wider() {
+    let cover = |length| {
+        move |seen: &mut Observations, world: &World| {
+            let row = world.customers().rows().iter().find(|row| row.customer == "wide-0").unwrap();
+            add_rule(seen, IpNet::new_assert(row.prefix.addr(), length), START.plus_ms(10_000))
+        }
+    };
+    let report = judged(cover(20));
+    assert_eq!((report.passed(), report.blocks.storm_covered, report.blocks.storm_victims), (true, 10, 12));
+    assert_caught("no flood's target", cover(19));
 }
 
 #[test]
