@@ -84,6 +84,9 @@ pub async fn run(env: Env) {
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
+        for collector in driver.uplink.env.net.connected(Role::Collector) {
+            driver.replica.handle_collector_up(collector);
+        }
         driver.run().await;
     };
     tokio::join!(biased; detect, keep_minutes);
@@ -128,7 +131,7 @@ impl Driver {
     }
 
     async fn run(&mut self) {
-        let mut next_tick = self.now().instant;
+        let (mut next_tick, mut wait) = (self.now().instant, Duration::ZERO);
         loop {
             let unfinished = self.replica.has_stale();
             // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
@@ -144,12 +147,15 @@ impl Driver {
                     false
                 }
                 () = tokio::task::yield_now(), if unfinished => true,
-                () = tokio::time::sleep(DETECT) => false,
+                () = tokio::time::sleep(wait) => false,
             };
             let is_drained = self.drain(spare);
-            self.replica.detect(self.now());
+            let due = self.replica.detect(self.now());
             self.flush();
             let now = self.now();
+            wait = due.map_or(DETECT, |due| {
+                (now.instant_of(due) - now.instant).clamp(Duration::from_millis(1), DETECT)
+            });
             self.drafts.step(&mut self.replica, &self.archive, now);
             if now.instant + DETECT / 2 >= next_tick {
                 self.tick();
@@ -196,6 +202,8 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let now = self.now();
         match input {
+            Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
+            Input::Up(peer) if peer.role == Role::Collector => self.replica.handle_collector_up(peer.name),
             Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, delta, now),
             Input::Message(peer, Message::Replica(exchange)) => {
                 self.replica.handle_sibling(&peer.name, exchange, now)
@@ -263,6 +271,8 @@ impl Driver {
                 Output::Evidence(evidence) => {
                     net.broadcast_role(Role::Controller, &Message::Evidence(evidence));
                 }
+                Output::Watch(Some(to), watch) => _ = net.send(&to, &Message::Watch(watch)),
+                Output::Watch(None, watch) => net.broadcast_role(Role::Collector, &Message::Watch(watch)),
                 Output::Ack(to, ack) => {
                     net.send(&to, &Message::Ack(ack));
                 }

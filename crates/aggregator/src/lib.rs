@@ -3,7 +3,6 @@
 //! [`Replica`] makes every decision and does no I/O. [`run`] drives it on a node.
 
 mod backlog;
-mod crossings;
 mod drafts;
 mod driver;
 mod dual;

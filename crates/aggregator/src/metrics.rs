@@ -6,6 +6,10 @@ use prometheus_client::metrics::gauge::Gauge;
 
 #[derive(Clone, Default)]
 pub struct Metrics {
+    pub alarm_bytes: Counter,
+    pub signs: Counter,
+    pub sums: Counter,
+    pub watched: Gauge,
     pub deltas: Counter,
     pub duplicate_deltas: Counter,
     pub shed_deltas: Counter,
@@ -28,6 +32,9 @@ pub struct Metrics {
 impl Metrics {
     pub(crate) fn register(&self, monitor: &Monitor) {
         let counters = [
+            ("alarm_bytes", "Bytes received in the alarm lane", &self.alarm_bytes),
+            ("signs", "Signs of traffic that is not watched", &self.signs),
+            ("sums", "Exact sums of watched traffic", &self.sums),
             ("deltas", "Deltas merged", &self.deltas),
             ("duplicate_deltas", "Deltas that had been merged before", &self.duplicate_deltas),
             ("shed_deltas", "Stale deltas left unacknowledged for want of time", &self.shed_deltas),
@@ -55,6 +62,7 @@ impl Metrics {
             monitor.register(&format!("aggregator_{name}"), help, counter.clone());
         }
         let gauges = [
+            ("watched", "Prefixes for which the collectors send exact sums", &self.watched),
             ("windows_held", "Windows in memory", &self.windows_held),
             ("silent_collectors", "Collectors that this replica does not hear", &self.silent_collectors),
             ("siblings", "Other replicas of the shard that this one hears", &self.siblings),

@@ -4,13 +4,13 @@
 //! time that the settled window changes or the siblings confirm a collector's silence.
 //!
 //! A flood's shares are noted from its proof on, and not from its rule. By the time that the rule is here, the
-//! seconds of the proof may be long past or compacted, and the collector that brought them dead.
+//! seconds of the proof may be long past, and the collector that brought them dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_detect::Traffic;
+use floodwall_alarm::Detector;
 use floodwall_model::{Crossing, Epoch, Instant, ShardId, Volume};
 use floodwall_wire::delta::Sighting;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -41,6 +41,9 @@ const MAX_MISSING: usize = 8;
 /// What a reading is made from, beside the window itself.
 pub(crate) struct Sources<'a> {
     pub(crate) shard: ShardId,
+    pub(crate) detector: &'a Detector,
+    /// Those of the plan.
+    pub(crate) collectors: &'a [CollectorId],
     pub(crate) streams: &'a Streams,
     pub(crate) siblings: &'a Siblings,
     pub(crate) now: Instant,
@@ -59,16 +62,28 @@ impl Sources<'_> {
         window.lacks.iter().any(|lack| self.is_unconfirmed(lack))
     }
 
-    /// Whether all that a window lacks is from collectors whose shares this replica has had the chance to see.
-    fn can_bound(&self, window: &Window) -> bool {
-        !is_copied(window)
-            && window.lacks.iter().all(|lack| lost_from(lack).is_none() && !self.is_unconfirmed(lack))
+    /// Whether all that a reading lacks is from collectors whose shares this replica has had the chance to see.
+    fn can_bound(&self, lacks: &[Lack]) -> bool {
+        lacks.iter().all(|lack| lost_from(lack).is_none() && !self.is_unconfirmed(lack))
     }
-}
 
-/// Readings come from what detection has seen, which a copy from a sibling does not add to.
-fn is_copied(window: &Window) -> bool {
-    !window.total.within(window.detected)
+    /// What a second's reading lacks: all that its window does, and the collectors whose alarms were lost. A window is
+    /// mended by resends and copies, but detection sees neither.
+    fn lacks(&self, epoch: Epoch, window: &Window) -> Vec<Lack> {
+        let is_away = |collector| {
+            window.lacks.iter().any(|lack| match lack {
+                Lack::Unclosed(named, why) => *named == collector && *why != Unclosed::Waiting,
+                other => lost_from(other) == Some(collector),
+            })
+        };
+        let unheard =
+            self.collectors.iter().filter(|id| !self.detector.has_heard(**id, epoch) && !is_away(**id));
+        let lack = |id: &CollectorId| match self.streams.is_silent(*id, self.now) {
+            true => Lack::Unclosed(*id, Unclosed::Silent),
+            false => Lack::Short(*id),
+        };
+        window.lacks.iter().cloned().chain(unheard.map(lack)).collect()
+    }
 }
 
 /// The collector, if the lack is of deltas that it has sent.
@@ -134,13 +149,14 @@ impl Readings {
             kept.into_iter().map(|(target, watch)| (target, watch.unwrap_or_else(|| new(target)))).collect();
     }
 
-    pub(crate) fn handle_proofs(&mut self, crossings: &[Crossing]) {
-        let unruled = crossings.iter().filter(|crossing| crossing.matched.is_empty());
+    pub(crate) fn handle_proofs<'a>(&mut self, crossings: impl Iterator<Item = &'a Crossing>) {
+        let unruled = crossings.filter(|crossing| crossing.matched.is_empty());
         self.proofs.extend(unruled.map(|crossing| (crossing.span_end.plus_ms(-1).epoch(), crossing.target)));
     }
 
-    /// Notes who carried each proof, once its second has come in and before that is compacted.
-    fn note_proofs(&mut self, windows: &Windows, now: Instant) {
+    /// Notes who carried each proof, once its second has come in.
+    fn note_proofs(&mut self, windows: &Windows, Sources { detector, now, .. }: &Sources) {
+        let now = *now;
         let is_in =
             |epoch| windows.ledgers.get(&epoch).is_none_or(|window| now - window.ends_at >= READ_SETTLED);
         while let Some((epoch, target)) = self.proofs.first().copied().filter(|(epoch, _)| is_in(*epoch)) {
@@ -151,7 +167,7 @@ impl Readings {
                 watch
             });
             for second in [epoch - 1, epoch] {
-                watch.raise_peaks(&windows.live.reading(target, second).collectors);
+                watch.raise_peaks(&detector.reading(target, second).collectors);
             }
         }
         self.unruled.retain(|_, (_, until)| now < *until);
@@ -207,7 +223,6 @@ impl Readings {
         match self.read.get(&epoch) {
             None if window.is_pending() => now - window.ends_at >= READ_OPEN,
             None => now - window.ends_at >= READ_SETTLED,
-            Some(read) if read.was_bounded && is_copied(window) => false,
             Some(read) if read.awaited_siblings && !sources.awaits_siblings(window) => true,
             // The first reading allowed for what was missing, and windows that are being mended change all the time.
             Some(_) if window.is_pending() || sources.is_behind => false,
@@ -216,8 +231,8 @@ impl Readings {
     }
 
     pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Vec<Evidence> {
-        self.note_proofs(windows, sources.now);
-        let Windows { live, ledgers, .. } = windows;
+        self.note_proofs(windows, sources);
+        let (ledgers, detector) = (&windows.ledgers, sources.detector);
         let due: Vec<Epoch> = ledgers
             .iter()
             .rev()
@@ -242,12 +257,12 @@ impl Readings {
             for (target, watch) in &mut self.watches {
                 if watch.first_read.is_none() && first_time {
                     watch.first_read = Some(epoch);
-                    watch.note_usual(&live.reading(*target, epoch - LOOK_BACK - 1).collectors);
+                    watch.note_usual(&detector.reading(*target, epoch - LOOK_BACK - 1).collectors);
                     for earlier in epoch - LOOK_BACK..epoch {
-                        watch.raise_peaks(&live.reading(*target, earlier).collectors);
+                        watch.raise_peaks(&detector.reading(*target, earlier).collectors);
                     }
                 }
-                sheet.add(*target, watch, live);
+                sheet.add(*target, watch);
                 if watch.take_late_has_fallen() {
                     let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
                     for (epoch, _) in open {
@@ -262,7 +277,7 @@ impl Readings {
             let Some(window) = ledgers.get(&epoch) else { continue };
             let mut sheet = self.sheet(epoch, window, sources);
             for target in targets {
-                self.watches.get_mut(&target).into_iter().for_each(|watch| sheet.add(target, watch, live));
+                self.watches.get_mut(&target).into_iter().for_each(|watch| sheet.add(target, watch));
             }
             evidence.extend(sheet.finish());
         }
@@ -271,12 +286,14 @@ impl Readings {
 
     fn sheet<'a>(&self, epoch: Epoch, window: &'a Window, sources: &'a Sources) -> Sheet<'a> {
         let was_bounded = self.read.get(&epoch).is_some_and(|read| read.was_bounded);
+        let lacks = sources.lacks(epoch, window);
         Sheet {
             epoch,
             window,
             sources,
             was_bounded,
-            can_bound: sources.can_bound(window),
+            can_bound: sources.can_bound(&lacks),
+            lacks,
             readings: Vec::new(),
             named: Vec::new(),
         }
@@ -287,40 +304,41 @@ impl Readings {
 struct Sheet<'a> {
     epoch: Epoch,
     window: &'a Window,
+    lacks: Vec<Lack>,
     sources: &'a Sources<'a>,
     was_bounded: bool,
     can_bound: bool,
     readings: Vec<Reading>,
-    /// The lacks that the readings name, by their places in the window's.
+    /// The lacks that the readings name, by their places in `lacks`.
     named: Vec<usize>,
 }
 
 impl Sheet<'_> {
-    fn add(&mut self, target: IpNet, watch: &mut Watch, traffic: &Traffic) {
+    fn add(&mut self, target: IpNet, watch: &mut Watch) {
         let Self { epoch, window, .. } = *self;
-        let seen = traffic.reading(target, epoch);
+        let seen = self.sources.detector.reading(target, epoch);
         watch.raise_peaks(&seen.collectors);
         watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
-        watch.note_absences(epoch, &window.lacks);
+        watch.note_absences(epoch, &self.lacks);
         if !self.can_bound && watch.first_read.is_some_and(|first| epoch.abs_diff(first) <= LOOK_BACK as u64)
         {
             watch.doubt_peaks();
         }
         let (allowance, missing) = self.allowance(watch);
-        let (missing_part, detail) = (watch.missing_part(&window.lacks), watch.take_detail(epoch));
+        let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
         self.readings.push(Reading { target, seen: seen.classes, allowance, missing_part, missing, detail });
     }
 
     /// What the records that the window lacks could have carried of one flood, and which lacks those are.
     fn allowance(&mut self, watch: &Watch) -> (Option<Volume>, Vec<u16>) {
-        let Self { epoch, window, sources, .. } = *self;
-        let mut sum = (!is_copied(window)).then_some(Volume::ZERO);
+        let Self { epoch, sources, .. } = *self;
+        let mut sum = Some(Volume::ZERO);
         let mut missing = Vec::new();
         let mut late = Some(watch.late());
         let values_losses = self.was_bounded || watch.has_seen_peaks();
         // A collector's gaps are listed together, and cannot be worth more than all of it.
         let mut left = (None, Volume::ZERO);
-        for (place, lack) in window.lacks.iter().enumerate() {
+        for (place, lack) in self.lacks.iter().enumerate() {
             let worth = match (lack, lost_from(lack).filter(|_| values_losses)) {
                 (Lack::Unclosed(_, Unclosed::Waiting), _) => late.take().unwrap_or(Some(Volume::ZERO)),
                 (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
@@ -336,25 +354,25 @@ impl Sheet<'_> {
                 _ => watch.worth(lack, epoch, sources.streams),
             };
             if worth != Some(Volume::ZERO) && missing.len() < MAX_MISSING {
-                missing.extend(self.name(place));
+                missing.extend(name(&mut self.named, place));
             }
             sum = sum.zip(worth).map(|(sum, worth)| sum + worth);
         }
         (sum, missing)
     }
 
-    fn name(&mut self, place: usize) -> Option<u16> {
-        let index = self.named.iter().position(|named| *named == place).unwrap_or_else(|| {
-            self.named.push(place);
-            self.named.len() - 1
-        });
-        index.try_into().ok()
-    }
-
     fn finish(self) -> Option<Evidence> {
-        let Self { epoch, window, sources, readings, named, .. } = self;
-        let missing =
-            named.into_iter().map(|place| window.lacks[place].describe(sources.streams, sources.shard));
+        let Self { epoch, lacks, sources, readings, named, .. } = self;
+        let missing = named.into_iter().map(|place| lacks[place].describe(sources.streams, sources.shard));
         (!readings.is_empty()).then(|| Evidence::Readings { epoch, missing: missing.collect(), readings })
     }
+}
+
+/// The place of a lack among those that are named.
+fn name(named: &mut Vec<usize>, place: usize) -> Option<u16> {
+    let index = named.iter().position(|named| *named == place).unwrap_or_else(|| {
+        named.push(place);
+        named.len() - 1
+    });
+    index.try_into().ok()
 }

@@ -22,10 +22,6 @@ const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
 /// Overload opens up to ten holes a second.
 const MAX_RANGES: usize = 1024;
-/// A collector whose time falls by more than this from one delta to the next has stepped back.
-const STEP_MS: i64 = 30;
-/// Ten seconds of deltas. Older ones can start no rule.
-const MAX_NEAR_HOLES: usize = 400;
 /// A collector that has seen no nearer to the present than this has a slow exporter.
 const SLOW_EXPORT_MS: i64 = 1500;
 
@@ -58,8 +54,6 @@ struct Stream {
     /// `read_at` on the monotonic clock. Long before `advanced_at` if the delta came from a spool.
     current_at: Instant,
     hole_opened_at: Option<Instant>,
-    /// When the deltas in and beside the newest holes were read, by their sequence numbers.
-    near_holes: BTreeMap<u64, Time>,
     /// The newest window that any of its deltas has named.
     newest_window: Epoch,
     /// The deltas that have come since the last acknowledgement.
@@ -90,29 +84,6 @@ struct Collector {
 pub(crate) struct Streams {
     ids: BTreeMap<NodeName, CollectorId>,
     collectors: Vec<Collector>,
-    stepped_back_to: Option<Time>,
-}
-
-impl Stream {
-    /// The time to which the collector's clock stepped back, if a new delta shows that. A step can lie in a hole.
-    fn step_back(&mut self, delta: &Delta, next: u64) -> Option<Time> {
-        let fall = |earlier: Time, later: Time| (earlier.ms_since(later) > STEP_MS).then_some(later);
-        let &Delta { sequence, read_at, .. } = delta;
-        if sequence != next {
-            self.near_holes.insert(sequence, read_at);
-        }
-        if sequence > next && next > 0 {
-            self.near_holes.insert(next - 1, self.read_at);
-        }
-        while self.near_holes.len() > MAX_NEAR_HOLES {
-            self.near_holes.pop_first();
-        }
-        if sequence >= next {
-            return fall(self.read_at, read_at);
-        }
-        let before = self.near_holes.range(..sequence).next_back().and_then(|(_, at)| fall(*at, read_at));
-        before.or(self.near_holes.range(sequence + 1..).next().and_then(|(_, at)| fall(read_at, *at)))
-    }
 }
 
 impl Streams {
@@ -148,7 +119,6 @@ impl Streams {
             advanced_at: now.instant,
             current_at: now.instant_of(delta.read_at),
             hole_opened_at: None,
-            near_holes: BTreeMap::new(),
             newest_window: Epoch::MIN,
             unanswered: RangeSet::new(),
         });
@@ -159,9 +129,6 @@ impl Streams {
         let next = stream.merged.last().map_or(0, |range| range.end);
         if delta.sequence > next {
             stream.hole_opened_at = Some(now.instant);
-        }
-        if let Some(to) = stream.step_back(delta, next) {
-            self.stepped_back_to = Some(self.stepped_back_to.unwrap_or(to).min(to));
         }
         if delta.sequence >= next {
             stream.advanced_at = now.instant;
@@ -183,11 +150,6 @@ impl Streams {
         true
     }
 
-    /// The earliest time to which any collector's clock has stepped back since the last call.
-    pub(crate) fn take_step_back(&mut self) -> Option<Time> {
-        self.stepped_back_to.take()
-    }
-
     /// Whether this is a stream's newest delta, and no earlier one is still expected.
     pub(crate) fn has_all_up_to(&self, (id, incarnation): StreamId, sequence: u64, now: Instant) -> bool {
         self.collectors[usize::from(id)].streams.get(&incarnation).is_some_and(|stream| {
@@ -205,11 +167,6 @@ impl Streams {
 
     pub(crate) fn is_silent(&self, id: CollectorId, now: Instant) -> bool {
         self.live(id, now).next().is_none()
-    }
-
-    /// How far a collector's exporters have reported. `None` if it is silent.
-    pub(crate) fn seen_through(&self, id: CollectorId, now: Instant) -> Option<Time> {
-        self.live(id, now).map(|stream| stream.seen_through).max()
     }
 
     /// Whether a collector has read well past a window, and has exporters too slow to have reported on it.

@@ -114,8 +114,6 @@ pub(crate) struct Window {
     /// Whose copy of each source a sibling had counted, if the counts began as its.
     pub(crate) copied_sources: BTreeSet<(Source, CollectorId)>,
     pub(crate) total: Count,
-    /// The part of `total` that this replica's detection has seen.
-    pub(crate) detected: Count,
     pub(crate) status: Status,
     pub(crate) revised: bool,
     pub(crate) backing: Backing,
@@ -139,7 +137,6 @@ impl Window {
             copied_whole: false,
             copied_sources: BTreeSet::new(),
             total: Count::ZERO,
-            detected: Count::ZERO,
             status: Status::Open,
             revised: false,
             backing: Backing::Unknown,

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwall_alarm::Forwarder;
 use floodwall_exporters::{Exporters, Flows, Refusal, Roster, Verdict};
 use floodwall_flow::{Decoder, Record};
 use floodwall_model::{Class, Epoch, Instant, Plans, Role, ShardId, Time};
 use floodwall_sketch::{Sample, Treatment};
+use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation, Sighting};
 use floodwall_wire::dual::{Folded, Parcel, Source};
 use ipnet::IpNet;
@@ -74,6 +76,7 @@ pub(crate) struct Collector {
     /// Those that wait for their harvests, oldest first.
     ticks: VecDeque<Tick>,
     deltas: VecDeque<(ShardId, Delta)>,
+    alarms: VecDeque<(ShardId, Alarm)>,
 }
 
 /// All that goes into a tick's deltas but its blocks.
@@ -90,6 +93,8 @@ struct Tick {
 
 /// Where the exporters' flows go.
 struct Sink {
+    forwarder: Forwarder,
+    now: Moment,
     dealer: Dealer,
     apart: Apart,
     sightings: Sightings,
@@ -101,6 +106,7 @@ impl Sink {
     fn count(&mut self, flows: &Flows, arrived: Instant) {
         let (records, start, end, rate) = (flows.records, flows.start, flows.end, flows.rate);
         if flows.first {
+            self.forwarder.begin(flows.sending.source, flows.sending.latest, self.now.time_at(arrived));
             self.apart.begin(flows.stream.source.ip(), flows.sending);
             self.examine_due(arrived);
             self.sightings.begin(flows.stream.source.ip(), arrived, end.epoch());
@@ -127,7 +133,7 @@ impl Sink {
                 }
             },
         );
-        self.dealer.add(self.apart.place(flows), samples);
+        self.dealer.add(self.apart.place(flows), samples.inspect(|sample| self.forwarder.add(sample)));
         self.sightings.add(records.iter().filter(|record| !is_trusted(record)), start, end, rate);
     }
 
@@ -161,6 +167,8 @@ impl Collector {
             streams: Streams::new(incarnation, exporters.first_window()),
             exporters,
             sink: Sink {
+                forwarder: Forwarder::new(plans.clone(), incarnation, since.time),
+                now: since,
                 dealer: Dealer::new(plans.clone(), crew, since.instant),
                 apart: Apart::new(since.instant),
                 sightings: Sightings::default(),
@@ -174,11 +182,20 @@ impl Collector {
             drops: 0,
             ticks: VecDeque::new(),
             deltas: VecDeque::new(),
+            alarms: VecDeque::new(),
         }
     }
 
     pub(crate) fn exporters(&self) -> &Exporters {
         &self.exporters
+    }
+
+    pub(crate) fn forwarder(&mut self) -> &mut Forwarder {
+        &mut self.sink.forwarder
+    }
+
+    pub(crate) fn poll_alarm(&mut self) -> Option<(ShardId, Alarm)> {
+        self.alarms.pop_front()
     }
 
     pub(crate) fn workers(&self) -> usize {
@@ -189,6 +206,7 @@ impl Collector {
         self.exporters.set_settings(plans.newest().policy.exporters.clone());
         self.sink.trusted = Trusted::new(&plans.newest().policy.trusted);
         self.sink.dealer.set_plans(plans.clone());
+        self.sink.forwarder.set_plans(plans.clone());
         self.plans = plans;
     }
 
@@ -211,7 +229,7 @@ impl Collector {
                 self.tick(true);
             }
         }
-        self.now = now;
+        (self.now, self.sink.now) = (now, now);
     }
 
     pub(crate) fn handle_doubtful_time(&mut self) {
@@ -259,6 +277,9 @@ impl Collector {
         let (through, read_at) = (self.read_through, self.now.time_at(self.read_through));
         self.ticked_through = through;
         self.exporters.handle_tick(through, read_at, &mut |flows: &Flows| self.sink.count(flows, through));
+        self.sink
+            .forwarder
+            .poll_alarms(self.now.instant, read_at, |shard, alarm| self.alarms.push_back((shard, alarm)));
 
         self.released_through = self.released_through.max(read_at.plus_ms(-self.held_ms).epoch() - 1);
         let (mut verdicts, mut parcels, mut sightings) = (Vec::new(), Vec::new(), Vec::new());

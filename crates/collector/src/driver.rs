@@ -97,6 +97,7 @@ impl<S: Socket> Driver<S> {
                 self.next_tick = tick_after(now, self.between_ticks, self.phase);
                 self.tick(now);
             }
+            self.send_alarms();
             self.serve_workers();
             self.send_deltas(now.instant);
             self.wait(&clock, emptied).await;
@@ -135,7 +136,9 @@ impl<S: Socket> Driver<S> {
                         self.targets_due = Some(clock.instant());
                     }
                     Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
-                    Input::Down(_) | Input::Message(..) => {}
+                    Input::Message(peer, Message::Watch(watch)) => self.collector.forwarder().handle_watch(&peer.name, &watch),
+                    Input::Down(peer) => self.collector.forwarder().handle_lost(&peer.name, clock.instant()),
+                    Input::Message(..) => {}
                 },
                 written = self.saver.written() => if let Err(error) = written {
                     tracing::error!(?error, "cannot save templates or spool deltas; detection goes on");
@@ -207,6 +210,12 @@ impl<S: Socket> Driver<S> {
             self.next_report = now.instant + BETWEEN_REPORTS;
             self.metrics.workers.set(self.collector.workers() as i64);
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
+        }
+    }
+
+    fn send_alarms(&mut self) {
+        while let Some((shard, alarm)) = self.collector.poll_alarm() {
+            self.uplink.env.net.broadcast(self.outbox.replicas(shard), &Message::Alarm(alarm));
         }
     }
 

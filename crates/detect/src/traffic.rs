@@ -320,6 +320,7 @@ impl Traffic {
     /// A window waits for its summary. The caller has that made, on any thread, for the snapshot that is returned.
     #[must_use]
     pub fn tidy(&mut self, now: Time) -> Option<Snapshot> {
+        self.now = now;
         let sizes =
             self.windows.iter().filter_map(|(epoch, window)| Some((*epoch, window.live.as_ref()?.size())));
         let sizes: Vec<_> = sizes.collect();

@@ -10,10 +10,12 @@
 use std::ops::{Add, AddAssign, Mul, Sub};
 
 /// The log-likelihood ratio that a span must reach.
-const THRESHOLD: f64 = 20.0;
+pub const THRESHOLD: f64 = 20.0;
 /// Traffic at this part of a limit is innocent, from this worth on. Between the two pairs the part rises evenly, so
 /// that an error in the measured worth matters little.
-const INNOCENT: [(f64, f64); 2] = [(0.75, 100.0), (0.9, 145.0)];
+const INNOCENT: [(f64, f64); 2] = [(INNOCENT_LOAD, 100.0), (0.9, 145.0)];
+/// Traffic at this part of a limit is innocent at any worth.
+pub const INNOCENT_LOAD: f64 = 0.75;
 /// A flow record hides the sizes of its packets, so bytes are taken to come in packets of at least this many.
 pub const FULL_PACKET_BYTES: f64 = 1500.0;
 /// The shortest and the longest span that is tested, in milliseconds.
@@ -57,12 +59,26 @@ impl Samples {
         limit * self.sum / self.squares
     }
 
-    /// Whether these are more than chance gives in `seconds` of innocent traffic. The limit is in their unit.
+    /// The log-likelihood ratio of their own rate over `seconds` against innocent traffic. The limit is in their unit.
+    #[inline]
+    pub fn evidence(self, limit: f64, seconds: f64) -> f64 {
+        let load = self.sum / (limit * seconds);
+        // No sample weighs less than one, whatever rounding has done to the squares.
+        if load > INNOCENT_LOAD { surprise(load, self.worth(limit).clamp(0.0, limit)) * seconds } else { 0.0 }
+    }
+
+    /// Whether these are more than chance gives in `seconds` of innocent traffic.
     #[inline]
     pub fn beat_chance(self, limit: f64, seconds: f64) -> bool {
-        self.sum > INNOCENT[0].0 * limit * seconds
-            && surprise(self.sum / (limit * seconds), self.worth(limit)) * seconds >= THRESHOLD
+        self.evidence(limit, seconds) >= THRESHOLD
     }
+}
+
+/// About the least traffic beyond an innocent rate, in seconds at the limit, that takes some span from `evidence` to the
+/// threshold. The shortest span needs the least.
+pub fn shortfall(evidence: f64, worth: f64) -> f64 {
+    let variance = INNOCENT_LOAD * SPANS_MS[0] as f64 / 1000.0 / worth;
+    ((THRESHOLD.sqrt() - evidence.sqrt()) * (2.0 * variance).sqrt()).max(0.0)
 }
 
 /// The log-likelihood ratio that each second adds, of traffic at `load` times a limit against innocent traffic.

@@ -1,5 +1,6 @@
 //! The messages that nodes exchange, in the order of the data's path.
 
+pub mod alarm;
 pub mod consensus;
 pub mod delta;
 pub mod dual;
@@ -16,7 +17,7 @@ use floodwall_model::Role;
 use serde::{Deserialize, Serialize};
 
 /// The version of this format. Peers state it when they connect.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// One frame between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +48,10 @@ pub enum Message {
     Answer(query::Answer),
     /// A question or an answer about the record of attacks, which each controller keeps for itself.
     Attacks(bytes::Bytes),
+
+    // Collectors spool deltas to disk, so the variants before those keep their numbers.
+    Alarm(alarm::Alarm),
+    Watch(alarm::Watch),
 }
 
 impl Message {
@@ -57,8 +62,8 @@ impl Message {
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 
-            Self::Delta(_) => (from, to) == (Collector, Aggregator),
-            Self::Ack(_) => (from, to) == (Aggregator, Collector),
+            Self::Alarm(_) | Self::Delta(_) => (from, to) == (Collector, Aggregator),
+            Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
 
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 

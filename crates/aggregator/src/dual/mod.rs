@@ -272,6 +272,14 @@ impl Arbiter {
             .chain(streaks.flat_map(|(id, folded)| folded.sources.iter().map(move |source| (*source, id))))
     }
 
+    /// The pairs of collectors, the lower first, that are known to get different records from one source.
+    pub(crate) fn distinct(&self) -> BTreeSet<(Source, CollectorId, CollectorId)> {
+        let pairs = |source: &Source| {
+            self.sources[source].distinct().map(|(one, other)| (*source, one, other)).collect::<Vec<_>>()
+        };
+        self.shared.iter().flat_map(pairs).collect()
+    }
+
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
         self.rulings.pop_front()
     }

@@ -90,6 +90,15 @@ impl Receivers {
             .filter(|(.., likeness)| *likeness != Likeness::Different)
     }
 
+    /// The pairs of receivers, the lower first, that are known to have different records.
+    pub(super) fn distinct(&self) -> impl Iterator<Item = (CollectorId, CollectorId)> {
+        let pairs =
+            self.0.keys().flat_map(|one| self.0.range(one..).skip(1).map(move |(other, _)| (*one, *other)));
+        pairs.filter(|(one, other)| {
+            Likeness::of(self.votes(*one, *other), self.votes(*other, *one)) == Likeness::Different
+        })
+    }
+
     /// Whether a copy of `id`'s records was counted before and after `during`, and none of its own since then began.
     pub(super) fn is_spare(&self, id: CollectorId, during: Stretch) -> bool {
         let during = widen(during, GUARD_MS);

@@ -1,21 +1,14 @@
-//! The path of a delta: through the backlog and the arbiter into the windows, and on to detection.
+//! The path of a delta: through the backlog and the arbiter into the windows.
 
-use std::time::Duration;
-
-use floodwall_model::{NodeName, Time};
+use floodwall_model::NodeName;
 use floodwall_sketch::Block;
 use floodwall_wire::delta::Delta;
-use floodwall_wire::evidence::Evidence;
 
-use super::{Output, Replica};
+use super::Replica;
 use crate::dual::{Delivery, Ruling};
 use crate::streams::SILENCE;
 use crate::windows::{Merged, Origin};
 use crate::{Now, minute_of};
-
-/// The least time between two looks at all collectors, for each that there is. Detection runs hundreds of times a
-/// second, and an answer that is 24 ms old at 600 collectors only keeps a wide target in doubt that much longer.
-const SURVEY_GAP: Duration = Duration::from_micros(40);
 
 impl Replica {
     /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
@@ -141,33 +134,9 @@ impl Replica {
         }
     }
 
-    /// Looks for crossings in what has been merged.
-    pub fn detect(&mut self, now: Now) {
+    /// Counts or leaves out the parcels that have waited long enough.
+    pub(super) fn review_parcels(&mut self, now: Now) {
         self.arbiter.handle_time(now.instant);
         self.apply_rulings(now);
-        if let Some(time) = self.streams.take_step_back() {
-            self.windows.set_aside_from(time);
-            self.surveyed.1 = now.instant;
-        }
-        let seen_through = self.seen_through(now);
-        let mut crossings = self.windows.live.poll_crossings(now.time, seen_through);
-        if !crossings.is_empty() {
-            self.metrics.crossings.inc_by(crossings.len() as u64);
-            self.unanswered.handle_found(&mut crossings, now.instant);
-            self.readings.handle_proofs(&crossings);
-            self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
-        }
-    }
-
-    /// The time up to which every running collector has heard from every exporter.
-    fn seen_through(&mut self, now: Now) -> Time {
-        let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
-        let (seen_through, due) = &mut self.surveyed;
-        if now.instant >= *due {
-            let heard = collectors.iter().filter_map(|id| self.streams.seen_through(*id, now.instant));
-            *seen_through = heard.min().unwrap_or(now.time);
-            *due = now.instant + SURVEY_GAP * collectors.len() as u32;
-        }
-        *seen_through
     }
 }

@@ -1,5 +1,6 @@
 //! The aggregator's core. This file has its state and its configuration, and each other file one of its jobs.
 
+mod alarms;
 mod deltas;
 mod exchange;
 mod minutes;
@@ -10,9 +11,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use floodwall_alarm::Detector;
 use floodwall_archive::{Draft, Second};
-use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
 use floodwall_sketch::Snapshot;
+use floodwall_wire::alarm::Watch;
 use floodwall_wire::delta::{Ack, Delta};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
@@ -20,7 +23,6 @@ use ipnet::IpNet;
 
 pub(crate) use self::queries::DEFERRED;
 use crate::backlog::Backlog;
-use crate::crossings::Unanswered;
 use crate::dual::Arbiter;
 use crate::readings::Readings;
 use crate::siblings::Siblings;
@@ -33,6 +35,8 @@ use crate::{Metrics, Now, Received};
 pub enum Output {
     /// For every controller.
     Evidence(Evidence),
+    /// For one collector, or else for all.
+    Watch(Option<NodeName>, Watch),
     Ack(NodeName, Ack),
     Sibling(NodeName, Exchange),
     /// For another thread: a sibling has asked for this window, whose summary may have yet to be made.
@@ -77,7 +81,7 @@ pub struct Replica {
     windows: Windows,
     siblings: Siblings,
     readings: Readings,
-    unanswered: Unanswered,
+    detector: Detector,
     arbiter: Arbiter,
     backlog: Backlog,
     replay: VecDeque<(Instant, CollectorId, Delta)>,
@@ -86,8 +90,6 @@ pub struct Replica {
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     late: BTreeSet<(Epoch, CollectorId, bool)>,
-    /// How far all collectors had seen at the last look, and when the next is due.
-    surveyed: (Time, Instant),
     started: Now,
     ticked: Now,
     attentive_from: Instant,
@@ -111,14 +113,13 @@ impl Replica {
             windows: Windows::new(&plans, now),
             siblings: Siblings::new(now.instant),
             readings: Readings::new(now.instant),
-            unanswered: Unanswered::default(),
+            detector: Detector::new(plans.clone(), now.time),
             arbiter: Arbiter::default(),
             backlog: Backlog::default(),
             replay: VecDeque::new(),
             heard_epoch: None,
             drafted: BTreeMap::new(),
             late: BTreeSet::new(),
-            surveyed: (now.time, now.instant),
             started: now,
             ticked: now,
             attentive_from: now.instant + SILENCE,
@@ -149,6 +150,7 @@ impl Replica {
 
     pub fn handle_plans(&mut self, plans: Plans) {
         self.windows.set_plans(&plans, self.ticked.instant);
+        self.detector.set_plans(plans.clone());
         self.plans = plans;
         self.index_members();
     }
@@ -162,23 +164,5 @@ impl Replica {
         let replicas = self.plans.newest().replicas(self.shard).map(|member| member.name.clone());
         self.siblings.set_members(replicas.filter(|name| *name != self.me));
         self.backlog.set_replica(self.siblings.names().filter(|name| **name < self.me).count());
-    }
-
-    /// Takes the whole committed rule set: each target, and what its rule matches.
-    pub fn handle_rules(&mut self, rules: BTreeMap<IpNet, ClassSet>) {
-        self.windows.live.set_rules(rules.iter().map(|(target, classes)| (*target, *classes)));
-        let before = std::mem::replace(&mut self.rules, rules);
-        let mine = self.rules.keys().copied().filter(|target| {
-            if before.contains_key(target) { self.readings.watches(target) } else { self.reads(*target) }
-        });
-        self.readings.set_targets(mine.collect(), |target| self.unanswered.has_any_inside(target));
-        self.unanswered.handle_rules(&self.rules);
-    }
-
-    /// Whether this shard reads a ruled target. The first shard reads one whose row has been removed, so
-    /// that its rule can still go quiet.
-    fn reads(&self, target: IpNet) -> bool {
-        let plan = &self.reading_plan;
-        self.shard == plan.customers.covering(target).map_or(0, |id| plan.shard_of(plan.customers.row(id)))
     }
 }

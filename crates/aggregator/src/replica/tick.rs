@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use floodwall_model::Epoch;
-use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
@@ -25,10 +24,8 @@ impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
         self.judge(Epoch::MIN..=Epoch::MAX, now);
-        let repeats = self.unanswered.poll_repeats(now);
-        if !repeats.is_empty() {
-            self.outputs.push_back(Output::Evidence(Evidence::Crossings(repeats)));
-        }
+        self.detector.set_distinct(self.arbiter.distinct());
+        self.metrics.watched.set(self.detector.watched() as i64);
         if now.instant >= self.next_beat {
             self.next_beat = now.instant + BEAT;
             self.beat(now);
@@ -39,6 +36,8 @@ impl Replica {
         if now.instant >= self.attentive_from {
             let sources = Sources {
                 shard: self.shard,
+                detector: &self.detector,
+                collectors: &self.collectors[&self.plans.at(now.time.epoch() - 2).version],
                 streams: &self.streams,
                 siblings: &self.siblings,
                 now: now.instant,
@@ -61,7 +60,6 @@ impl Replica {
         }
         if now.time.epoch() < self.ticked.time.epoch() - FAR_BACK {
             self.windows = Windows::new(&self.plans, now);
-            self.windows.live.set_rules(self.rules.iter().map(|(target, classes)| (*target, *classes)));
             self.drafted.clear();
             self.index_members();
         }
@@ -117,7 +115,7 @@ impl Replica {
             self.reading_plan = plan.clone();
             // A target that moves here with its row has had the start of its flood watched elsewhere.
             let mine = self.rules.keys().copied().filter(|target| self.reads(*target)).collect();
-            self.readings.set_targets(mine, |_| false);
+            self.set_read(mine, false);
         }
         self.windows.forget_old(now);
         self.offer_rested(now);

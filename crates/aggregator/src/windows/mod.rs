@@ -163,7 +163,6 @@ impl Windows {
             return Merged::Refused;
         };
         let revised_before = window.revised;
-        window.detected += block.total;
         count(window, &mut self.apart, origin, block, stray, now.instant);
         Merged::Counted { entries, revises: window.revised && !revised_before }
     }
@@ -222,18 +221,6 @@ impl Windows {
     pub(crate) fn settle(&mut self, epoch: Epoch) {
         self.live.settle(epoch);
         self.apart.settle(epoch);
-    }
-
-    /// Takes the windows that a step back to `time` makes collectors live through again out of detection's
-    /// sight. Their counts go on, but two stretches of innocent traffic in one second would look like a flood.
-    pub(crate) fn set_aside_from(&mut self, time: Time) {
-        for (epoch, window) in &mut self.ledgers {
-            if window.detected != Count::ZERO && (*epoch >= time.epoch() - 2 || window.is_pending()) {
-                set_apart(&mut self.live, &mut self.apart, *epoch, window);
-                replace(&mut self.live, *epoch, window, Frozen::new(&Summary::default()));
-                window.detected = Count::ZERO;
-            }
-        }
     }
 
     /// Returns the snapshots whose summaries windows are waiting for.

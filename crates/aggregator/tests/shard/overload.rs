@@ -3,8 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use floodwall_aggregator::{Metrics, Now, Output, Replica};
+use floodwall_alarm::Forwarder;
 use floodwall_model::{Class, Count, Epoch, Instant, Plans, Time};
 use floodwall_sketch::{Sample, Sketcher};
+use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Ack, Close, Delta};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::{Reply, Standing, Status};
@@ -20,6 +22,8 @@ struct Rig {
     replica: Replica,
     metrics: Metrics,
     sketcher: Sketcher,
+    forwarder: Forwarder,
+    alarms: Vec<Alarm>,
     /// Milliseconds since the start.
     ms: i64,
     merge_ms: i64,
@@ -61,6 +65,8 @@ impl Rig {
         Self {
             replica: Replica::new(me.into(), 0, plans.clone(), metrics.clone(), at(0)),
             metrics,
+            forwarder: Forwarder::new(plans.clone(), 1, at(0).time),
+            alarms: Vec::new(),
             sketcher: Sketcher::new(plans),
             ms: 0,
             merge_ms,
@@ -91,7 +97,7 @@ impl Rig {
         let (dst, class, packets) =
             (victim().addr(), Class::Udp, flood.map_or(self.packets, |flood| flood.1));
         let (start, end, bytes) = (time, time, 100 * packets);
-        self.sketcher.add(&Sample {
+        let sample = Sample {
             dst,
             class,
             treatment: floodwall_sketch::Treatment::Evidence,
@@ -102,7 +108,11 @@ impl Rig {
             packets,
             bytes,
             rate: 1,
-        });
+        };
+        self.sketcher.add(&sample);
+        self.forwarder.begin(1, time, time);
+        self.forwarder.add(&sample);
+        self.forwarder.poll_alarms(Instant(time.0 * 1000), time, |_, alarm| self.alarms.push(alarm));
         let epoch = time.epoch() - 2;
         let close = Close { epoch, plan: 1, total: self.total_sent(epoch), gaps: Vec::new() };
         let delta = Delta {
@@ -149,6 +159,7 @@ impl Rig {
                 self.send(at(self.sent.len() as i64 * PERIOD_MS).time);
             }
             let (now, merged) = (at(self.ms), self.metrics.deltas.get());
+            self.alarms.drain(..).for_each(|alarm| self.replica.handle_alarm(&"x".into(), &alarm, now));
             match self.inbox.pop_front() {
                 Some(delta) => self.replica.handle_delta(&"x".into(), delta, now),
                 None => self.replica.merge_stale(now),
@@ -162,6 +173,7 @@ impl Rig {
                         self.acknowledged.extend(ack.merged.iter().cloned());
                         self.ack = Some(ack);
                     }
+                    Output::Watch(_, watch) => self.forwarder.handle_watch(&"a".into(), &watch),
                     Output::Evidence(Evidence::Crossings(_)) => _ = self.crossed_at.get_or_insert(self.ms),
                     Output::Sibling(_, Exchange::FetchWindow(_)) => {
                         _ = self.fetched_at.get_or_insert(self.ms)

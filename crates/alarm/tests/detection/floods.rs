@@ -1,35 +1,14 @@
 //! Which targets are blocked, on which classes, and when.
 
-mod common;
-
 use std::net::{IpAddr, Ipv6Addr};
 
-use common::*;
 use floodwall_model::Class::{Dns, Icmp, Ntp, Syn, Tcp, Udp};
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Limit, Protocol};
+use floodwall_model::chance::{self, Samples};
+use floodwall_model::{ClassLimit, ClassSet, Limit, Protocol};
 use floodwall_sketch::Sample;
-use ipnet::IpNet;
 use rand::prelude::*;
 
-fn shard() -> Shard {
-    Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("2001:db8::/32", [100, 1000, 20_000])])
-}
-
-fn hosts(network: &str) -> Vec<IpAddr> {
-    network.parse::<IpNet>().unwrap().hosts().collect()
-}
-
-fn victim() -> Vec<IpAddr> {
-    hosts("10.1.2.3/32")
-}
-
-fn targets(crossings: &[Crossing]) -> Vec<String> {
-    crossings.iter().map(|crossing| crossing.target.to_string()).collect()
-}
-
-fn delay(crossing: &Crossing, onset: i64) -> i64 {
-    crossing.detected_at.ms_since(START) - onset
-}
+use crate::rig::*;
 
 #[test]
 fn a_flood_at_twice_the_limit_is_proved_after_half_a_second_at_any_phase() {
@@ -43,34 +22,21 @@ fn a_flood_at_twice_the_limit_is_proved_after_half_a_second_at_any_phase() {
 }
 
 #[test]
-fn one_second_at_a_quarter_over_the_limit_is_caught_even_with_half_of_it_late() {
-    for onset in (1000..2000).step_by(61) {
+fn one_second_at_half_over_the_limit_is_caught_however_late_half_of_it_is() {
+    for (onset, late_ms) in
+        (1000..2000).step_by(61).flat_map(|onset| [400, 3000, 8000, 15_000].map(|ms| (onset, ms)))
+    {
         let mut shard = shard();
-        shard.lag_ms = 3000;
-        shard.send(&victim(), Udp, 63, onset..onset + 1000);
-        shard.send_late(&victim(), Udp, 62, onset..onset + 1000, 3000);
-        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "onset {onset}");
-    }
-}
-
-#[test]
-fn a_quarter_second_of_doubled_traffic_does_not_block_a_target_that_was_under_nine_tenths() {
-    for target in [victim(), hosts("10.1.2.0/24")] {
-        for (usual, onset) in
-            [82, 89].into_iter().flat_map(|usual| (3000..4000).step_by(61).map(move |at| (usual, at)))
-        {
-            let (mut shard, usual) = (shard(), if target.len() > 1 { usual * 10 } else { usual });
-            shard.send(&target, Udp, usual, 0..8000);
-            shard.send(&target, Udp, usual, onset..onset + 250);
-            assert_eq!(shard.play(), [], "{usual} a second, onset {onset}");
-        }
+        shard.send(&victim(), Udp, 75, onset..onset + 1000);
+        shard.send_late(&victim(), Udp, 75, onset..onset + 1000, late_ms);
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "onset {onset}, {late_ms} ms late");
     }
 }
 
 #[test]
 fn a_target_near_its_limit_is_blocked_soon_by_a_flood_and_in_the_end_by_any_lasting_excess() {
     for (target, scale) in [(victim(), 1), (hosts("10.1.2.0/24"), 10)] {
-        for (more, lasting, most_ms) in [(111, 2000, 300), (36, 1000, 900), (14, 9000, 4100)] {
+        for (more, lasting, most_ms) in [(111, 2000, 340), (61, 1000, 750), (14, 9000, 4100)] {
             for onset in (3000..4000).step_by(61) {
                 let mut shard = shard();
                 shard.send(&target, Udp, 89 * scale, 0..13_000);
@@ -96,7 +62,6 @@ fn traffic_just_under_the_limit_is_left_alone_when_it_arrives_in_a_heap() {
 fn traffic_under_the_limit_from_a_prompt_router_and_a_late_one_is_not_moved_into_a_heap() {
     for (onset, late_ms) in (0..50).step_by(7).flat_map(|onset| [(onset, 300), (onset, 510), (onset, 700)]) {
         let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 500, 500_000])], 1);
-        shard.lag_ms = late_ms + 40;
         shard.send(&victim(), Udp, 44, 0..20_000);
         shard.send_late(&victim(), Udp, 43, onset..20_000, late_ms);
         assert_eq!(shard.play(), [], "{onset} ms apart, {late_ms} ms late");
@@ -120,8 +85,8 @@ fn minute_long_records_are_blocked_by_their_rate_and_not_their_size() {
 fn a_host_flood_that_lifts_its_busy_subnet_first_still_gets_only_the_host() {
     for (onset, late_ms) in (2000..3000).step_by(143).flat_map(|onset| [(onset, 0), (onset, 700)]) {
         let mut shard = shard();
-        shard.lag_ms += late_ms;
-        shard.send(&hosts("10.1.2.128/25"), Tcp, 980, 0..6000);
+        shard.send(&hosts("10.1.2.128/25"), Tcp, 490, 0..6000);
+        shard.send_late(&hosts("10.1.2.128/25"), Tcp, 490, 0..6000, late_ms);
         shard.send(&victim(), Udp, 70, onset..6000);
         shard.send_late(&victim(), Udp, 70, onset..6000, late_ms);
         assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "onset {onset}, {late_ms} ms late");
@@ -146,16 +111,6 @@ fn a_flood_spread_over_a_subnet_gets_the_subnet_promptly() {
         assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
         assert!(delay(&crossings[0], 1777) <= most_ms, "{crossings:?}");
     }
-}
-
-#[test]
-fn a_subnet_flood_is_blocked_in_time_while_a_collector_is_dead() {
-    let mut shard = shard();
-    shard.lag_ms = 100_000;
-    shard.send(&hosts("10.1.2.0/27"), Udp, 2000, 1777..3777);
-    let crossings = shard.play();
-    assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
-    assert!(delay(&crossings[0], 1777) <= 2500, "{crossings:?}");
 }
 
 #[test]
@@ -216,15 +171,6 @@ fn a_limit_on_syns_catches_a_flood_that_is_under_the_host_limit() {
 }
 
 #[test]
-fn few_samples_block_only_when_the_span_before_crossed_too() {
-    for (until, blocked) in [(2000, 0), (4000, 1)] {
-        let mut shard = Shard::new(vec![row("10.1.0.0/16", [10, 1000, 20_000])]);
-        shard.send(&victim(), Udp, 15, 1000..until);
-        assert_eq!(shard.play().len(), blocked);
-    }
-}
-
-#[test]
 fn trusted_traffic_crosses_no_limit() {
     let mut shard = shard();
     shard.send(&victim(), Udp, 5000, 0..2000);
@@ -233,7 +179,7 @@ fn trusted_traffic_crosses_no_limit() {
 }
 
 #[test]
-fn high_limits_are_proved_almost_as_soon_though_light_traffic_is_held_back() {
+fn high_limits_are_proved_as_soon_as_low_ones() {
     let mut shard = Shard::new(vec![row("10.1.0.0/16", [10_000, 100_000, 200_000])]);
     shard.send(&hosts("10.1.0.0/18"), Tcp, 100_000, 0..3000);
     shard.send(&victim(), Udp, 20_000, 1650..3000);
@@ -246,62 +192,33 @@ fn high_limits_are_proved_almost_as_soon_though_light_traffic_is_held_back() {
 #[test]
 fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
     let mut shard = shard();
-    shard.lag_ms = 10_000;
+    shard.set_rule("10.1.2.0/24".parse().unwrap(), Some(Icmp.into()));
     shard.send(&victim(), Udp, 300, 1750..2250);
     shard.send(&hosts("10.1.2.128/25"), Tcp, 400, 1000..3000);
-    shard.play();
+    shard.play_until(4000);
     let packets = |target: &str| {
-        let seen = shard.traffic.reading(target.parse().unwrap(), START.epoch() + 2);
+        let seen = shard.detector.reading(target.parse().unwrap(), START.epoch() + 2);
         seen.classes.iter().map(|(class, volume)| (*class, volume.packets / 1000)).collect::<Vec<_>>()
     };
     assert_eq!(packets("10.1.2.3/32"), [(Udp, 150)]);
     assert_eq!(packets("10.1.2.0/24"), [(Tcp, 400)]);
 }
 
-#[test]
-fn rooms_never_let_a_crossing_pass_unjudged_whatever_the_bursts_and_their_lateness() {
-    let (mut over_in_all, mut under_in_all, mut either_way) = (0, 0, 0);
-    // With six bursts nearly every host is over its limit, and with three many are not.
-    for (seed, bursts) in (0..60).flat_map(|seed| [(seed, 3), (seed, 6)]) {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let wide = [100, 100_000, 1_000_000];
-        let mut shard =
-            Shard::new(vec![row("10.1.0.0/16", wide), row("10.1.2.3/32", wide), row("2001:db8::/32", wide)]);
-        let late_ms = *[0, 60, 900, 2500].choose(rng).unwrap();
-        shard.lag_ms += late_ms;
-        let all = [hosts("10.1.2.0/28"), hosts("10.1.9.9/32"), hosts("2001:db8::/124")].concat();
-        for host in all.iter().flat_map(|host| std::iter::repeat_n(*host, bursts)) {
-            let (from, length) = (rng.random_range(0..5000), rng.random_range(50..1500));
-            let per_second = rng.random_range(20..90) * 1000 / length.min(1000);
-            shard.send_late(&[host], Udp, per_second, from..from + length, rng.random_range(0..=late_ms));
-        }
-        let blocked = targets(&shard.play());
-        for host in all {
-            let mut slices = [0; 160];
-            let own = shard.samples.iter().filter(|(_, sample)| sample.dst == host);
-            own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
-            let span = |end: usize| slices[end.saturating_sub(20)..end].iter().sum::<u32>();
-            let over = (1..=160).any(|end| span(end) > 100);
-            // A small rise from near the limit need not block, unless the traffic before it was still on its way.
-            let is_plain = |end: usize| {
-                let first = span(((end - 1) / 20).saturating_sub(1) * 20);
-                let before = span(end.saturating_sub(20));
-                let has_lasted = end.is_multiple_of(20) && first.min(before) > 100;
-                span(end) > 115 || span(end) * 100 > first.max(before) * 128 || has_lasted
-            };
-            let must = (1..=160).any(|end| span(end) > 100 && is_plain(end));
-            let is_blocked = blocked.contains(&IpNet::from(host).to_string());
-            assert!(is_blocked == over || is_blocked == must, "seed {seed}, {bursts} bursts, {host}");
-            either_way += i32::from(over != must);
-            *if over { &mut over_in_all } else { &mut under_in_all } += 1;
-        }
-    }
-    assert!(over_in_all > 100 && under_in_all > 100, "{over_in_all} over, {under_in_all} under");
-    assert!(either_way * 50 < over_in_all, "{either_way} of {over_in_all} could go either way");
+/// Whether samples at these times must be blocked, as a span that ends with a crossing beats chance, and whether they
+/// may be, as there is a crossing and some span does.
+fn is_flood(times: impl Iterator<Item = i64>, limit: f64) -> [bool; 2] {
+    let mut slices = [0.0; 400];
+    times.for_each(|ms| slices[ms as usize / 25] += 1.0);
+    let span = |end: usize, ms: i64| slices[end.saturating_sub(ms as usize / 25)..end].iter().sum::<f64>();
+    let beats_chance =
+        |end, ms| Samples::of_packets(span(end, ms), 1000.0).beat_chance(limit * 1000.0, ms as f64 / 1000.0);
+    let (crosses, beats) =
+        (|end| span(end, 1000) > limit, |end| chance::spans_ms().any(|ms| beats_chance(end, ms)));
+    [(1..=400).any(|end| crosses(end) && beats(end)), (1..=400).any(crosses) && (1..=400).any(beats)]
 }
 
 #[test]
-fn a_burst_on_top_of_steady_traffic_is_caught_at_every_level_and_only_if_it_crosses() {
+fn bursts_on_top_of_steady_traffic_get_the_verdict_of_a_search_of_all_spans_at_every_level() {
     const HIGH: u64 = 100_000;
     // Each target's row, and the hosts that its traffic goes to.
     let targets_and_rows = [
@@ -311,37 +228,32 @@ fn a_burst_on_top_of_steady_traffic_is_caught_at_every_level_and_only_if_it_cros
         ("10.3.0.0/24", row("10.3.0.0/16", [HIGH, 100, HIGH]), &["10.3.0.1", "10.3.0.2"]),
         ("10.4.0.0/16", row("10.4.0.0/16", [HIGH, HIGH, 100]), &["10.4.1.1", "10.4.2.1"]),
     ];
-    let mut outcomes = [0, 0];
-    for seed in 0..60 {
+    let mut outcomes = [0; 3];
+    for seed in 0..300 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut shard = Shard::new(targets_and_rows.iter().map(|(_, row, _)| row.clone()).collect());
-        shard.lag_ms = 1540;
+        let mut shard =
+            Shard::new(targets_and_rows.iter().map(|(_, row, _)| row.clone()).collect()).seeded(seed);
         for (_, _, hosts) in &targets_and_rows {
             let hosts: Vec<IpAddr> = hosts.iter().map(|host| host.parse().unwrap()).collect();
-            shard.send_late(&hosts, Udp, rng.random_range(30..80), 0..7000, rng.random_range(0..2) * 1500);
-            let (from, length) = (rng.random_range(2000..5000), rng.random_range(50..1000));
-            let per_second = rng.random_range(20..70) * 1000 / length;
-            shard.send_late(&hosts, Udp, per_second, from..from + length, rng.random_range(0..1500));
+            shard.send_late(&hosts, Udp, rng.random_range(40..80), 0..7000, rng.random_range(0..2) * 1500);
+            for _ in 0..rng.random_range(1..3) {
+                let (from, length) = (rng.random_range(2000..5000), rng.random_range(50..1000));
+                let per_second = rng.random_range(20..90) * 1000 / length;
+                shard.send_late(&hosts, Udp, per_second, from..from + length, rng.random_range(0..2500));
+            }
         }
         let blocked = targets(&shard.play());
         for (target, row, _) in &targets_and_rows {
-            let mut slices = [0; 160];
             let own = shard.samples.iter().filter(|(_, sample)| row.prefix.contains(&sample.dst));
-            own.for_each(|(_, sample)| slices[sample.end.ms_since(START) as usize / 50] += 1);
-            let over = slices.windows(20).any(|span| span.iter().sum::<u32>() > 100);
-            assert_eq!(blocked.contains(&target.to_string()), over, "seed {seed}, {target}");
-            outcomes[usize::from(over)] += 1;
+            let [must, may] = is_flood(own.map(|(_, sample)| sample.end.ms_since(START)), 100.0);
+            assert!(
+                [must, may].contains(&blocked.contains(&target.to_string())),
+                "seed {seed}, {target}: {must}"
+            );
+            outcomes[usize::from(must) + usize::from(may)] += 1;
         }
     }
-    assert!(outcomes.iter().all(|count| *count > 100), "{outcomes:?}");
-}
-
-#[test]
-fn a_burst_across_two_settled_seconds_is_caught_when_a_stalled_router_sends_its_half() {
-    let mut shard = shard();
-    shard.send(&victim(), Udp, 63, 1500..2500);
-    shard.send_late(&victim(), Udp, 62, 1500..2500, 8000);
-    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
+    assert!(outcomes[0] > 300 && outcomes[1] < 30 && outcomes[2] > 300, "{outcomes:?}");
 }
 
 #[test]
@@ -356,27 +268,11 @@ fn a_flood_under_a_lifted_rule_is_proved_just_as_with_no_rule() {
         let scattered: Vec<_> = (0..all.len()).map(|n| all[n * 7919 % all.len()]).collect();
         let [without, with] = [None, Some((lifted.parse().unwrap(), ClassSet::NONE))].map(|rule| {
             let mut shard = shard();
-            shard.traffic.set_rules(rule);
+            rule.into_iter().for_each(|(target, classes)| shard.set_rule(target, Some(classes)));
             shard.send(&scattered, Udp, per_second, 1300..5000);
             shard.play()
         });
         assert!(!without.is_empty(), "{flooded}");
         assert_eq!(with, without, "{flooded}");
     }
-}
-
-#[test]
-fn resends_too_old_for_a_rule_still_count_when_a_fresh_record_comes_to_their_span() {
-    let plans = plans(vec![row("10.1.0.0/16", [100, 1000, 10_000])], 1, 1);
-    let (mut traffic, mut sketcher) =
-        (floodwall_detect::Traffic::new(plans.clone()), floodwall_sketch::Sketcher::new(plans));
-    let now = START.plus_ms(12_000);
-    let mut crossings = |samples, arrived_at| {
-        (0..samples).for_each(|_| sketcher.add(&sample(victim()[0], Udp, START)));
-        for (_, block) in sketcher.take(START.epoch()) {
-            traffic.merge(&block, 0, arrived_at).unwrap();
-        }
-        traffic.poll_crossings(now, now).len()
-    };
-    assert_eq!((crossings(120, START), crossings(1, now)), (0, 1));
 }

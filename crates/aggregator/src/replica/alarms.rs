@@ -1,0 +1,73 @@
+//! The alarm lane at a replica: alarms go to the detector, and its crossings and watches go out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::{ClassSet, Crossing, NodeName, Time};
+use floodwall_wire::alarm::Alarm;
+use floodwall_wire::evidence::Evidence;
+use ipnet::IpNet;
+
+use super::{Output, Replica};
+use crate::Now;
+
+/// A repeated crossing has newer traffic behind it if that arrived this lately.
+const RENEWED_MS: i64 = 2500;
+
+impl Replica {
+    pub fn handle_alarm(&mut self, from: &NodeName, alarm: &Alarm, now: Now) {
+        let answered =
+            alarm.answered.iter().find(|(replica, _)| *replica == self.me).map(|(_, number)| *number);
+        self.detector.handle_time(now.time);
+        self.detector.handle_alarm(self.streams.id(from), alarm, answered);
+        self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
+        self.metrics.signs.inc_by((alarm.signs.v4.len() + alarm.signs.v6.len()) as u64);
+        self.metrics
+            .sums
+            .inc_by(alarm.runs.iter().map(|run| run.sums.v4.len() + run.sums.v6.len()).sum::<usize>() as u64);
+    }
+
+    /// A collector has connected, and knows nothing of what this replica wants watched.
+    pub fn handle_collector_up(&mut self, collector: NodeName) {
+        self.outputs.push_back(Output::Watch(Some(collector), self.detector.whole_watch()));
+    }
+
+    /// Looks for crossings. Returns when to call it again, if that is before the next alarm.
+    pub fn detect(&mut self, now: Now) -> Option<Time> {
+        self.review_parcels(now);
+        self.detector.handle_time(now.time);
+        let crossings = self.detector.poll_crossings();
+        if !crossings.is_empty() {
+            let is_new = |crossing: &&Crossing| crossing.detected_at >= now.time;
+            self.metrics.crossings.inc_by(crossings.iter().filter(is_new).count() as u64);
+            let is_renewed = |crossing: &&Crossing| now.time.ms_since(crossing.arrived_at) < RENEWED_MS;
+            self.readings.handle_proofs(crossings.iter().filter(|it| is_new(it) || is_renewed(it)));
+            self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
+        }
+        self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
+        self.detector.due()
+    }
+
+    /// Takes the whole committed rule set: each target, and what its rule matches.
+    pub fn handle_rules(&mut self, rules: BTreeMap<IpNet, ClassSet>) {
+        let before = std::mem::replace(&mut self.rules, rules);
+        let mine = self.rules.keys().copied().filter(|target| {
+            if before.contains_key(target) { self.readings.watches(target) } else { self.reads(*target) }
+        });
+        self.set_read(mine.collect(), true);
+        self.detector.set_rules(&self.rules);
+    }
+
+    /// Sets the ruled targets that this shard reads. Unless they are `newly_ruled`, it has not seen their floods start.
+    pub(super) fn set_read(&mut self, targets: BTreeSet<IpNet>, newly_ruled: bool) {
+        let witnessed = |target| newly_ruled && self.detector.has_proved_inside(target);
+        self.readings.set_targets(targets.iter().copied().collect(), witnessed);
+        self.detector.set_read(targets);
+    }
+
+    /// Whether this shard reads a ruled target. The first shard reads one whose row has been removed, so
+    /// that its rule can still go quiet.
+    pub(super) fn reads(&self, target: IpNet) -> bool {
+        let plan = &self.reading_plan;
+        self.shard == plan.customers.covering(target).map_or(0, |id| plan.shard_of(plan.customers.row(id)))
+    }
+}

@@ -1,0 +1,156 @@
+//! What a replica has heard from each collector in the alarm lane, and what it has asked them to watch.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use floodwall_model::Time;
+use floodwall_wire::alarm::{Alarm, Watch};
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+
+use super::CollectorId;
+
+/// A collector that has been heard this lately is waited for to answer a watch.
+const PRESENT_MS: i64 = 500;
+/// How long a break in a collector's alarms is remembered, and how many are.
+const BREAKS: (i64, usize) = (180_000, 16);
+/// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
+const MOST_TARGETS: usize = 1 << 17;
+/// The least time between two requests, and the longest that the end of a watch waits for one.
+const BETWEEN_WATCHES_MS: [i64; 2] = [10, 2000];
+
+#[derive(Default)]
+struct Stream {
+    sequence: Option<u32>,
+    read_at: Time,
+    heard_at: Time,
+    answered: u32,
+    /// The times of reading whose alarms never came.
+    breaks: VecDeque<Range<Time>>,
+}
+
+pub(super) struct Collectors {
+    streams: Vec<Stream>,
+    /// The start of slice zero.
+    pub(super) origin: Time,
+    /// Since this time of reading, no collector's alarms have begun or had a break.
+    pub(super) whole_from: Time,
+}
+
+impl Collectors {
+    pub(super) fn new(now: Time) -> Self {
+        Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now }
+    }
+
+    /// `answered` is the number of this replica's last watch that the alarm answers.
+    pub(super) fn handle(&mut self, id: CollectorId, alarm: &Alarm, answered: Option<u32>, now: Time) {
+        if self.streams.len() <= id.into() {
+            self.streams.resize_with(usize::from(id) + 1, Stream::default);
+        }
+        let stream = &mut self.streams[usize::from(id)];
+        if stream.sequence.replace(alarm.sequence) != Some(alarm.sequence.wrapping_sub(1)) {
+            stream.breaks.retain(|earlier| now.ms_since(earlier.end) < BREAKS.0);
+            let joined = stream.breaks.pop_back_if({
+                let is_full = stream.breaks.len() >= BREAKS.1;
+                move |_| is_full
+            });
+            stream.breaks.push_back(joined.map_or(stream.read_at, |earlier| earlier.start)..alarm.read_at);
+            self.whole_from = self.whole_from.max(alarm.read_at.min(now));
+        }
+        (stream.read_at, stream.heard_at) = (alarm.read_at, now);
+        stream.answered = answered.unwrap_or(stream.answered);
+    }
+
+    /// How far a collector has read, in milliseconds from the origin.
+    pub(super) fn read_ms(&self, id: CollectorId) -> i64 {
+        self.streams[usize::from(id)].read_at.ms_since(self.origin)
+    }
+
+    /// Whether every collector that is in touch has carried out a watch.
+    pub(super) fn have_answered(&self, number: u32, now: Time) -> bool {
+        self.streams
+            .iter()
+            .all(|stream| stream.answered >= number || now.ms_since(stream.heard_at) > PRESENT_MS)
+    }
+
+    /// Whether all that a collector read in some stretch of time has come.
+    pub(super) fn has_all(&self, id: CollectorId, stretch: Range<Time>) -> bool {
+        self.streams.get(usize::from(id)).is_some_and(|stream| {
+            let overlaps = |lost: &Range<Time>| lost.start < stretch.end && stretch.start < lost.end;
+            stream.read_at >= stretch.end && !stream.breaks.iter().any(overlaps)
+        })
+    }
+}
+
+/// The prefixes that this replica wants watched, and what the collectors have yet to be told.
+#[derive(Default)]
+pub(super) struct Watchlist {
+    /// How many reasons there are for each.
+    wanted: BTreeMap<IpNet, u8>,
+    changed: BTreeSet<IpNet>,
+    is_urgent: bool,
+    is_everything: bool,
+    number: u32,
+    asked_at: Time,
+}
+
+impl Watchlist {
+    /// Returns the number of the watch by which the collectors will have been asked.
+    pub(super) fn add(&mut self, prefix: IpNet) -> u32 {
+        let reasons = self.wanted.entry(prefix).or_default();
+        *reasons += 1;
+        if *reasons == 1 && !self.is_everything {
+            self.changed.insert(prefix);
+            self.is_urgent = true;
+        }
+        self.number + u32::from(self.is_urgent)
+    }
+
+    pub(super) fn remove(&mut self, prefix: IpNet) {
+        if let Some(reasons) = self.wanted.remove(&prefix).filter(|reasons| *reasons > 1) {
+            self.wanted.insert(prefix, reasons - 1);
+        } else if !self.is_everything {
+            self.changed.insert(prefix);
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.changed.extend(std::mem::take(&mut self.wanted).into_keys());
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.wanted.len()
+    }
+
+    /// For a collector that has just connected.
+    pub(super) fn whole(&self) -> Watch {
+        let start = match self.is_everything {
+            true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
+            false => self.wanted.keys().copied().collect(),
+        };
+        Watch { number: self.number, replaces: true, start, stop: Vec::new() }
+    }
+
+    /// When the next request is due.
+    pub(super) fn due(&self) -> Option<Time> {
+        let wait_ms = BETWEEN_WATCHES_MS[usize::from(!self.is_urgent)];
+        (!self.changed.is_empty()).then(|| self.asked_at.plus_ms(wait_ms))
+    }
+
+    /// For every collector.
+    pub(super) fn poll(&mut self, now: Time) -> Option<Watch> {
+        let is_everything = self.wanted.len() > MOST_TARGETS >> usize::from(self.is_everything);
+        let switches = std::mem::replace(&mut self.is_everything, is_everything) != is_everything;
+        if !switches && self.due().is_none_or(|due| (self.asked_at..due).contains(&now)) {
+            return None;
+        }
+        (self.number, self.asked_at, self.is_urgent) = (self.number + 1, now, false);
+        let (start, stop) = std::mem::take(&mut self.changed)
+            .into_iter()
+            .partition(|prefix| self.wanted.contains_key(prefix));
+        Some(if switches {
+            self.whole()
+        } else {
+            Watch { number: self.number, replaces: false, start, stop }
+        })
+    }
+}

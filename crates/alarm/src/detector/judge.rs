@@ -1,0 +1,285 @@
+//! Decides whether a target is flooded, and repeats the proof until a rule answers it.
+
+use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
+use ipnet::IpNet;
+
+use super::log::{HORIZON, Piece};
+use super::narrower::{Visible, remove_on_course};
+use super::proof::{Proof, Verdict, is_over, prove};
+use super::series::{Amount, Share, Slice};
+use super::track::{Proved, Test, Track};
+use super::{Detector, classes};
+use crate::SECOND;
+
+/// A judgement covers at least this much of the present, so that its headroom holds for late records too.
+const USUAL_REACH: Slice = 2 * SECOND;
+/// A backfill surely reaches this far back from the request.
+const BACKFILL_MS: i64 = 1750;
+/// A wide target waits this long at most for all collectors to answer its watch. Until they have, its hosts look lighter
+/// than they are.
+const ANSWER_MS: i64 = 1000;
+/// A target is not judged again for a millisecond for each so many shares that were read, which keeps it under a fifth
+/// of a core. That is within these bounds.
+const SHARES_PER_MS: usize = 10_000;
+const PAUSE_MS: [i64; 2] = [4, 250];
+/// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
+const WAITING_MS: i64 = 15;
+/// The first wait before a crossing is repeated. It doubles so many times.
+const REPEAT: (i64, u32) = (250, 3);
+/// Evidence that arrived longer ago than this starts no rule.
+const FRESH_MS: i64 = 10_000;
+
+/// One target under one test.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    target: IpNet,
+    row: &'a Row,
+    test: Test,
+    track: &'a Track,
+    /// Traffic before this is no evidence.
+    floor: Slice,
+}
+
+/// What a look at a target found, and what it cost.
+#[derive(Default)]
+struct Finding {
+    verdict: Verdict,
+    /// The traffic that the verdict's proof rests on.
+    shares: Vec<Share>,
+    /// A wide target is proved flooded, but narrower ones may yet explain that.
+    waits: bool,
+    work: usize,
+}
+
+impl Detector {
+    /// Adds any crossings to `found`, and puts the target back on the agenda if it needs that. Returns the work done.
+    pub(super) fn judge(&mut self, target: IpNet, found: &mut Vec<Crossing>) -> usize {
+        let (plan, now) = (self.plan.clone(), self.now);
+        let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else { return 0 };
+        let Some(track) = self.tree.track(target) else { return 0 };
+        let (unjudged_from, is_quiet) = (track.unjudged_from, track.is_quiet);
+        let present = self.slice(now);
+        let from = (unjudged_from.min(present - USUAL_REACH) - SECOND).max(present - HORIZON);
+        let mut all =
+            Finding { verdict: Verdict { shortfall: f64::MAX, ..Verdict::default() }, ..Finding::default() };
+        let mut trigger = Test::Chosen;
+        for test in Test::BOTH {
+            let is_proved = |this: &mut Self, test: Test| {
+                this.tree.track(target).is_some_and(|it| it.proved[test as usize].is_some())
+            };
+            if test == Test::BuiltIn
+                && (is_proved(self, Test::Chosen) || row.limit(target) == row.chosen_limit(target))
+            {
+                self.tree.track(target).into_iter().for_each(|track| track.proved[test as usize] = None);
+                continue;
+            }
+            all.work += self.repeat(target, row, test, found);
+            let finding = self.prove_anew(target, row, test, from, found);
+            all.work += finding.work;
+            // Traffic that only raises an alert is looked at when that is repeated.
+            if test == Test::Chosen || !is_proved(self, test) {
+                (trigger, all.waits) = (test, all.waits || finding.waits);
+                all.verdict.join(&finding.verdict);
+            }
+        }
+        let mut ignored = self.case(target, row, trigger).track.covered(trigger);
+        if is_quiet {
+            match self.returned(target, row, from) {
+                Ok(crossing) => found.push(crossing),
+                Err(highest) => {
+                    (all.verdict.highest, all.verdict.shortfall, ignored) = (highest, 0.0, ClassSet::NONE)
+                }
+            }
+        }
+
+        let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
+        let Some(track) = self.tree.track(target) else { return all.work };
+        track.is_quiet &= ignored.is_empty();
+        track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
+        let repeats = track.proved.iter().flatten().map(|proved| proved.repeat_at);
+        if let Some(due) = repeats.chain(all.waits.then(|| now.plus_ms(pause_ms.max(WAITING_MS)))).min() {
+            self.agenda.add(target, track, due);
+        }
+        all.work
+    }
+
+    fn case<'a>(&'a self, target: IpNet, row: &'a Row, test: Test) -> Case<'a> {
+        let track = self.tree.nodes[&target].track.as_ref().expect("only tracked targets are judged");
+        // What came under a higher limit is not judged by a lower one.
+        let was = self.plan_before.customers.covering(target).map(|id| self.plan_before.customers.row(id));
+        let is_lowered = was.is_some_and(|was| {
+            let (was, is) = (test.limits(was, target), test.limits(row, target));
+            is.iter().any(|is| {
+                !was.iter().any(|was| was.classes == is.classes && was.limit.tighter(is.limit) == was.limit)
+            })
+        });
+        let floor =
+            if is_lowered { self.slice(Time::start_of(self.plan.from)) - SECOND + 1 } else { Slice::MIN };
+        Case { target, row, test, track, floor: floor.max(self.slice(self.now) - HORIZON) }
+    }
+
+    /// Sends a crossing if the traffic that is neither ruled nor proved already is a flood. Returns what is then left.
+    fn prove_anew(
+        &mut self,
+        target: IpNet,
+        row: &Row,
+        test: Test,
+        from: Slice,
+        found: &mut Vec<Crossing>,
+    ) -> Finding {
+        let case = self.case(target, row, test);
+        let covered = case.track.covered(test);
+        let finding = self.look(case, covered, from);
+        let Some(proof) = &finding.verdict.proof else { return finding };
+        let known_from = self.slice(self.collectors.whole_from.max(case.track.asked.1.plus_ms(-BACKFILL_MS)));
+        let spans = classes::Spans { evidence_from: case.floor, known_from };
+        let classes = classes::to_match(&finding.shares, spans, &test.limits(row, target), covered, proof);
+        let crossing = self.crossing(case, &finding.shares, proof, covered, classes);
+        found.push(crossing.clone());
+        let kept = Crossing { matched: case.track.matched, ..crossing };
+        let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
+        self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] =
+            Some(Box::new(proved));
+        let left = self.look(self.case(target, row, test), classes, from);
+        Finding { work: finding.work + left.work, ..left }
+    }
+
+    /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
+    fn repeat(&mut self, target: IpNet, row: &Row, test: Test, found: &mut Vec<Crossing>) -> usize {
+        let (case, now) = (self.case(target, row, test), self.now);
+        let Some(proved) = case.track.proved[test as usize].as_ref().filter(|proved| proved.repeat_at <= now)
+        else {
+            return 0;
+        };
+        let (matched, finding) = (case.track.matched, self.look(case, case.track.matched, case.floor));
+        let renewed = finding
+            .verdict
+            .proof
+            .as_ref()
+            .map(|proof| self.crossing(case, &finding.shares, proof, matched, proved.crossing.classes));
+        let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
+        let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
+        let repeats = (proved.repeats + 1).min(REPEAT.1);
+        let is_fresh = now.ms_since(crossing.arrived_at) <= FRESH_MS;
+        found.extend((is_fresh && is_current).then(|| crossing.clone()));
+        let next = is_fresh
+            .then(|| Box::new(Proved { crossing, repeat_at: now.plus_ms(REPEAT.0 << repeats), repeats }));
+        self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] = next;
+        if !is_fresh && matched.is_empty() {
+            self.tree.forget_past(target, row);
+        }
+        finding.work
+    }
+
+    /// The crossing of a ruled target's whole traffic, which holds its rule and needs no test of chance. Otherwise the
+    /// load of its busiest second.
+    fn returned(&self, target: IpNet, row: &Row, from: Slice) -> Result<Crossing, f64> {
+        let case = self.case(target, row, Test::Chosen);
+        let shares = self.shares(case, from);
+        let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
+        let matched = case.track.matched;
+        verdict
+            .crossing
+            .map(|proof| self.crossing(case, &shares, &proof, matched, matched))
+            .ok_or(verdict.highest)
+    }
+
+    fn shares(&self, case: Case<'_>, from: Slice) -> Vec<Share> {
+        let (mut shares, mut past) = (Vec::new(), Vec::new());
+        self.tree.own(
+            (case.target, case.row, case.test),
+            from,
+            |piece| shares.push(piece.share),
+            |share| past.push(*share),
+        );
+        shares.append(&mut past);
+        shares
+    }
+
+    /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.
+    fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
+        let (limits, mut work) = (case.test.limits(case.row, case.target), 0);
+        let mut try_on = |shares: Vec<Share>, from: Slice| {
+            work += shares.len() + 100;
+            (prove(&shares, from, &limits, matched), shares)
+        };
+        let from = from.max(case.floor);
+        let (mut verdict, mut shares) = try_on(self.shares(case, from), from);
+        if verdict.crossing.is_some() && from > case.floor {
+            let highest = verdict.highest;
+            (verdict, shares) = try_on(self.shares(case, case.floor), case.floor);
+            verdict.highest = highest;
+        }
+        let mut waits = false;
+        if verdict.proof.is_some() && case.track.level != Level::Host {
+            let (watch, asked_at) = case.track.asked;
+            verdict.proof = None;
+            if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
+                let sorted = 4 * shares.len();
+                let cleared;
+                (cleared, shares) = try_on(self.cleared(case), case.floor);
+                (verdict.proof, work) = (cleared.proof, work + sorted);
+            }
+            waits = verdict.proof.is_none();
+        }
+        Finding { verdict, shares, waits, work }
+    }
+
+    /// A wide target's own traffic, less that of the narrower targets that are on course to get a rule.
+    fn cleared(&self, Case { target, row, test, floor, .. }: Case<'_>) -> Vec<Share> {
+        let (mut pieces, mut shares) = (Vec::<&Piece>::new(), Vec::new());
+        self.tree.own((target, row, test), floor, |piece| pieces.push(piece), |share| shares.push(*share));
+        shares.extend(pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).map(|piece| piece.share));
+        let visible = Visible::of(&pieces, &self.collectors);
+        for level in [Level::Host, Level::Subnet] {
+            let narrower = row.target(level, target.addr());
+            if narrower.prefix_len() > target.prefix_len() {
+                remove_on_course(&mut pieces, narrower, &test.limits(row, narrower), &visible);
+            }
+        }
+        shares.extend(pieces.into_iter().map(|piece| piece.share));
+        shares
+    }
+
+    fn crossing(
+        &self,
+        case: Case<'_>,
+        shares: &[Share],
+        proof: &Proof,
+        matched: ClassSet,
+        classes: ClassSet,
+    ) -> Crossing {
+        let second = &proof.second;
+        let mut traffic = [Amount::default(); Class::ALL.len()];
+        for share in shares.iter().filter(|share| !share.tag.is_doubted()) {
+            traffic[share.tag.class() as usize] += share.within(second);
+        }
+        let traffic = Class::ALL.into_iter().zip(traffic.map(Amount::volume));
+        let mut arrived = Slice::MIN;
+        let note = |piece: &Piece| {
+            arrived = arrived.max(if piece.share.first() < second.end { piece.arrived() } else { Slice::MIN })
+        };
+        self.tree.own((case.target, case.row, case.test), second.start, note, |_| {});
+        let earlier = case.track.proved[case.test as usize].as_ref();
+        Crossing {
+            target: case.target,
+            level: case.track.level,
+            limit: proof.limit,
+            plan: self.plan.version,
+            built_in: case.test == Test::BuiltIn,
+            span_end: self.time(second.end).min(self.now.max(self.time(second.start))),
+            traffic: traffic.filter(|(_, volume)| *volume != Volume::ZERO).collect(),
+            matched,
+            classes,
+            arrived_at: self.time(arrived + 1).min(self.now),
+            detected_at: earlier.map_or(self.now, |proved| proved.crossing.detected_at),
+        }
+    }
+
+    /// Whether a ruled target's newest traffic is over a limit, or older traffic that has lately arrived.
+    pub(super) fn is_loud(&self, target: IpNet, row: &Row) -> bool {
+        let (case, from) = (self.case(target, row, Test::Chosen), self.slice(self.now) - USUAL_REACH);
+        is_over(prove(&self.shares(case, from), from, &case.test.limits(row, target), ClassSet::NONE).highest)
+            || self.returned(target, row, case.floor).is_ok()
+    }
+}

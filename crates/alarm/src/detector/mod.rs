@@ -1,0 +1,334 @@
+//! A replica's half of the lane: alarms in, watches and crossings out.
+
+mod classes;
+mod collectors;
+mod copies;
+mod judge;
+mod log;
+mod merge;
+mod narrower;
+mod proof;
+mod reading;
+mod series;
+mod track;
+mod tree;
+mod warmth;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, Time};
+use floodwall_wire::alarm::{SLICE_MS, Watch};
+use floodwall_wire::dual::Source;
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use self::collectors::{Collectors, Watchlist};
+pub use self::reading::Seen;
+use self::series::Slice;
+use self::track::{Test, Track};
+use self::tree::Tree;
+use self::warmth::Warmth;
+use crate::slice_of;
+
+/// A collector's number at one replica.
+pub type CollectorId = u16;
+
+/// The time between two foldings of a log.
+const FOLD_MS: i64 = 2000;
+/// The time between two ageings of what is known of dual export.
+const AGE_MS: i64 = 1500;
+/// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
+const WORK_PER_POLL: usize = 200_000;
+/// After a longer step back of true time, seconds would be lived twice, and the detector starts afresh.
+const STEP_BACK_MS: i64 = 100;
+/// It does so too when its slices' numbers have grown this far, after 77 days.
+const LAST_SLICE: Slice = 1 << 28;
+
+/// The targets to judge, soonest first. An entry counts only if its track is still due then.
+#[derive(Default)]
+struct Agenda(BinaryHeap<Reverse<(Time, IpNet)>>);
+
+impl Agenda {
+    #[inline]
+    fn add(&mut self, target: IpNet, track: &mut Track, due: Time) {
+        if track.due.is_none_or(|planned| due < planned) {
+            track.due = Some(due);
+            self.0.push(Reverse((due, target)));
+        }
+    }
+}
+
+/// Finds the floods of one shard.
+///
+/// Call [`Self::handle_time`] before anything else that happens at a new moment. After each batch of alarms, and when
+/// [`Self::due`] says, call [`Self::poll_crossings`] and then [`Self::poll_watch`].
+pub struct Detector {
+    plans: Plans,
+    /// The plan in force, under which everything is judged.
+    plan: Arc<Plan>,
+    plan_before: Arc<Plan>,
+    now: Time,
+    collectors: Collectors,
+    warmth: Warmth,
+    watchlist: Watchlist,
+    tree: Tree,
+    agenda: Agenda,
+    /// Each node, with the time of its next folding.
+    foldings: VecDeque<(Time, IpNet)>,
+    /// The ruled prefixes that stay watched however quiet they are.
+    read: BTreeSet<IpNet>,
+    aged_at: Time,
+}
+
+impl Detector {
+    pub fn new(plans: Plans, now: Time) -> Self {
+        let plan = plans.at(now.epoch()).clone();
+        Self {
+            warmth: Warmth::new(&plan),
+            plan_before: plan.clone(),
+            plan,
+            plans,
+            now,
+            collectors: Collectors::new(now),
+            watchlist: Watchlist::default(),
+            tree: Tree::default(),
+            agenda: Agenda::default(),
+            foldings: VecDeque::new(),
+            read: BTreeSet::new(),
+            aged_at: now,
+        }
+    }
+
+    /// Times that are absurdly far off give the first or the last slice, which no log keeps.
+    #[inline]
+    fn slice(&self, time: Time) -> Slice {
+        let far = i64::from(2 * LAST_SLICE);
+        (slice_of(time) - slice_of(self.collectors.origin)).clamp(-far, far) as Slice
+    }
+
+    fn time(&self, slice: Slice) -> Time {
+        self.collectors.origin.plus_ms(i64::from(slice) * SLICE_MS)
+    }
+
+    pub fn set_plans(&mut self, plans: Plans) {
+        self.plans = plans;
+    }
+
+    pub fn handle_time(&mut self, now: Time) {
+        if self.now.ms_since(now) > STEP_BACK_MS || self.slice(now) > LAST_SLICE {
+            self.start_afresh(now);
+        }
+        self.now = self.now.max(now);
+        if self.plans.at(self.now.epoch()).version != self.plan.version {
+            self.follow_plan();
+        }
+    }
+
+    fn start_afresh(&mut self, now: Time) {
+        let old = std::mem::replace(self, Self::new(self.plans.clone(), now));
+        self.watchlist = old.watchlist;
+        self.watchlist.clear();
+        self.set_rules(&old.tree.rules);
+        self.set_read(old.read);
+    }
+
+    /// Gives each log to the row that now owns it, and has every target judged by its new limits.
+    fn follow_plan(&mut self) {
+        let plan = self.plans.at(self.now.epoch()).clone();
+        self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
+        self.warmth.set_plan(&plan);
+        let (customers, mut strays) = (&plan.customers, Vec::new());
+        for prefix in self.tree.prefixes() {
+            let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
+            let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();
+            let is_same = inside(&plan) == inside(&self.plan_before);
+            let node = self.tree.nodes.get_mut(&prefix).expect("it is listed");
+            let is_host = prefix.prefix_len() == prefix.max_prefix_len();
+            if !(is_host && owner.is_some()
+                || is_same && owner.is_some_and(|(_, row)| row.prefix == node.row))
+            {
+                strays.extend(std::mem::take(&mut node.log).recent);
+            }
+            node.row = owner.map_or(node.row, |(_, row)| row.prefix);
+            let Some(track) = &mut node.track else { continue };
+            let Some((id, level)) = owner.and_then(|(id, row)| Some((id, level_of(row, prefix)?))) else {
+                node.track = None;
+                self.watchlist.remove(prefix);
+                continue;
+            };
+            // What was proved under the old plan is proved again under the new one, if it is still a flood.
+            track
+                .proved
+                .iter_mut()
+                .flatten()
+                .for_each(|proved| (proved.repeat_at, proved.repeats) = (self.now, 0));
+            track.level = level;
+            track.reopen(self.warmth.shape(id, level));
+            self.agenda.add(prefix, track, self.now);
+        }
+        for piece in strays {
+            customers.owner(piece.host).into_iter().for_each(|id| self.tree.store(piece, customers.row(id)));
+        }
+        self.read.clone().into_iter().for_each(|target| self.watch_ruled(target));
+    }
+
+    /// Takes the whole committed rule set: each target, and what its rule matches.
+    pub fn set_rules(&mut self, rules: &BTreeMap<IpNet, ClassSet>) {
+        let pairs = self.tree.rules.iter().merge_join_by(rules, |was, is| was.0.cmp(is.0));
+        let changed = pairs.map(|pair| pair.left_and_right()).filter(|(was, is)| was != is);
+        let changed = changed
+            .filter_map(|(was, is)| Some((*was.or(is)?.0, is.map(|(_, classes)| *classes))))
+            .collect_vec();
+        let plan = self.plan.clone();
+        for (target, classes) in changed {
+            match classes {
+                Some(classes) => self.tree.rules.insert(target, classes),
+                None => self.tree.rules.remove(&target),
+            };
+            let matched = classes.unwrap_or_default().as_matched();
+            if let Some(track) = self.tree.track(target).filter(|track| track.matched != matched) {
+                // A crossing is answered, or out of date, once the rule is not the one that it was judged under.
+                (track.matched, track.proved, track.is_quiet) = (matched, [None, None], false);
+                track.unjudged_from = Slice::MIN / 2;
+                self.agenda.add(target, track, self.now);
+            }
+            if let Some(id) = plan.customers.covering(target).filter(|_| matched.is_empty()) {
+                self.tree.forget_past(target, plan.customers.row(id));
+            }
+        }
+    }
+
+    /// Sets the ruled prefixes that [`Self::reading`] will be asked about.
+    pub fn set_read(&mut self, targets: BTreeSet<IpNet>) {
+        let before = std::mem::take(&mut self.read);
+        before.difference(&targets).for_each(|target| self.watchlist.remove(*target));
+        for target in targets.difference(&before) {
+            self.watchlist.add(*target);
+            self.watch_ruled(*target);
+        }
+        self.read = targets;
+    }
+
+    fn watch_ruled(&mut self, target: IpNet) {
+        if let Some(id) = self.plan.customers.covering(target) {
+            self.watch(target, id);
+        }
+    }
+
+    /// Sets the pairs of collectors, the lower first, that are known to get different records from one source.
+    pub fn set_distinct(&mut self, pairs: BTreeSet<(Source, CollectorId, CollectorId)>) {
+        self.tree.copies.distinct = pairs;
+    }
+
+    /// Starts to track a host, a subnet or a row, unless it is tracked already.
+    #[cold]
+    fn watch(&mut self, target: IpNet, id: RowId) {
+        let row = self.plan.customers.row(id);
+        let Some(level) = level_of(row, target) else { return };
+        let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
+        let node = self.tree.promote(target, row);
+        if node.track.is_none() {
+            let track = Track::new(
+                level,
+                matched,
+                self.warmth.shape(id, level),
+                self.watchlist.add(target),
+                self.now,
+            );
+            self.agenda.add(target, node.track.insert(track), self.now);
+        }
+    }
+
+    /// Whether this replica has itself proved a flood on `target` or on a part of it, which no rule has answered yet.
+    pub fn has_proved_inside(&self, target: IpNet) -> bool {
+        self.tree.inside(target).any(|node| {
+            node.track.as_ref().is_some_and(|track| track.proved[Test::Chosen as usize].is_some())
+        })
+    }
+
+    /// How many prefixes it has asked the collectors to watch.
+    pub fn watched(&self) -> usize {
+        self.watchlist.len()
+    }
+
+    /// What to tell a collector that has just connected.
+    pub fn whole_watch(&self) -> Watch {
+        self.watchlist.whole()
+    }
+
+    /// What to tell every collector.
+    pub fn poll_watch(&mut self) -> Option<Watch> {
+        self.watchlist.poll(self.now)
+    }
+
+    /// When there is next something to do, even if no alarm comes.
+    pub fn due(&self) -> Option<Time> {
+        self.agenda.0.peek().map(|Reverse((due, _))| *due).into_iter().chain(self.watchlist.due()).min()
+    }
+
+    /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
+    pub fn poll_crossings(&mut self) -> Vec<Crossing> {
+        let (mut found, mut work) = (Vec::new(), 0);
+        while work < WORK_PER_POLL
+            && let Some(Reverse((due, target))) =
+                self.agenda.0.peek().copied().filter(|next| next.0.0 <= self.now)
+        {
+            self.agenda.0.pop();
+            if self
+                .tree
+                .track(target)
+                .and_then(|track| track.due.take_if(|planned| *planned == due))
+                .is_some()
+            {
+                work += self.judge(target, &mut found);
+            }
+        }
+        self.tidy();
+        found
+    }
+
+    /// Folds the logs whose turn it is, and lets go of the targets that have cooled.
+    fn tidy(&mut self) {
+        let (now, present, plan) = (self.now, self.slice(self.now), self.plan.clone());
+        if now.ms_since(self.aged_at) >= AGE_MS {
+            self.aged_at = now;
+            self.tree.copies.age();
+            self.warmth.resize(true);
+        }
+        self.foldings.extend(self.tree.new.drain(..).map(|prefix| (now.plus_ms(FOLD_MS), prefix)));
+        let mut work = 0;
+        while work < WORK_PER_POLL
+            && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
+        {
+            let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
+            work += 100 + 2 * node.log.recent.len();
+            node.log.fold(&self.tree.copies, present);
+            let is_needed =
+                |track: &Track| now < track.warm_until || track.proved.iter().any(Option::is_some);
+            if node.track.take_if(|track| !is_needed(track) && !self.read.contains(&prefix)).is_some() {
+                self.watchlist.remove(prefix);
+            }
+            if node.track.is_none() && node.log.is_empty() {
+                self.tree.remove(prefix);
+                continue;
+            }
+            self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
+            let may_quieten =
+                node.track.as_ref().is_some_and(|track| !track.matched.is_empty() && !track.is_quiet);
+            if let Some(id) = plan.customers.covering(prefix).filter(|_| may_quieten)
+                && !self.is_loud(prefix, plan.customers.row(id))
+                && let Some(track) = self.tree.track(prefix)
+            {
+                track.is_quiet = true;
+                self.agenda.add(prefix, track, now);
+            }
+        }
+    }
+}
+
+/// The narrowest level at which a prefix is one of a row's targets.
+fn level_of(row: &Row, prefix: IpNet) -> Option<Level> {
+    Level::ALL.into_iter().find(|level| row.target(*level, prefix.addr()) == prefix)
+}

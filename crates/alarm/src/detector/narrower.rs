@@ -1,0 +1,99 @@
+//! Takes out of a wide target's traffic that of the narrower targets which are on course to get a rule.
+//!
+//! Many host floods that start together lift their subnet over its limit long before any of them has crossed its own.
+//! So each host's newest traffic is set aside as far back as it has come at a rate that would soon be proved a flood, and
+//! then each subnet's. Rates are taken over the time that can have been seen: a late exporter shortens that time by as
+//! much as it carries of this target, and one that carries none of it changes nothing.
+
+use std::cmp::Reverse;
+
+use floodwall_model::{ClassLimit, chance};
+use floodwall_wire::alarm::SLICE_MS;
+
+use ipnet::IpNet;
+
+use super::collectors::Collectors;
+use super::log::Piece;
+use super::proof::{evidence, seconds};
+use super::series::{Amount, Share, Slice, units};
+use crate::{SECOND, bits_of};
+
+/// How far back from the newest that can have been seen a rate is taken.
+const WINDOW: Slice = 4 * SECOND;
+/// A target is on course if its rate would beat chance within this many seconds more.
+const LOOK_AHEAD: f64 = 3.0;
+
+/// For each slice, the seconds since its start that can have been seen of a target, on average over its traffic.
+pub(super) struct Visible {
+    start: Slice,
+    seconds: Vec<f64>,
+}
+
+impl Visible {
+    pub(super) fn of(pieces: &[&Piece], collectors: &Collectors) -> Self {
+        // Traffic like this piece's has been seen up to here.
+        let front = |piece: &Piece| {
+            let lag = f64::from(piece.lag.max(0)) + f64::from(piece.share.length) / 2.0;
+            collectors.read_ms(piece.collector) as f64 / SLICE_MS as f64 - lag
+        };
+        let newest = pieces.iter().map(|piece| front(piece)).fold(f64::from(Slice::MIN / 2), f64::max);
+        let start = newest as Slice - WINDOW;
+        // By slice: the packets whose front lies in it, and the same times the front.
+        let (mut fronts, mut packets) = (vec![(0.0, 0.0); WINDOW as usize + 2], 0.0);
+        for piece in pieces {
+            let (front, weight) = (front(piece) - f64::from(start), f64::from(piece.share.sums[0]));
+            packets += weight;
+            if front > 0.0 {
+                let sums = &mut fronts[front as usize];
+                *sums = (sums.0 + weight, sums.1 + weight * front);
+            }
+        }
+        let (mut all, mut later) = (vec![0.0; fronts.len()], (0.0, 0.0));
+        for (slice, sums) in fronts.into_iter().enumerate().rev() {
+            later = (later.0 + sums.0, later.1 + sums.1);
+            all[slice] = (later.1 - later.0 * slice as f64) / packets * seconds(1);
+        }
+        Self { start, seconds: all }
+    }
+
+    /// `None` for a slice before the window.
+    fn since(&self, slice: Slice) -> Option<f64> {
+        let seconds = self.seconds.get(usize::try_from(slice - self.start).ok()?).copied().unwrap_or(0.0);
+        Some(seconds.max(0.001))
+    }
+}
+
+/// Removes the pieces of the targets that are on course, of those that are as wide as `like`.
+pub(super) fn remove_on_course(
+    pieces: &mut Vec<&Piece>,
+    like: IpNet,
+    limits: &[ClassLimit],
+    visible: &Visible,
+) {
+    let target_of = |piece: &Piece| bits_of(piece.host) >> (like.max_prefix_len() - like.prefix_len());
+    pieces.sort_by_cached_key(|piece| (target_of(piece), Reverse(piece.share.first())));
+    let targets = pieces.chunk_by(|a, b| target_of(a) == target_of(b));
+    let cleared = targets.flat_map(|pieces| {
+        let shares = || pieces.iter().map(|piece| &piece.share);
+        &pieces[limits.iter().map(|limit| on_course(shares(), limit, visible)).max().unwrap_or(0)..]
+    });
+    *pieces = cleared.copied().collect();
+}
+
+/// How many of a target's shares, newest first, have come at a rate that may be a flood.
+fn on_course<'a>(shares: impl Iterator<Item = &'a Share>, limit: &ClassLimit, visible: &Visible) -> usize {
+    let (units, mut sum, mut count) = (units(limit.limit), Amount::default(), 0);
+    for (place, share) in shares.enumerate().filter(|(_, share)| limit.classes.contains(share.tag.class())) {
+        let Some(seen) = visible.since(share.first()) else { break };
+        sum += share.amount();
+        // One standard deviation more, since a flood's first samples may be few by chance.
+        let at_most =
+            Amount(sum.0.map(|samples| samples * (1.0 + samples.squares.sqrt() / samples.sum.max(1.0))));
+        let whole = seen + LOOK_AHEAD;
+        if at_most.load(units) > seen && evidence(at_most * (whole / seen), units, whole) >= chance::THRESHOLD
+        {
+            count = place + 1;
+        }
+    }
+    count
+}

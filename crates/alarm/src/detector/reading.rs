@@ -1,0 +1,68 @@
+//! How a target that has a rule fared in one second.
+
+use floodwall_model::{Class, Epoch, Time, Volume};
+use ipnet::IpNet;
+
+use super::log::Piece;
+use super::series::{Amount, Series, units};
+use super::track::Test;
+use super::{CollectorId, Detector};
+use crate::SECOND;
+
+/// A target's own traffic, doubted or not: all that is not trusted, less that of the narrower targets that are proved
+/// flooded or have a rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seen {
+    /// In the busiest span that ends in the second, so that a pulse across two seconds shows whole.
+    pub classes: Vec<(Class, Volume)>,
+    /// What each collector has lately brought of the second itself.
+    pub collectors: Vec<(CollectorId, Volume)>,
+}
+
+impl Detector {
+    /// How a watched prefix fared in one second. Nothing is seen of one that no row covers.
+    pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
+        let Some(row) = self.plan.customers.covering(target).map(|id| self.plan.customers.row(id)) else {
+            return Seen::default();
+        };
+        let start = self.slice(Time::start_of(epoch));
+        let (second, range) = (start..start + SECOND, start - SECOND + 1..start + SECOND);
+        let (mut shares, mut past, mut collectors) = (Vec::new(), Vec::new(), Vec::<Amount>::new());
+        let recent = |piece: &Piece| {
+            if piece.share.first() < range.end {
+                shares.push(piece.share);
+                collectors.resize(collectors.len().max(usize::from(piece.collector) + 1), Amount::default());
+                collectors[usize::from(piece.collector)] += piece.share.within(&second);
+            }
+        };
+        self.tree.own((target, row, Test::Chosen), range.start, recent, |share| past.push(*share));
+        shares.append(&mut past);
+
+        let mut busiest = (0.0, second.end);
+        for limit in Test::BuiltIn.limits(row, target) {
+            let counted = shares.iter().filter(|share| limit.classes.contains(share.tag.class()));
+            let series = Series::new(range.clone(), counted);
+            let loads = (second.start + 1..=second.end)
+                .map(|end| (series.span(end, SECOND).load(units(limit.limit)), end));
+            busiest = loads.fold(busiest, |busiest, next| if next.0 > busiest.0 { next } else { busiest });
+        }
+        let mut by_class = [Amount::default(); Class::ALL.len()];
+        shares.iter().for_each(|share| {
+            by_class[share.tag.class() as usize] += share.within(&(busiest.1 - SECOND..busiest.1))
+        });
+        Seen {
+            classes: volumes(Class::ALL.into_iter().zip(by_class)),
+            collectors: volumes((0..).zip(collectors)),
+        }
+    }
+
+    /// Whether every alarm has come in which a collector can have had prompt records of a second.
+    pub fn has_heard(&self, collector: CollectorId, epoch: Epoch) -> bool {
+        self.collectors.has_all(collector, Time::start_of(epoch)..Time::start_of(epoch + 1))
+    }
+}
+
+fn volumes<K>(amounts: impl IntoIterator<Item = (K, Amount)>) -> Vec<(K, Volume)> {
+    let volumes = amounts.into_iter().map(|(key, amount)| (key, amount.volume()));
+    volumes.filter(|(_, volume)| *volume != Volume::ZERO).collect()
+}

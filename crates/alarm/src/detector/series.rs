@@ -1,0 +1,199 @@
+//! Traffic over time, and its sums over spans.
+
+use std::ops::{Add, AddAssign, Mul, Range, Sub};
+
+use floodwall_model::chance::Samples;
+use floodwall_model::{Limit, Volume};
+use floodwall_wire::alarm::Tag;
+
+use crate::SECOND;
+
+/// A slice's number, counted from a whole second near the detector's start.
+pub(super) type Slice = i32;
+
+/// Samples in packets and in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Amount(pub(super) [Samples; 2]);
+
+/// A limit in packets and in bytes a second.
+pub(super) fn units(limit: Limit) -> [f64; 2] {
+    [limit.pps as f64, limit.bps as f64 / 8.0]
+}
+
+impl Amount {
+    /// As a multiple of one second's limit, in whichever unit is nearer to it.
+    #[inline]
+    pub(super) fn load(self, [packets, bytes]: [f64; 2]) -> f64 {
+        (self.0[0].sum / packets).max(self.0[1].sum / bytes)
+    }
+
+    pub(super) fn volume(self) -> Volume {
+        let [packets, bytes] = self.0.map(|samples| samples.sum.round() as u64);
+        Volume { packets, bytes }
+    }
+}
+
+impl Add for Amount {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self([self.0[0] + other.0[0], self.0[1] + other.0[1]])
+    }
+}
+
+impl AddAssign for Amount {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sub for Amount {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        Self([self.0[0] - other.0[0], self.0[1] - other.0[1]])
+    }
+}
+
+impl Mul<f64> for Amount {
+    type Output = Self;
+
+    #[inline]
+    fn mul(self, part: f64) -> Self {
+        Self(self.0.map(|samples| samples * part))
+    }
+}
+
+/// How much is still known of when some traffic came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Age {
+    /// It arrived in the last few seconds.
+    Recent,
+    /// It arrived earlier, and may have been added up by the tenth of a second.
+    Past,
+    /// It is the sum of a whole second, and counts only in the spans that hold all of that second.
+    Second,
+}
+
+/// Some traffic of one kind, spread evenly over `first()..=last`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Share {
+    pub(super) last: Slice,
+    pub(super) length: u16,
+    pub(super) tag: Tag,
+    pub(super) age: Age,
+    /// Packets and bytes.
+    pub(super) sums: [f32; 2],
+    squares: [f32; 2],
+}
+
+impl Share {
+    #[inline]
+    pub(super) fn new(slices: Range<Slice>, tag: Tag, age: Age, amount: Amount) -> Self {
+        let (sums, squares) =
+            (amount.0.map(|each| each.sum as f32), amount.0.map(|each| each.squares as f32));
+        Self { last: slices.end - 1, length: (slices.end - 1 - slices.start) as u16, tag, age, sums, squares }
+    }
+
+    #[inline]
+    pub(super) fn first(&self) -> Slice {
+        self.last - Slice::from(self.length)
+    }
+
+    #[inline]
+    pub(super) fn amount(&self) -> Amount {
+        Amount([0, 1].map(|unit| Samples { sum: self.sums[unit].into(), squares: self.squares[unit].into() }))
+    }
+
+    /// The most of it that any one second holds, as a part of all.
+    #[inline]
+    pub(super) fn part_in_a_second(&self) -> f32 {
+        (SECOND as f32 / (f32::from(self.length) + 1.0)).min(1.0)
+    }
+
+    /// What it adds to a span.
+    #[inline]
+    pub(super) fn within(&self, span: &Range<Slice>) -> Amount {
+        let (slices, own) =
+            ((self.last + 1).min(span.end) - self.first().max(span.start), Slice::from(self.length) + 1);
+        let counts = slices == own || (slices > 0 && self.age != Age::Second);
+        if counts { self.amount() * (f64::from(slices) / f64::from(own)) } else { Amount::default() }
+    }
+}
+
+/// Running sums of some shares over a range of slices. A share costs the same whatever its length.
+pub(super) struct Series {
+    pub(super) range: Range<Slice>,
+    /// What lies before each slice.
+    before: Vec<Amount>,
+    /// The same for the shares that are whole seconds, by the second. Empty if there are none.
+    seconds: Vec<Amount>,
+}
+
+impl Series {
+    pub(super) fn new<'a>(range: Range<Slice>, shares: impl Iterator<Item = &'a Share>) -> Self {
+        // Until the end, each place holds the change in the traffic of a slice.
+        let (mut before, mut seconds) = (vec![Amount::default(); range.len() + 2], Vec::new());
+        let place = |slice: Slice| (slice - range.start) as usize;
+        for share in shares.filter(|share| share.last >= range.start && share.first() < range.end) {
+            if share.age == Age::Second {
+                seconds.resize(range.len() / SECOND as usize + 3, Amount::default());
+                seconds[(second_of(share.last) - second_of(range.start)) as usize + 1] += share.amount();
+                continue;
+            }
+            let each = match share.length {
+                0 => share.amount(),
+                length => share.amount() * (1.0 / (f64::from(length) + 1.0)),
+            };
+            before[place(share.first().max(range.start)) + 1] += each;
+            let end = &mut before[place((share.last + 1).min(range.end)) + 1];
+            *end = *end - each;
+        }
+        let (mut rate, mut sum) = (Amount::default(), Amount::default());
+        for place in &mut before {
+            rate += *place;
+            sum += rate;
+            *place = sum;
+        }
+        for second in 1..seconds.len() {
+            seconds[second] = seconds[second] + seconds[second - 1];
+        }
+        Self { range, before, seconds }
+    }
+
+    /// The least that the span holds. It must end inside the range.
+    #[inline]
+    pub(super) fn span(&self, end: Slice, length: Slice) -> Amount {
+        let (start, origin) = ((end - length).max(self.range.start), self.range.start);
+        let sliced = self.before[(end - origin) as usize] - self.before[(start - origin) as usize];
+        if self.seconds.is_empty() {
+            return sliced;
+        }
+        let [from, to] =
+            [start + SECOND - 1, end].map(|slice| (second_of(slice) - second_of(origin)) as usize);
+        sliced + (self.seconds[to] - self.seconds[from.min(to)])
+    }
+
+    /// The ends of the spans, oldest first.
+    pub(super) fn ends(&self) -> std::ops::RangeInclusive<Slice> {
+        self.range.start + 1..=self.range.end
+    }
+}
+
+#[inline]
+pub(super) fn second_of(slice: Slice) -> i32 {
+    slice.div_euclid(SECOND)
+}
+
+pub(super) fn slices_of(second: i32) -> Range<Slice> {
+    second * SECOND..(second + 1) * SECOND
+}
+
+/// The slices from the first to the last of some shares, less those before `from`.
+pub(super) fn extent(shares: &[Share], from: Slice) -> Range<Slice> {
+    let start = shares.iter().map(Share::first).min().unwrap_or(0).max(from);
+    start..shares.iter().map(|share| share.last + 1).max().unwrap_or(0).max(start)
+}

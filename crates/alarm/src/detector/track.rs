@@ -1,0 +1,156 @@
+//! A watched target: what has been proved of it, and when it needs to be judged again.
+//!
+//! Judging reads the logs, which is too dear for each piece. So a judgement leaves a *headroom*, the load that may come
+//! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
+//! when to look. Every verdict comes from the logs alone.
+
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
+use ipnet::IpNet;
+
+use super::log::HORIZON;
+use super::proof::Verdict;
+use super::series::{Share, Slice};
+use super::warmth::{Bucket, Shape};
+use crate::SECOND;
+use crate::scale::Scale;
+
+/// How long a target stays watched after it was last warm, and after the next record of a long flow is due.
+const WATCHED_MS: i64 = 10_000;
+/// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
+const PATIENCE_MS: i64 = 500;
+
+/// Which of a row's limits are applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Test {
+    /// Those that somebody chose. They may block.
+    Chosen,
+    /// The built-in ones too, which only raise an alert.
+    BuiltIn,
+}
+
+impl Test {
+    pub(super) const BOTH: [Self; 2] = [Self::Chosen, Self::BuiltIn];
+
+    /// The limit on all of a target's traffic, and then any on a host's classes.
+    pub(super) fn limits(self, row: &Row, target: IpNet) -> Vec<ClassLimit> {
+        let limit = if self == Self::Chosen { row.chosen_limit(target) } else { row.limit(target) };
+        let by_class = row.limits.by_class.iter().filter(|_| target.prefix_len() == target.max_prefix_len());
+        [ClassLimit { classes: ClassSet::ALL, limit }].into_iter().chain(by_class.copied()).collect()
+    }
+}
+
+/// A crossing that no rule has answered.
+pub(super) struct Proved {
+    pub(super) crossing: Crossing,
+    pub(super) repeat_at: Time,
+    pub(super) repeats: u32,
+}
+
+pub(super) struct Track {
+    pub(super) level: Level,
+    /// What its rule matches.
+    pub(super) matched: ClassSet,
+    /// By [`Test`].
+    pub(super) proved: [Option<Box<Proved>>; 2],
+    /// It has a rule, and its traffic has been under the limit since it was last known to be over.
+    pub(super) is_quiet: bool,
+
+    /// The number of the watch that asked for it, and when.
+    pub(super) asked: (u32, Time),
+    warmth: (Bucket, Shape),
+    pub(super) warm_until: Time,
+
+    scale: Scale,
+    /// The classes that use up no headroom.
+    ignored: ClassSet,
+    headroom: f32,
+    excess: (Bucket, Shape),
+    /// The headroom holds for the spans from here on.
+    judged_from: Slice,
+    /// No piece that has yet to be judged starts before this.
+    pub(super) unjudged_from: Slice,
+    judged_at: Time,
+    not_before: Time,
+    /// When it is on the agenda for.
+    pub(super) due: Option<Time>,
+}
+
+impl Track {
+    pub(super) fn new(level: Level, matched: ClassSet, shape: Shape, watch: u32, now: Time) -> Self {
+        Self {
+            level,
+            matched,
+            proved: [None, None],
+            is_quiet: false,
+            asked: (watch, now),
+            warmth: (Bucket::empty(now), shape),
+            warm_until: now.plus_ms(WATCHED_MS),
+            scale: Scale::default(),
+            ignored: ClassSet::NONE,
+            headroom: 0.0,
+            excess: Default::default(),
+            judged_from: Slice::MAX,
+            unjudged_from: Slice::MIN / 2,
+            judged_at: now,
+            not_before: now,
+            due: None,
+        }
+    }
+
+    /// Whether its traffic is left out of wider targets'.
+    #[inline]
+    pub(super) fn explains(&self, test: Test) -> bool {
+        !self.matched.is_empty()
+            || self.proved[0].is_some()
+            || (test == Test::BuiltIn && self.proved[1].is_some())
+    }
+
+    /// What its rule matches, or will once it has answered the crossing that was sent.
+    pub(super) fn covered(&self, test: Test) -> ClassSet {
+        self.proved[test as usize].as_ref().map_or(self.matched, |proved| proved.crossing.classes)
+    }
+
+    /// Notes a new piece. Returns when the target must be judged, if it must.
+    #[inline]
+    pub(super) fn add(&mut self, share: &Share, is_backfill: bool, now: Time) -> Option<Time> {
+        let load = self.scale.load(share.tag.class(), share.sums);
+        if is_backfill || self.warmth.0.pour(load, self.warmth.1, now) {
+            let next_record_ms = i64::from(Slice::from(share.length).min(HORIZON) / SECOND) * 1000;
+            self.warm_until = self.warm_until.max(now.plus_ms(WATCHED_MS + next_record_ms));
+        }
+        if share.tag.is_doubted() || share.tag.needs().without(self.ignored).is_empty() {
+            return None;
+        }
+        self.unjudged_from = self.unjudged_from.min(share.first());
+        self.headroom -= load * share.part_in_a_second();
+        if self.excess.0.pour(load, self.excess.1, now) || share.first() - SECOND < self.judged_from {
+            self.judged_at = Time(i64::MIN);
+        }
+        let must = self.headroom < 0.0 || share.first() - SECOND < self.judged_from;
+        must.then(|| self.judged_at.plus_ms(PATIENCE_MS).max(self.not_before))
+    }
+
+    /// Has all of its traffic judged afresh.
+    pub(super) fn reopen(&mut self, shape: Shape) {
+        (self.unjudged_from, self.warmth.1) = (Slice::MIN / 2, shape);
+    }
+
+    /// Takes the outcome of a judgement of the spans from `from` on, which left out `ignored`.
+    pub(super) fn settle(
+        &mut self,
+        verdict: &Verdict,
+        limits: &[ClassLimit],
+        ignored: ClassSet,
+        from: Slice,
+        times: [Time; 2],
+    ) {
+        let [now, not_before] = times;
+        (self.scale, self.ignored) = (Scale::new(limits[0].limit, &limits[1..]), ignored);
+        // A crossing that is over and done with leaves none, but the bucket still spares most looks.
+        self.headroom = (1.0 - verdict.highest) as f32;
+        self.excess =
+            (Bucket::empty(now), Shape::new(chance::INNOCENT_LOAD as f32, verdict.shortfall.min(1.0) as f32));
+        (self.judged_from, self.judged_at, self.not_before) = (from, now, not_before);
+        self.unjudged_from = verdict.crossed_from.unwrap_or(Slice::MAX);
+    }
+}

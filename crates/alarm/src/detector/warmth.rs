@@ -1,0 +1,151 @@
+//! Decides from signs which targets to watch.
+//!
+//! Each target has a leaky bucket, and is warm when that overflows. The leak and the depth are chosen so that a burst
+//! of one and a half times the limit overflows it all but certainly, and twice the limit does so well before it crosses.
+//! A limit that many signs stand for gets a faster leak, so a busy row is not watched at a third of its limit.
+
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+
+use floodwall_model::{Class, Level, Limit, Plan, Row, RowId, Time, subnet_key};
+use foldhash::quality::FixedState;
+
+use crate::scale::{Scale, UnitLoads};
+use crate::{SIGNS_PER_LIMIT, bits_of};
+
+/// Buckets count time in this many parts of a millisecond.
+const TICKS_PER_MS: i64 = 16;
+const TICKS_PER_SECOND: f32 = 1000.0 * TICKS_PER_MS as f32;
+const FEWEST_BUCKETS: usize = 1 << 10;
+const MOST_BUCKETS: usize = 1 << 24;
+
+/// A leaky bucket, as the moment at which it will be empty. Moments wrap around.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bucket(u32);
+
+/// How a bucket leaks and how deep it is, in the time that it takes to empty.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Shape {
+    per_load: f32,
+    depth: f32,
+}
+
+impl Shape {
+    /// It leaks `leak` limits a second, and holds `depth` seconds at the limit.
+    pub(super) fn new(leak: f32, depth: f32) -> Self {
+        Self { per_load: TICKS_PER_SECOND / leak, depth: depth * TICKS_PER_SECOND / leak }
+    }
+
+    /// For a limit that is at least `times` the lowest of its row.
+    fn for_signs(times: f32) -> Self {
+        let noise = 1.0 / (SIGNS_PER_LIMIT * times.clamp(1.0, 100.0)).sqrt();
+        Self::new(0.7 - 2.5 * noise, 1.6 * noise)
+    }
+}
+
+impl Bucket {
+    #[inline]
+    pub(super) fn empty(now: Time) -> Self {
+        Self(now.0.wrapping_mul(TICKS_PER_MS) as u32)
+    }
+
+    /// Returns whether it overflows, and is then empty.
+    #[inline]
+    pub(super) fn pour(&mut self, load: f32, shape: Shape, now: Time) -> bool {
+        let Self(now) = Self::empty(now);
+        let level = self.0.wrapping_sub(now).cast_signed().max(0) as f32;
+        // No bucket takes two seconds to empty. One that seems to was empty so long ago that its moment has wrapped around.
+        let level = if level > 2.0 * TICKS_PER_SECOND { 0.0 } else { level } + load * shape.per_load;
+        let overflows = level >= shape.depth;
+        self.0 = now.wrapping_add(if overflows { 0 } else { (level + 0.5) as u32 });
+        overflows
+    }
+}
+
+/// One row's limits at each level, as buckets need them.
+struct Levels {
+    host: Scale,
+    wide: [UnitLoads; 2],
+    shapes: [Shape; 3],
+}
+
+impl Levels {
+    fn of(row: &Row) -> Self {
+        let limits = Level::ALL.map(|level| row.limit(row.target(level, row.prefix.addr())));
+        let lowest = limits.into_iter().fold(row.limits.tightest_for_host(), Limit::tighter);
+        let times = |limit: Limit| {
+            let times =
+                |own: u64, lowest: u64| if own == u64::MAX { f32::MAX } else { own as f32 / lowest as f32 };
+            times(limit.pps, lowest.pps).min(times(limit.bps, lowest.bps))
+        };
+        let host = limits[0].tighter(row.limits.tightest_for_host());
+        Self {
+            host: Scale::new(limits[0], &row.limits.by_class),
+            wide: [limits[1], limits[2]].map(UnitLoads::of),
+            shapes: [host, limits[1], limits[2]].map(|limit| Shape::for_signs(times(limit))),
+        }
+    }
+}
+
+/// The buckets of all targets. Hosts and subnets share them by hash, which can only make one warm too soon.
+pub(super) struct Warmth {
+    rows: Vec<(Levels, Bucket)>,
+    hashed: [Vec<Bucket>; 2],
+    /// Since the last [`Self::resize`].
+    poured: usize,
+}
+
+impl Warmth {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut warmth =
+            Self { rows: Vec::new(), hashed: [(); 2].map(|()| vec![Bucket(0); FEWEST_BUCKETS]), poured: 0 };
+        warmth.set_plan(plan);
+        warmth
+    }
+
+    pub(super) fn set_plan(&mut self, plan: &Plan) {
+        self.rows = plan.customers.rows().iter().map(|row| (Levels::of(row), Bucket(0))).collect();
+    }
+
+    pub(super) fn shape(&self, row: RowId, level: Level) -> Shape {
+        self.rows[row as usize].0.shapes[level as usize]
+    }
+
+    /// Adds some packets and bytes to the target at one level, and says whether that makes it warm.
+    #[inline(always)]
+    pub(super) fn pour(
+        &mut self,
+        level: Level,
+        (row, host): (RowId, IpAddr),
+        class: Class,
+        amounts: [f32; 2],
+        now: Time,
+    ) -> bool {
+        let (levels, of_row) = &mut self.rows[row as usize];
+        let [hosts, subnets] = &mut self.hashed;
+        let mask = hosts.len() - 1;
+        let place = |key: u128| FixedState::default().hash_one(key) as usize & mask;
+        let (bucket, load) = match level {
+            Level::Host => {
+                self.poured += 1;
+                (&mut hosts[place(bits_of(host))], levels.host.load(class, amounts))
+            }
+            Level::Subnet => (
+                &mut subnets[place(u128::from(subnet_key(host)) << 32 | u128::from(row))],
+                levels.wide[0].load(amounts),
+            ),
+            Level::Prefix => (of_row, levels.wide[1].load(amounts)),
+        };
+        bucket.pour(load, levels.shapes[level as usize], now)
+    }
+
+    /// Keeps a bucket for each sign of the last second, and grows at once. Call it every second, and after each alarm.
+    pub(super) fn resize(&mut self, is_second_over: bool) {
+        while self.hashed[0].len() < self.poured.min(MOST_BUCKETS) {
+            self.hashed.iter_mut().for_each(|buckets| buckets.extend_from_within(..));
+        }
+        if is_second_over {
+            self.poured = 0;
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Parts one address family's records into exact sums, for those that are watched, and signs.
+
+use std::collections::BTreeSet;
+
+use floodwall_model::{ShardId, Time};
+use floodwall_wire::alarm::{Alarm, Run, Sign, Sum, Tag, Weight};
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, IndexSet};
+use ipnet::IpNet;
+
+use super::address::Address;
+use super::recent::{Recent, Record};
+use super::routes::{Route, Routes};
+use super::watched::{Filter, Watched};
+use super::{Origin, Origins};
+use crate::{SIGNS_PER_LIMIT, slice_of};
+
+/// Records are sifted this many at a time, which lets the loops that do it run without branches.
+const BATCH: usize = 256;
+
+/// The alarms of one tick, as they are made.
+pub(super) struct Outgoing {
+    pub(super) routes: Routes,
+    /// Rows that have moved go to their former shards too.
+    pub(super) overlaps: bool,
+    alarms: Vec<Alarm>,
+    /// Each origin that has exact sums, and whether they are a backfill.
+    runs: IndexSet<(Origin, bool), FixedState>,
+    /// The place of each shard's part of a run in its alarm.
+    places: IndexMap<(ShardId, u32), usize, FixedState>,
+    random: fastrand::Rng,
+}
+
+impl Outgoing {
+    pub(super) fn new(routes: Routes, seed: u64) -> Self {
+        let (alarms, runs, places) = Default::default();
+        Self { routes, overlaps: false, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+    }
+
+    /// One for each shard, in order.
+    pub(super) fn take_alarms(&mut self) -> Vec<Alarm> {
+        self.runs.clear();
+        self.places.clear();
+        alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
+        std::mem::take(&mut self.alarms)
+    }
+}
+
+#[inline]
+fn alarm_for(alarms: &mut Vec<Alarm>, shard: ShardId) -> &mut Alarm {
+    if alarms.len() <= shard.into() {
+        alarms.resize_with(usize::from(shard) + 1, Alarm::default);
+    }
+    &mut alarms[usize::from(shard)]
+}
+
+#[inline]
+fn shards(route: &Route, overlaps: bool) -> impl Iterator<Item = ShardId> {
+    std::iter::once(route.shard).chain(route.former_shard.filter(|_| overlaps))
+}
+
+/// All of a [`Sum`] but its host and its amounts, with the number of its run.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Key(u64);
+
+impl Key {
+    #[inline]
+    fn new<A>(run: u32, record: &Record<A>) -> Self {
+        let times = u64::from(record.lag.cast_unsigned()) << 16 | u64::from(record.length);
+        Self(u64::from(run) << 40 | u64::from(record.tag.0) << 32 | times)
+    }
+
+    fn unpack<A>(self, host: A, [packets, bytes]: [f64; 2]) -> (u32, Sum<A>) {
+        let (tag, lag, length) = (Tag((self.0 >> 32) as u8), (self.0 >> 16) as i16, self.0 as u16);
+        ((self.0 >> 40) as u32, Sum { host, tag, lag, length, packets: packets as u64, bytes: bytes as u64 })
+    }
+}
+
+pub(super) struct Family<A> {
+    /// Each with its sampling rate.
+    staged: Vec<(Record<A>, f32)>,
+    filter: Filter<A>,
+    pub(super) recent: Recent<A>,
+    sums: Sums<A>,
+}
+
+struct Sums<A> {
+    all: IndexMap<(A, Key), [f64; 2], FixedState>,
+    /// The last origin, whether that was in a backfill, and its run.
+    last_run: Option<(u32, bool, u32)>,
+}
+
+impl<A: Address> Sums<A> {
+    /// Adds a record if it is watched.
+    #[inline]
+    fn offer(
+        &mut self,
+        record: &Record<A>,
+        is_backfill: bool,
+        around: (&Watched, &Origins),
+        out: &mut Outgoing,
+    ) -> bool {
+        let (watched, origins) = around;
+        let run = match self.last_run {
+            Some((origin, was_backfill, run)) if (origin, was_backfill) == (record.origin, is_backfill) => {
+                run
+            }
+            _ => out.runs.insert_full((origins.get(record.origin), is_backfill)).0 as u32,
+        };
+        self.last_run = Some((record.origin, is_backfill, run));
+        let sum = match self.all.entry((record.host, Key::new(run, record))) {
+            indexmap::map::Entry::Vacant(_) if !watched.contains(record.host.into()) => return false,
+            entry => entry.or_default(),
+        };
+        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
+        true
+    }
+}
+
+impl<A: Address> Family<A> {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            staged: Vec::with_capacity(BATCH),
+            filter: Filter::of([].into_iter()),
+            recent: Recent::new(),
+            sums: Sums { all: IndexMap::with_hasher(FixedState::with_seed(seed)), last_run: None },
+        }
+    }
+
+    /// Returns whether it is time to sift.
+    #[inline(always)]
+    pub(super) fn stage(&mut self, record: Record<A>, rate: f32) -> bool {
+        self.staged.push((record, rate));
+        self.staged.len() >= BATCH
+    }
+
+    pub(super) fn sift(&mut self, watched: &Watched, origins: &Origins, out: &mut Outgoing) {
+        let (mut places, mut count) = ([0u8; BATCH], 0);
+        for (place, (record, _)) in self.staged.iter().enumerate() {
+            places[count % BATCH] = place as u8;
+            count += usize::from(self.filter.may_contain(record.host));
+        }
+        let mut is_sent = [false; BATCH];
+        for place in places[..count].iter().map(|place| usize::from(*place)) {
+            is_sent[place] = self.sums.offer(&self.staged[place].0, false, (watched, origins), out);
+        }
+        count = 0;
+        for (place, is_sent) in is_sent[..self.staged.len()].iter().enumerate() {
+            places[count % BATCH] = place as u8;
+            count += usize::from(!is_sent);
+        }
+
+        let (mut drawn, mut draws) = ([(0u8, 0.0); BATCH], 0);
+        for place in &places[..count] {
+            let ((record, rate), draw) = (&self.staged[usize::from(*place)], out.random.f32());
+            self.recent.push(*record);
+            drawn[draws % BATCH] = (*place, draw);
+            draws +=
+                usize::from(draw < out.routes.highest_chance(record.amounts.map(|amount| amount * rate)));
+        }
+        for (place, draw) in &drawn[..draws] {
+            let (record, rate) = &self.staged[usize::from(*place)];
+            let Some(route) = out.routes.get(record.host.into()) else { continue };
+            let amounts = record.amounts.map(|amount| amount * rate);
+            let chance = (route.scale.load(record.tag.class(), amounts) * SIGNS_PER_LIMIT).min(1.0);
+            if *draw < chance && !record.tag.is_doubted() {
+                let random = out.random.u32(..);
+                let weights = amounts.map(|amount| Weight::new(amount / chance, random));
+                for shard in shards(route, out.overlaps) {
+                    let signs = A::signs(&mut alarm_for(&mut out.alarms, shard).signs);
+                    signs.push(Sign { host: record.host, tag: record.tag, weights });
+                }
+            }
+        }
+        self.staged.clear();
+    }
+
+    /// Starts to watch `new`, and sums what has been kept of its traffic.
+    pub(super) fn backfill(
+        &mut self,
+        new: &BTreeSet<IpNet>,
+        watched: &Watched,
+        origins: &Origins,
+        out: &mut Outgoing,
+    ) {
+        new.iter().for_each(|prefix| self.filter.insert(*prefix));
+        self.recent.visit(new, |record| {
+            let may_be_owed = self.filter.may_contain(record.host) && record.amounts != [0.0; 2];
+            if may_be_owed && self.sums.offer(record, true, (watched, origins), out) {
+                record.amounts = [0.0; 2];
+            }
+        });
+    }
+
+    pub(super) fn refilter(&mut self, watched: &Watched) {
+        self.filter = Filter::of(watched.all());
+    }
+
+    pub(super) fn write_sums(&mut self, read_at: Time, out: &mut Outgoing) {
+        self.sums.last_run = None;
+        let count = self.sums.all.len();
+        for ((host, key), amounts) in self.sums.all.drain(..) {
+            let Some(route) = out.routes.get(host.into()) else { continue };
+            let (run, sum) = key.unpack(host, amounts);
+            let (Origin { source, rate, arrived, delay }, is_backfill) = out.runs[run as usize];
+            let Ok(age) = (slice_of(read_at) - arrived).try_into() else { continue };
+            for shard in shards(route, out.overlaps) {
+                let runs = &mut alarm_for(&mut out.alarms, shard).runs;
+                let place = *out.places.entry((shard, run)).or_insert_with(|| {
+                    runs.push(Run { source, rate, age, delay, is_backfill, sums: Default::default() });
+                    runs.len() - 1
+                });
+                A::sums(&mut runs[place].sums).push(sum);
+            }
+        }
+        if count < self.sums.all.capacity() / 16 {
+            self.sums.all.shrink_to(4 * count);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The prefixes that the replicas want exact sums for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::marker::PhantomData;
+use std::net::IpAddr;
+
+use floodwall_model::NodeName;
+use floodwall_wire::alarm::Watch;
+use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
+
+use super::address::{Address, spread};
+
+/// Each of a filter's tables has two to the power of this many bits.
+const TABLE_BITS: u32 = 17;
+/// A prefix is entered in the first table in which it takes at most two to the power of this many bits.
+const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
+
+#[derive(Default)]
+pub(super) struct Watched {
+    by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
+    /// How many replicas want each.
+    wanted: HashMap<IpNet, u32>,
+    /// The lengths that occur, the longest first, for IPv4 and IPv6. Some may no longer.
+    lengths: [Vec<u8>; 2],
+    /// Those that nobody wanted at the last tick.
+    pub(super) new: BTreeSet<IpNet>,
+    /// Some have gone since the filters were made.
+    pub(super) has_shrunk: bool,
+}
+
+impl Watched {
+    pub(super) fn handle(&mut self, replica: &NodeName, watch: &Watch) {
+        let mut own = self.by_replica.remove(replica).unwrap_or_default();
+        let start = watch.start.iter().map(IpNet::trunc);
+        let stop: Vec<IpNet> = match watch.replaces {
+            true => own.difference(&start.clone().collect()).copied().collect(),
+            false => watch.stop.clone(),
+        };
+        for prefix in stop.into_iter().filter(|prefix| own.remove(prefix)) {
+            let replicas = self.wanted.entry(prefix).or_insert(1);
+            *replicas -= 1;
+            if *replicas == 0 {
+                self.wanted.remove(&prefix);
+                self.has_shrunk = true;
+            }
+        }
+        for prefix in start.filter(|prefix| own.insert(*prefix)) {
+            let replicas = self.wanted.entry(prefix).or_default();
+            *replicas += 1;
+            if *replicas == 1 {
+                self.new.insert(prefix);
+                let lengths = &mut self.lengths[usize::from(prefix.addr().is_ipv6())];
+                if let Err(place) = lengths.binary_search_by(|length| prefix.prefix_len().cmp(length)) {
+                    lengths.insert(place, prefix.prefix_len());
+                }
+            }
+        }
+        if !own.is_empty() {
+            self.by_replica.insert(replica.clone(), own);
+        }
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
+        self.wanted.keys().copied()
+    }
+
+    pub(super) fn contains(&self, host: IpAddr) -> bool {
+        let mut lengths = self.lengths[usize::from(host.is_ipv6())].iter();
+        lengths.any(|length| self.wanted.contains_key(&IpNet::new_assert(host, *length).trunc()))
+    }
+}
+
+/// Says of most addresses that they are not watched, by three bits: for the host, its subnet and its block of subnets.
+pub(super) struct Filter<A> {
+    tables: Box<[[u64; 1 << (TABLE_BITS - 6)]; 3]>,
+    family: PhantomData<A>,
+}
+
+impl<A: Address> Filter<A> {
+    pub(super) fn of(prefixes: impl Iterator<Item = IpNet>) -> Self {
+        let mut filter = Self { tables: Box::new([[0; _]; 3]), family: PhantomData };
+        prefixes.for_each(|prefix| filter.insert(prefix));
+        filter
+    }
+
+    pub(super) fn insert(&mut self, prefix: IpNet) {
+        if A::first_of(prefix).is_none() {
+            return;
+        }
+        for ((table, length), most) in self.tables.iter_mut().zip(A::LENGTHS).zip(MOST_ENTRIES) {
+            if let Some(numbers) = A::prefixes(prefix, length, most) {
+                let bits = numbers.map(|number| spread(number, TABLE_BITS));
+                return bits.for_each(|bit| table[bit / 64] |= 1 << (bit % 64));
+            }
+        }
+        self.tables[2].fill(u64::MAX);
+    }
+
+    #[inline]
+    pub(super) fn may_contain(&self, host: A) -> bool {
+        let bit = |level: usize| {
+            let bit = spread(host.prefix(A::LENGTHS[level]), TABLE_BITS);
+            self.tables[level][bit / 64] >> (bit % 64)
+        };
+        (bit(0) | bit(1) | bit(2)) & 1 != 0
+    }
+}

@@ -1,0 +1,112 @@
+//! Traffic that is sampled at random.
+
+use floodwall_model::Class::{Esp, Gre, Icmp, Tcp, Udp};
+use floodwall_model::{ClassSet, Limit, Protocol};
+use floodwall_sketch::Sample;
+
+use crate::rig::*;
+
+fn at_rate(rate: u32) -> Sample {
+    Sample { rate, ..sample(victim()[0], Udp, START) }
+}
+
+#[test]
+fn steady_hosts_under_their_limits_are_left_alone_at_any_worth_and_a_flood_among_them_is_not() {
+    let mixed = [500, 1000, 2000, 4096];
+    for (load, rates) in
+        [(0.75, &[4000][..]), (0.75, &[16_384]), (0.75, &[128_000]), (0.75, &mixed), (0.9, &[1333])]
+    {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [200, 1 << 20, 1 << 20])]);
+        let steady = hosts("10.1.7.0/26");
+        for rate in rates {
+            let each = 200_000.0 / rates.len() as f64;
+            shard.sample_at_random(&steady, at_rate(*rate), load * each * steady.len() as f64, 0..70_000);
+            shard.sample_at_random(&victim(), at_rate(*rate), 4.0 * each, 50_000..70_000);
+        }
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "{load} at {rates:?}");
+    }
+}
+
+#[test]
+fn subnets_rows_and_limits_in_bits_are_tested_against_chance_too() {
+    let bits = Limit { pps: u64::MAX, bps: 20 * 1000 * 9000 * 8 };
+    let mut rows =
+        vec![row("10.1.0.0/16", [1 << 20, 20, 1 << 20]), row("10.2.0.0/16", [1 << 20, 1 << 20, 20])];
+    rows.push(row("10.3.0.0/16", [1 << 20; 3]));
+    rows[2].limits.host = bits;
+    for (load, blocked) in [(0.75, &[][..]), (2.0, &["10.1.2.0/24", "10.2.0.0/16", "10.3.0.1/32"])] {
+        let mut shard = Shard::new(rows.clone());
+        for network in ["10.1.2.0/24", "10.2.0.0/20", "10.3.0.1/32"] {
+            shard.sample_at_random(
+                &hosts(network),
+                Sample { bytes: 9000, ..at_rate(RATE) },
+                load * 20_000.0,
+                0..200_000,
+            );
+        }
+        let mut found = targets(&shard.play());
+        found.sort();
+        assert_eq!(found, blocked);
+    }
+}
+
+#[test]
+fn evenly_paced_floods_are_blocked_within_a_second_of_beating_chance() {
+    for (worth, load) in [(2, 4.0), (5, 2.0), (10, 1.5), (20, 2.0), (50, 1.1), (100, 1.05), (1000, 1.02)] {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])]);
+        let owed_ms =
+            (floodwall_model::chance::seconds_to_prove(load, worth as f64).unwrap() * 1000.0) as i64;
+        shard.send(&victim(), Udp, (load * worth as f64).round() as i64, 1234..owed_ms + 5000);
+        let took = shard.play().first().map(|crossing| delay(crossing, 1234));
+        assert!(
+            took.is_some_and(|ms| (ms - owed_ms).abs() < 1000),
+            "{load} at {worth}: {took:?} for {owed_ms}"
+        );
+    }
+}
+
+#[test]
+fn the_first_rule_for_a_flood_of_five_protocols_has_all_five_and_spares_the_hosts_own() {
+    let (five, mut whole) = ([Udp, Icmp, Gre, Esp, floodwall_model::Class::Other], 0);
+    for seed in 0..200 {
+        let mut shard = shard().seeded(seed);
+        shard.sample_at_random(
+            &victim(),
+            Sample { class: Tcp, ..at_rate(RATE) },
+            (seed % 3) as f64 * 10_000.0,
+            0..6000,
+        );
+        for class in five {
+            shard.sample_at_random(&victim(), Sample { class, ..at_rate(RATE) }, 40_000.0, 3000..6000);
+        }
+        let crossings = shard.play();
+        let missed = five.iter().filter(|class| !crossings[0].classes.contains(**class)).count();
+        assert!(missed <= 1 && delay(&crossings[0], 3000) < 800, "seed {seed}: {crossings:?}");
+        assert!(crossings.iter().all(|crossing| !crossing.classes.contains(Tcp)), "seed {seed}");
+        whole += usize::from(missed == 0);
+    }
+    assert!(whole >= 190, "{whole}");
+}
+
+#[test]
+fn a_busy_servers_own_protocol_is_never_taken_for_the_flood() {
+    for seed in 0..300 {
+        let mut shard = shard().seeded(seed);
+        shard.sample_at_random(&victim(), Sample { class: Tcp, ..at_rate(RATE) }, 70_000.0, 0..7000);
+        shard.sample_at_random(&victim(), at_rate(RATE), 130_000.0, 4000..7000);
+        let classes: Vec<ClassSet> = shard.play().iter().map(|crossing| crossing.classes).collect();
+        assert_eq!(classes, [Protocol::Udp.classes()], "seed {seed}");
+    }
+}
+
+#[test]
+fn many_floods_in_one_subnet_get_no_wider_rule() {
+    for (seed, pps) in (0..12).zip([130_000.0, 200_000.0, 1e6].into_iter().cycle()) {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 500, 2000])]).seeded(seed);
+        let all = hosts("10.1.2.0/25");
+        shard.sample_at_random(&all, at_rate(RATE), pps * all.len() as f64, 1234..5000);
+        let crossings = shard.play();
+        assert!(crossings.iter().all(|crossing| crossing.target.prefix_len() == 32), "seed {seed}");
+        assert_eq!(crossings.len(), all.len(), "seed {seed}");
+    }
+}

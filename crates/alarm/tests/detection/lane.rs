@@ -1,0 +1,236 @@
+//! Watches, copies, plans and repeats: all that lies around a proof.
+
+use floodwall_model::Class::{Icmp, Ntp, Other, Tcp, Udp};
+use floodwall_model::{BuiltIn, ClassSet, Level, Unit};
+use floodwall_sketch::{Sample, Treatment};
+
+use crate::rig::*;
+
+#[test]
+fn a_burst_is_proved_from_the_backfill_whatever_the_luck_of_its_signs_and_a_slow_watch() {
+    for seed in 0..1000 {
+        let (mut shard, onset) = (shard().seeded(seed), 1000 + seed as i64);
+        shard.watch_ms.fill(seed as i64 % 4 * 200);
+        shard.send(&victim(), Udp, 150, onset..onset + 1000);
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "seed {seed}");
+    }
+}
+
+#[test]
+fn light_traffic_is_not_watched_and_a_target_that_has_cooled_is_let_go() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [500, 5000, 200_000])]);
+    shard.sample_at_random(&hosts("10.1.0.0/19"), sample(victim()[0], Tcp, START), 20e6, 0..20_000);
+    shard.send(&victim(), Udp, 350, 1000..3000);
+    shard.play_until(3000);
+    assert_eq!(shard.detector.watched(), 1);
+    shard.play();
+    assert_eq!(shard.detector.whole_watch().start, []);
+    assert!(shard.bytes < shard.samples.len(), "{} bytes", shard.bytes);
+}
+
+#[test]
+fn a_wide_rule_waits_until_every_collector_has_answered_the_watch() {
+    let mut shard = shard();
+    shard.watch_ms[1..].fill(300);
+    shard.send(&hosts("10.1.2.0/24"), Udp, 254 * 200, 1000..3000);
+    assert!(shard.play().iter().all(|crossing| crossing.level == Level::Host));
+}
+
+#[test]
+fn a_late_router_that_carries_none_of_a_dense_carpet_does_not_delay_it() {
+    let mut shard =
+        Shard::new(vec![row("10.1.0.0/16", [1000, 400, 19_700]), row("10.2.0.0/24", [100, 1000, 1000])]);
+    shard.send_late(&hosts("10.2.0.9/32"), Tcp, 50, 0..5000, 350);
+    let all = hosts("10.1.0.0/16");
+    shard.send(
+        &(0..all.len()).map(|n| all[n * 263 % all.len()]).collect::<Vec<_>>(),
+        Udp,
+        51_200,
+        2000..4000,
+    );
+    let crossings = shard.play();
+    assert_eq!(targets(&crossings), ["10.1.0.0/16"]);
+    assert!(delay(&crossings[0], 2000) <= 460, "{crossings:?}");
+}
+
+/// One router's evenly paced flood, as a collector gets it `late_ms` after it was sent.
+fn copy(shard: &mut Shard, collector: usize, per_second: i64, during: std::ops::Range<i64>, late_ms: i64) {
+    for at in (during.start * per_second / 1000..during.end * per_second / 1000)
+        .map(|n| START.plus_ms(n * 1000 / per_second))
+    {
+        shard.copies.push((at.plus_ms(late_ms), collector, at, sample(victim()[0], Udp, at)));
+    }
+}
+
+#[test]
+fn two_copies_of_a_router_count_once_however_far_one_is_behind() {
+    for late_ms in [0, 150, 900, 2000, 2900, 3500, 5000, 9000] {
+        let mut shard = shard();
+        copy(&mut shard, 0, 85, 0..30_000, 0);
+        copy(&mut shard, 1, 85, 0..30_000, late_ms);
+        assert_eq!(shard.play(), [], "{late_ms} ms");
+    }
+}
+
+#[test]
+fn a_flood_is_proved_on_time_though_one_of_its_two_collectors_dies() {
+    for dies_at in [0, 5000, 5200, 5400] {
+        let mut shard = shard();
+        for (collector, until) in [(0, dies_at), (1, 8000)] {
+            copy(&mut shard, collector, 30, 0..until.min(5000), 0);
+            copy(&mut shard, collector, 200, 5000..until, 0);
+        }
+        assert!(delay(&shard.play()[0], 5000) <= 500, "{dies_at}");
+    }
+}
+
+#[test]
+fn a_long_flow_that_two_collectors_get_counts_once_and_is_not_lost_with_either() {
+    for (late_ms, per_second) in [0, 400, 1900, 4000, 7000].into_iter().flat_map(|ms| [(ms, 80), (ms, 200)]) {
+        for collectors in [0..1, 1..2, 0..2] {
+            let (mut shard, end) = (shard(), START.plus_ms(60_000));
+            let record = Sample { start: START, packets: per_second * 60, ..sample(victim()[0], Udp, end) };
+            shard.copies.extend(
+                collectors.map(|collector| (end.plus_ms(collector as i64 * late_ms), collector, end, record)),
+            );
+            assert_eq!(
+                shard.play().len(),
+                usize::from(per_second > 100),
+                "{per_second} a second, {late_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn different_records_from_one_address_add_up_once_that_is_known() {
+    let mut shard = shard();
+    shard.detector.set_distinct([(0, 0, 1)].into());
+    (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
+    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
+}
+
+#[test]
+fn long_flows_that_end_at_different_times_add_up_and_a_half_hour_is_not_squeezed() {
+    for (per_second, blocked) in [(2, 0), (5, 1)] {
+        let mut shard = shard();
+        for end in (0..40).map(|flow| START.plus_ms(60_000 + 1500 * flow)) {
+            let record = Sample {
+                start: end.plus_ms(-60_000),
+                packets: per_second * 60,
+                ..sample(victim()[0], Udp, end)
+            };
+            shard.samples.push((end.plus_ms(10_000), record));
+        }
+        let half_hour = Sample {
+            start: START.plus_ms(-1_800_000),
+            packets: 80 * 1800,
+            ..sample(hosts("10.1.9.9/32")[0], Tcp, START)
+        };
+        shard.samples.push((START, half_hour));
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"][..blocked]);
+    }
+}
+
+#[test]
+fn a_long_innocent_flow_does_not_bring_an_old_flood_back() {
+    let mut shard = shard();
+    shard.commits = false;
+    shard.send(&victim(), Udp, 500, 1000..3000);
+    shard.send(&victim(), Tcp, 50, 0..10_000);
+    for end in [11_000, 40_000].map(|ms| START.plus_ms(ms)) {
+        shard.samples.push((end, Sample { start: START, packets: 300, ..sample(victim()[0], Tcp, end) }));
+    }
+    shard.play();
+    assert!(shard.all_crossings.iter().all(|(_, crossing)| crossing.arrived_at.ms_since(START) < 4100));
+}
+
+#[test]
+fn an_unanswered_crossing_comes_ever_more_rarely_and_widens_at_once() {
+    let mut shard = shard();
+    shard.commits = false;
+    shard.send(&victim(), Ntp, 200, 0..12_000);
+    shard.send(&victim(), Icmp, 1000, 6500..12_000);
+    shard.play_until(7000);
+    let sent: Vec<_> =
+        shard.all_crossings.iter().map(|(at, crossing)| (at.ms_since(START), crossing.classes)).collect();
+    let (ntp, both) = (ClassSet::from(Ntp), ClassSet::from_iter([Ntp, Icmp]));
+    let first = sent[0].0;
+    assert_eq!(sent[..5], [0, 260, 760, 1760, 3760].map(|ms| (first + ms, ntp)));
+    assert!(sent.iter().any(|(at, classes)| *classes == both && *at <= 6640), "{sent:?}");
+    assert!(shard.all_crossings.iter().all(|(_, crossing)| crossing.detected_at == START.plus_ms(first)));
+}
+
+#[test]
+fn a_ruled_flood_that_comes_back_is_reported_once_and_one_that_merely_ends_is_not() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 200, 0..9000);
+    shard.send(&victim(), Udp, 200, 40_000..50_000);
+    shard.play();
+    let [_, (at, back)] = &shard.all_crossings[..] else { panic!("{:?}", shard.all_crossings) };
+    assert!(back.classes == back.matched && (40_500..40_560).contains(&at.ms_since(START)));
+}
+
+#[test]
+fn doubted_records_start_no_rule_and_are_seen_in_readings() {
+    let mut shard = shard();
+    shard.set_rule(victim()[0].into(), Some(Ntp.into()));
+    shard.send(&[victim()[0], hosts("10.1.2.4/32")[0]], Udp, 1000, 0..2000);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.treatment = Treatment::Doubted);
+    assert_eq!(shard.play(), []);
+    assert_eq!(shard.detector.reading(victim()[0].into(), START.epoch() + 1).classes[0].1.packets, 500_000);
+}
+
+#[test]
+fn a_flood_whose_protocol_is_not_given_is_blocked_in_all() {
+    let mut shard = shard();
+    shard.send(&victim(), Other, 200, 0..2000);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.protocol_unknown = true);
+    assert_eq!(shard.play()[0].classes, ClassSet::ALL);
+}
+
+#[test]
+fn a_built_in_limit_only_alerts_and_hides_nothing_from_a_chosen_one() {
+    let mut row = row("10.1.0.0/16", [100, 1000, 20_000]);
+    row.limits.built_in = BuiltIn::ALL;
+    row.limits.built_in.remove(Level::Subnet, Unit::Packets);
+    let mut shard = Shard::new(vec![row]);
+    shard.send(&victim(), Udp, 300, 0..6000);
+    shard.send(&victim(), Udp, 2000, 3000..6000);
+    let blocked = shard.play();
+    assert_eq!(targets(&blocked), ["10.1.2.0/24"]);
+    assert!(delay(&blocked[0], 3000) <= 400);
+    let (_, first) = &shard.all_crossings[0];
+    assert!(first.built_in && first.level == Level::Host && delay(first, 0) < 400);
+}
+
+#[test]
+fn traffic_is_judged_by_the_limits_of_its_own_time() {
+    let rows = |host| vec![row("10.1.0.0/16", [host, 1 << 20, 1 << 20])];
+    let mut lowered = Shard::new(rows(500));
+    lowered.replan(rows(100), 5);
+    lowered.send(&victim(), Udp, 400, 0..3900);
+    lowered.send(&hosts("10.1.2.4/32"), Udp, 400, 0..8000);
+    let crossings = lowered.play();
+    assert_eq!(targets(&crossings), ["10.1.2.4/32"]);
+    assert!(crossings[0].plan == 2 && (5000..5100).contains(&delay(&crossings[0], 0)));
+
+    let mut raised = Shard::new(rows(100));
+    raised.commits = false;
+    raised.replan(rows(500), 5);
+    raised.send(&victim(), Udp, 400, 0..9000);
+    raised.play();
+    assert!(
+        raised.all_crossings.iter().all(|(at, crossing)| crossing.plan == 1 && at.ms_since(START) < 5000)
+    );
+}
+
+#[test]
+fn a_cover_is_read_and_explains_its_traffic_to_the_row() {
+    let (mut shard, cover) =
+        (Shard::new(vec![row("10.1.0.0/16", [100, 1000, 1500])]), "10.1.4.0/22".parse().unwrap());
+    shard.set_rule(cover, Some(ClassSet::ALL));
+    shard.send(&hosts("10.1.4.0/22").into_iter().step_by(11).collect::<Vec<_>>(), Udp, 2400, 0..4000);
+    assert_eq!(shard.play(), []);
+    assert_eq!(shard.detector.reading(cover, START.epoch() + 2).classes[0].1.packets, 2_400_000);
+}

@@ -1,0 +1,6 @@
+//! Forwarders and a detector, with scripted traffic and a scripted controller.
+
+mod chance;
+mod floods;
+mod lane;
+mod rig;

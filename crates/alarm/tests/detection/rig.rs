@@ -1,0 +1,248 @@
+//! Collectors' forwarders feeding one replica, a tick at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwall_alarm::{Detector, Forwarder};
+use floodwall_model::*;
+use floodwall_sketch::{Sample, Treatment};
+use floodwall_wire::alarm::Watch;
+use ipnet::IpNet;
+use rand::prelude::*;
+
+pub(crate) const START: Time = Time(1_800_000_000_000);
+pub(crate) const RATE: u32 = 1000;
+const TICK_MS: i64 = 20;
+
+/// Limits are in samples a second.
+pub(crate) fn row(prefix: &str, [host, subnet, whole]: [u64; 3]) -> Row {
+    let limit = |samples| Limit { pps: samples * u64::from(RATE), bps: u64::MAX };
+    let limits = Limits { host: limit(host), subnet: limit(subnet), prefix: limit(whole), ..Limits::NONE };
+    let (customer, prefix) = (format!("owner of {prefix}"), prefix.parse().unwrap());
+    Row { customer, prefix, limits, action: Action::Drop, alert_only: false, escalation: Default::default() }
+}
+
+pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
+    let (treatment, protocol_unknown, is_rest) = (Treatment::Evidence, false, false);
+    Sample {
+        dst,
+        class,
+        treatment,
+        protocol_unknown,
+        is_rest,
+        start: at,
+        end: at,
+        packets: 1,
+        bytes: 500,
+        rate: RATE,
+    }
+}
+
+pub(crate) fn shard() -> Shard {
+    Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("2001:db8::/32", [100, 1000, 20_000])])
+}
+
+pub(crate) fn hosts(network: &str) -> Vec<IpAddr> {
+    network.parse::<IpNet>().unwrap().hosts().collect()
+}
+
+pub(crate) fn victim() -> Vec<IpAddr> {
+    hosts("10.1.2.3/32")
+}
+
+pub(crate) fn targets(crossings: &[Crossing]) -> Vec<String> {
+    crossings.iter().map(|crossing| crossing.target.to_string()).collect()
+}
+
+pub(crate) fn delay(crossing: &Crossing, onset: i64) -> i64 {
+    crossing.detected_at.ms_since(START) - onset
+}
+
+pub(crate) struct Shard {
+    pub(crate) detector: Detector,
+    forwarders: Vec<Forwarder>,
+    plans: Plans,
+    /// Each sample with the time at which it reaches its collector. They are dealt to the collectors in turn.
+    pub(crate) samples: Vec<(Time, Sample)>,
+    /// The same for one router that exports to collectors of the test's choice, with the time of sending.
+    pub(crate) copies: Vec<(Time, usize, Time, Sample)>,
+    pub(crate) rules: BTreeMap<IpNet, ClassSet>,
+    /// Whether crossings become rules.
+    pub(crate) commits: bool,
+    /// How long a watch takes to reach each collector.
+    pub(crate) watch_ms: Vec<i64>,
+    pub(crate) all_crossings: Vec<(Time, Crossing)>,
+    pub(crate) bytes: usize,
+    pub(crate) random: StdRng,
+    watches: Vec<VecDeque<(Time, Watch)>>,
+    now: Time,
+}
+
+impl Shard {
+    pub(crate) fn new(rows: Vec<Row>) -> Self {
+        Self::with_collectors(rows, 6)
+    }
+
+    pub(crate) fn with_collectors(rows: Vec<Row>, collectors: usize) -> Self {
+        let (name, peer, http) = ("a".into(), String::new(), String::new());
+        let members =
+            vec![Member { name, role: Role::Aggregator, peer, http, shard: Some(0), key_generation: 0 }];
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: rows.into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let (plans, now) = (Plans::new(Arc::new(plan)), START.plus_ms(-3000));
+        Self {
+            detector: Detector::new(plans.clone(), now),
+            forwarders: (0..collectors as u64).map(|seed| Forwarder::new(plans.clone(), seed, now)).collect(),
+            plans,
+            samples: Vec::new(),
+            copies: Vec::new(),
+            rules: BTreeMap::new(),
+            commits: true,
+            watch_ms: vec![0; collectors],
+            all_crossings: Vec::new(),
+            bytes: 0,
+            random: StdRng::seed_from_u64(1),
+            watches: vec![VecDeque::new(); collectors],
+            now,
+        }
+    }
+
+    /// Gives the sampling and the signs other luck.
+    pub(crate) fn seeded(mut self, seed: u64) -> Self {
+        self.random = StdRng::seed_from_u64(seed);
+        self.forwarders.fill_with(|| Forwarder::new(self.plans.clone(), self.random.random(), self.now));
+        self
+    }
+
+    /// These rows take effect so many seconds after `START`.
+    pub(crate) fn replan(&mut self, rows: Vec<Row>, second: Epoch) {
+        let old = Plan::clone(self.plans.newest());
+        self.plans.push(Arc::new(Plan {
+            version: old.version + 1,
+            from: START.epoch() + second,
+            customers: rows.into(),
+            ..old
+        }));
+        self.detector.set_plans(self.plans.clone());
+        self.forwarders.iter_mut().for_each(|forwarder| forwarder.set_plans(self.plans.clone()));
+    }
+
+    /// Evenly paced samples, dealt in turn to `hosts`, over some milliseconds after `START`.
+    pub(crate) fn send(&mut self, hosts: &[IpAddr], class: Class, per_second: i64, during: Range<i64>) {
+        self.send_late(hosts, class, per_second, during, 0);
+    }
+
+    pub(crate) fn send_late(
+        &mut self,
+        hosts: &[IpAddr],
+        class: Class,
+        per_second: i64,
+        during: Range<i64>,
+        late_ms: i64,
+    ) {
+        for n in 0..(during.end - during.start) * per_second / 1000 {
+            let at = START.plus_ms(during.start + n * 1000 / per_second);
+            self.samples.push((at.plus_ms(late_ms), sample(hosts[n as usize % hosts.len()], class, at)));
+        }
+    }
+
+    /// Steady traffic of so many packets a second, sampled at random, in samples like this one.
+    pub(crate) fn sample_at_random(&mut self, hosts: &[IpAddr], like: Sample, pps: f64, during: Range<i64>) {
+        let mut ms = during.start as f64;
+        loop {
+            ms -= self.random.random::<f64>().ln() * 1000.0 * f64::from(like.rate) / pps;
+            if ms >= during.end as f64 {
+                return;
+            }
+            let (at, dst) = (START.plus_ms(ms as i64), *hosts.choose(&mut self.random).unwrap());
+            self.samples.push((at, Sample { dst, start: at, end: at, ..like }));
+        }
+    }
+
+    pub(crate) fn set_rule(&mut self, target: IpNet, classes: Option<ClassSet>) {
+        self.rules.remove(&target);
+        self.rules.extend(classes.map(|classes| (target, classes)));
+        self.detector.set_read(self.rules.keys().copied().collect());
+        self.detector.set_rules(&self.rules);
+    }
+
+    /// Plays everything, making a rule of each crossing as a controller would. Returns the crossings that made or
+    /// widened a rule.
+    pub(crate) fn play(&mut self) -> Vec<Crossing> {
+        let arrivals = self.samples.iter().map(|(at, _)| *at).chain(self.copies.iter().map(|(at, ..)| *at));
+        self.play_until(arrivals.max().unwrap().ms_since(START) + 2500)
+    }
+
+    pub(crate) fn play_until(&mut self, ms: i64) -> Vec<Crossing> {
+        let (from, collectors) = (self.now, self.forwarders.len());
+        self.samples.sort_by_key(|(arrival, _)| *arrival);
+        let dealt = self.samples.iter().enumerate().map(|(n, (at, sample))| {
+            let collector = n * 7 / 3 % collectors;
+            (*at, collector, 1 + collector as u32, *at, *sample)
+        });
+        let copies =
+            self.copies.iter().map(|(at, collector, sent, sample)| (*at, *collector, 0, *sent, *sample));
+        let mut all: Vec<_> = dealt.chain(copies).filter(|(at, ..)| *at > from).collect();
+        all.sort_by_key(|(arrival, ..)| *arrival);
+        let (mut all, mut answered) = (all.into_iter().peekable(), Vec::new());
+        while self.now < START.plus_ms(ms) {
+            self.now = self.now.plus_ms(TICK_MS);
+            while let Some((arrival, collector, source, sent, sample)) =
+                all.next_if(|(at, ..)| *at <= self.now)
+            {
+                self.forwarders[collector].begin(source, sent, arrival);
+                self.forwarders[collector].add(&sample);
+            }
+            for crossing in self.tick() {
+                let matched = self.rules.get(&crossing.target).copied().unwrap_or_default();
+                if self.commits
+                    && !crossing.built_in
+                    && matched == crossing.matched
+                    && crossing.classes != matched
+                {
+                    self.set_rule(crossing.target, Some(crossing.classes));
+                    answered.push(crossing.clone());
+                }
+                self.all_crossings.push((self.now, crossing));
+            }
+        }
+        answered
+    }
+
+    fn tick(&mut self) -> Vec<Crossing> {
+        let now = self.now;
+        self.detector.handle_time(now);
+        for (collector, (forwarder, watches)) in (0..).zip(self.forwarders.iter_mut().zip(&mut self.watches))
+        {
+            while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
+                forwarder.handle_watch(&"a".into(), &watch);
+            }
+            forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| {
+                self.bytes += alarm.size();
+                self.detector.handle_alarm(
+                    collector,
+                    &alarm,
+                    alarm.answered.first().map(|(_, number)| *number),
+                );
+            });
+        }
+        let mut crossings = Vec::new();
+        for _ in 0..4 {
+            crossings.extend(self.detector.poll_crossings());
+        }
+        if let Some(watch) = self.detector.poll_watch() {
+            for (watches, ms) in self.watches.iter_mut().zip(&self.watch_ms) {
+                watches.push_back((now.plus_ms(*ms), watch.clone()));
+            }
+        }
+        crossings
+    }
+}
