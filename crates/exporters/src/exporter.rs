@@ -11,9 +11,8 @@ use crate::gaps::{Lack, Marks, Reason};
 use crate::held::{Held, Unfinished};
 use crate::lags::LONGEST_LAG;
 use crate::rate_changes::RateChanges;
-use crate::resequencer::{Early, Resequencer};
 use crate::senders::Senders;
-use crate::sequence::Order;
+
 use crate::sift::{Rates, Sifted};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::{Context, GONE, Stream};
@@ -27,8 +26,6 @@ const MAX_STREAMS: usize = 1_024;
 const RETRY: Ms = 200;
 /// Whatever an exporter holds back has been let go once it has been quiet for this long.
 const DORMANT: Ms = 15 * SECOND;
-/// A time by which every wait is over.
-const FOR_EVER: Ms = -LONG_AGO;
 
 pub(crate) struct Exporter {
     /// Its settings, under its name.
@@ -49,7 +46,6 @@ pub(crate) struct Exporter {
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
     pub(crate) held: Held,
-    resequencer: Resequencer,
     /// Its lag before the collector restarted, which each of its first streams starts from.
     pub(crate) inherited_lag: Ms,
     /// Faults that belong to no stream that is still here.
@@ -79,7 +75,6 @@ impl Exporter {
             first_heard: now,
             last_heard: now,
             held: Held::default(),
-            resequencer: Resequencer::default(),
             inherited_lag: 0,
             ticked_at: now,
             marks: Marks::default(),
@@ -171,47 +166,6 @@ impl Exporter {
             self.counters.duplicate_datagrams += 1;
             return;
         }
-        if stream.is_untimed() {
-            let numbers = stream.numbers(datagram);
-            match stream.sequence.order(&numbers, arrived) {
-                Order::Next if stream.sequence.skips(&numbers) || self.resequencer.is_holding(&id) => {
-                    self.resequencer.push(Early {
-                        datagram: datagram.clone(),
-                        payload: payload.to_vec(),
-                        arrived,
-                    });
-                    return self.resequence(id, arrived, outlet);
-                }
-                Order::Next => {}
-                Order::Late => self.resequencer.note_straggler(arrived),
-                Order::Restart | Order::Unknown => self.resequence(id, FOR_EVER, outlet),
-            }
-        }
-        self.take_in(datagram, payload, arrived, outlet);
-    }
-
-    /// Takes in those of a stream's early datagrams that need wait no longer.
-    fn resequence<F: FnMut(&Flows<'_>)>(&mut self, id: StreamId, now: Ms, outlet: &mut Outlet<'_, F>) {
-        while let Some(mut early) = self.resequencer.pop(&id, now, |first| {
-            self.streams.get(&id).is_some_and(|stream| stream.sequence.skips(&stream.numbers(first)))
-        }) {
-            self.take_in(&mut early.datagram, &early.payload, early.arrived, outlet);
-        }
-    }
-
-    fn resequence_all<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, outlet: &mut Outlet<'_, F>) {
-        self.resequencer.streams().into_iter().for_each(|id| self.resequence(id, now, outlet));
-    }
-
-    fn take_in<F: FnMut(&Flows<'_>)>(
-        &mut self,
-        datagram: &mut Datagram,
-        payload: &[u8],
-        arrived: Ms,
-        outlet: &mut Outlet<'_, F>,
-    ) {
-        let id = datagram.header.stream;
-        let Some(stream) = self.streams.get_mut(&id) else { return };
         self.counters.datagrams += 1;
         self.learned |= datagram.template_records + datagram.options_records > 0;
 
@@ -297,7 +251,6 @@ impl Exporter {
         }
         self.ticked_at = now;
         let now = self.local(now);
-        self.resequence_all(now, outlet);
         if self.learned && now - self.retried_at >= RETRY {
             self.learned = false;
             for _ in 0..self.held.len() {
@@ -365,7 +318,6 @@ impl Exporter {
 
     /// Lets go of everything held, before this exporter is forgotten.
     pub(crate) fn dismiss<F: FnMut(&Flows<'_>)>(mut self, outlet: &mut Outlet<'_, F>) {
-        self.resequence_all(FOR_EVER, outlet);
         while self.held.pop(outlet.held_bytes).is_some() {}
         let mut cx = Context {
             router: &self.router,

@@ -6,7 +6,6 @@
 
 mod agents;
 mod backlog;
-mod chart;
 mod clock;
 mod duplicates;
 mod exporter;
@@ -16,22 +15,21 @@ mod health;
 mod held;
 mod lags;
 mod lengths;
-mod margin;
 mod numbering;
 mod pace;
 mod placer;
 mod rate_changes;
-mod resequencer;
 mod sample_loss;
 mod senders;
 mod sequence;
 mod sift;
 mod span;
-mod step;
 mod stream;
 mod succession;
+mod surplus;
 mod timeline;
 mod turns;
+mod usual;
 mod windows;
 
 pub use exporters::{Exporters, Flows, Refusal, Roster, Sending};

@@ -1,101 +1,111 @@
 //! Gives each record of a datagram the stretch of time in which its traffic passed. This runs for every record.
 
-use floodwall_flow::{FlowTimes, Record};
+use floodwall_flow::{Datagram, FlowTimes};
 
-use crate::backlog::Stall;
-use crate::chart::Place;
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::step::{BELIEVABLE, Charts, Stamped};
+use crate::clock::{BELIEVABLE, Fence, Scale, Stamp};
+use crate::span::{Ms, SECOND, Span};
+use crate::timeline::{UPTIME, WALL};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
-/// A longer record is evidence even where it may overlap another, since its flood would have to wait for the next.
-const LONG_FLOW: Ms = 2 * SECOND;
 
-/// One clock, as it stands for one datagram.
-pub(crate) struct Scale<'a> {
-    /// The header's reading.
-    pub(crate) header: i64,
-    /// `None` for a clock that does not run. Its header then stands for the time of sending.
-    pub(crate) charts: Option<&'a mut Charts>,
+/// How a datagram's flow times relate to its header.
+#[derive(Clone, Copy)]
+pub(crate) struct Dating {
+    /// The uptime at the header, and the clock that it was read from. IPFIX has only the time of day and a boot time.
+    uptime: Option<(usize, u32)>,
+    unix_ms: Option<i64>,
+}
+
+impl Dating {
+    pub(crate) fn of(datagram: &Datagram) -> Self {
+        let header = &datagram.header;
+        let since_boot = || Some((WALL, header.unix_ms?.wrapping_sub(datagram.boot_unix_ms?) as u32));
+        Self {
+            uptime: header.uptime_ms.map(|uptime| (UPTIME, uptime)).or_else(since_boot),
+            unix_ms: header.unix_ms,
+        }
+    }
+
+    /// The clock that stamped a flow, and the flow's start and end relative to that clock's header.
+    #[inline(always)]
+    pub(crate) fn read(self, times: FlowTimes) -> Option<(usize, Span)> {
+        match times {
+            FlowTimes::Uptime { start_ms, end_ms } => self.uptime.map(|(which, header)| {
+                let to = Ms::from(end_ms.wrapping_sub(header).cast_signed());
+                (which, Span { from: to - length(start_ms, end_ms), to })
+            }),
+            FlowTimes::Unix { start_ms, end_ms } => self.unix_ms.map(|header| {
+                // Times are cut where they are long past belief, so that no sum overflows.
+                let since = |stamp: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
+                (WALL, Span { from: since(start_ms), to: since(end_ms) })
+            }),
+            FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => None,
+        }
+    }
+}
+
+/// The time between two uptimes, across a wrap.
+#[inline(always)]
+fn length(start_ms: u32, end_ms: u32) -> Ms {
+    end_ms.wrapping_sub(start_ms).cast_signed().into()
 }
 
 /// Places the records of one datagram.
-pub(crate) struct Placer<'a> {
-    pub(crate) uptime: Option<Scale<'a>>,
-    pub(crate) wall: Option<Scale<'a>>,
-    /// The uptime at the header. With no such clock, it was worked out from the time of day.
-    pub(crate) header_uptime: Option<u32>,
+pub(crate) struct Placer {
+    pub(crate) dating: Dating,
+    pub(crate) scales: [Scale; 2],
+    pub(crate) main: usize,
     pub(crate) sent: Span,
     pub(crate) arrived: Ms,
-    /// How much later than the estimate says its records may be placed.
-    pub(crate) slew: Ms,
-    /// The stamps whose samples it carries, if its records have none and its header's are fine.
-    pub(crate) turn: Option<Span>,
-    /// A stall that may move its samples, its own time as that knows it, and how far true time is ahead.
-    pub(crate) backlog: Option<(&'a mut Stall, Ms, Ms)>,
-    pub(crate) has_moved: bool,
-    /// Samples at its header are no evidence: see [`crate::turns`] and [`crate::backlog::Standing`].
-    pub(crate) is_crowded: bool,
-    pub(crate) longest_span: Ms,
+    /// The main clock's reading, if it is finer than a second.
+    pub(crate) reading: Option<Stamp>,
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
     pub(crate) fine_stamps: bool,
 }
 
-pub(crate) struct Placed {
-    pub(crate) place: Place,
-    /// The record had believable times.
-    pub(crate) is_timed: bool,
-    pub(crate) is_evidence: bool,
+pub(crate) struct Placed<'a> {
+    pub(crate) span: Span,
+    pub(crate) fence: &'a Fence,
+    /// It has no believable time, and has been put at its datagram's.
+    pub(crate) is_untimed: bool,
+    /// Its time was a good one until a step or a correction of the clock. It is no evidence.
+    pub(crate) is_astray: bool,
 }
 
-impl Placer<'_> {
-    /// When a record's traffic passed.
+impl Placer {
+    /// The time of records that have none but their datagram's.
+    pub(crate) fn datagram_time(&self) -> Ms {
+        if self.reading.is_some() && !self.is_astray() { self.scales[self.main].header } else { self.arrived }
+    }
+
+    /// Whether the header was written before a step back, and has been overtaken.
+    fn is_astray(&self) -> bool {
+        self.scales[self.main].header > self.arrived + BELIEVABLE.to
+    }
+
     #[inline(always)]
-    pub(crate) fn place(&mut self, record: &Record) -> Placed {
-        let times = record.times;
-        let stamped = match times {
-            FlowTimes::Uptime { start_ms, end_ms } => (self.uptime.as_mut().or(self.wall.as_mut()))
-                .zip(self.header_uptime.map(|header| uptimes(start_ms, end_ms, header))),
-            FlowTimes::Unix { start_ms, end_ms } => self.wall.as_mut().map(|scale| {
-                let since_header = unix_times(start_ms, end_ms, scale.header);
-                (scale, since_header)
-            }),
-            _ => None,
+    pub(crate) fn place(&self, times: FlowTimes) -> Placed<'_> {
+        let Some((which, flow)) = self.dating.read(times) else {
+            return self.ending_now(self.length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
-        let Some((scale, Span { from, to })) = stamped else {
-            return self.ending_now(record, self.length_of(times));
-        };
-        let length = (to - from).clamp(0, self.longest_span);
-        let place = if let Some(charts) = &mut scale.charts {
-            // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds'
-            // traffic could fall into one span.
-            let (margin, rounding) = if length == 0 && !self.fine_stamps {
-                (TOLERANCE, SECOND - 1 - 2 * TOLERANCE)
-            } else {
-                (0, 0)
-            };
-            let stamps = Span { from: scale.header + from + margin, to: scale.header + to + margin };
-            charts.place(&Stamped {
-                stamps,
-                rounding,
-                longest: self.longest_span,
-                sent: self.sent,
-                arrived: self.arrived,
-                is_fresh: false,
-            })
+        let Scale { header, lateness, fence } = &self.scales[which];
+        let (from, to) = (header + flow.from, header + flow.to);
+        // A flow that began before a step back can seem to end before its start.
+        if to < from || to < self.sent.to + BELIEVABLE.from || to > self.arrived + BELIEVABLE.to {
+            let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
+            return self.ending_now(to - from, true, fence.stands() || is_too_late);
+        }
+        // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds' traffic
+        // could fall into one span.
+        let is_rounded = from == to && !self.fine_stamps;
+        let span = if is_rounded {
+            Span { from: to + TOLERANCE, to: to + SECOND - 1 - TOLERANCE }
         } else {
-            let end = self.sent.to + to;
-            BELIEVABLE.contains(to).then_some(Place::whole(Span { from: end - length, to: end }))
+            Span { from, to }
         };
-        let clear_from = scale.charts.as_ref().map_or(LONG_AGO, |charts| charts.overlaps_through());
-        let timed = |place: Place| Placed {
-            place,
-            is_timed: true,
-            is_evidence: place.span.from > clear_from || length > LONG_FLOW,
-        };
-        place.map_or_else(|| self.ending_now(record, length), timed)
+        Placed { span, fence, is_untimed: false, is_astray: false }
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
@@ -103,60 +113,20 @@ impl Placer<'_> {
     fn length_of(&self, times: FlowTimes) -> Ms {
         match times {
             FlowTimes::AtExport => 0,
-            FlowTimes::Uptime { start_ms, end_ms } => -uptimes(start_ms, end_ms, end_ms).from,
+            FlowTimes::Uptime { start_ms, end_ms } => length(start_ms, end_ms),
             FlowTimes::Lasting { ms } => ms.into(),
             FlowTimes::Unknown | FlowTimes::Unix { .. } => self.unknown_span,
         }
     }
 
     #[inline(always)]
-    fn ending_now(&mut self, record: &Record, length: Ms) -> Placed {
-        let (mut ago, mut is_evidence) = (None, true);
-        if let Some((stall, now, _)) = &mut self.backlog {
-            let judged = stall.judge(record);
-            ago = judged.moved.map(|span| Span { from: span.from - *now, to: span.to - *now });
-            (is_evidence, self.has_moved) = (judged.is_evidence, self.has_moved || ago.is_some());
+    fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed<'_> {
+        let to = self.datagram_time();
+        Placed {
+            span: Span { from: to - length.max(0), to },
+            fence: &self.scales[self.main].fence,
+            is_untimed,
+            is_astray,
         }
-        is_evidence &= ago.is_some() || !self.is_crowded;
-        let Place { span: Span { mut from, to }, kept } = self.place_by_header(ago);
-        // The stall measures back to its window's edge in stamps, which the chart may space a little differently.
-        if let Some((stall, _, shift)) = &self.backlog
-            && ago.is_some()
-            && stall.doubt().is_none()
-        {
-            from = from.max(to - (to + shift).rem_euclid(SECOND));
-        }
-        let span = Span { from: (from - length).max(to - self.longest_span).min(from), to };
-        Placed { place: Place { span, kept }, is_timed: record.times == FlowTimes::AtExport, is_evidence }
     }
-
-    /// Places a sample at its header, or at some time relative to that.
-    #[inline(always)]
-    pub(crate) fn place_by_header(&mut self, relative: Option<Span>) -> Place {
-        let (sent, arrived) = (self.sent, self.arrived);
-        let about = |moment: Ms, span: Span| Span { from: moment + span.from, to: moment + span.to };
-        let charts = self.uptime.as_mut().or(self.wall.as_mut()).and_then(|scale| scale.charts.as_mut());
-        let charted = charts.zip(self.turn).and_then(|(charts, turn)| {
-            let stamps = relative.map_or(turn, |span| about(turn.to, span));
-            let longest = stamps.to - stamps.from;
-            let place =
-                charts.place(&Stamped { stamps, rounding: 0, longest, sent, arrived, is_fresh: true })?;
-            Some(if relative.is_some() { place } else { Place { span: Span::at(place.span.to), ..place } })
-        });
-        charted.unwrap_or_else(|| Place::whole(relative.map_or(sent, |span| about(sent.to, span))))
-    }
-}
-
-/// A flow's start and end relative to a header's uptime, across a wrap.
-#[inline(always)]
-pub(crate) fn uptimes(start: u32, end: u32, header: u32) -> Span {
-    let since = |uptime: u32| Ms::from(uptime.wrapping_sub(header) as i32);
-    Span { from: since(start), to: since(end) }
-}
-
-/// The same for times of day. They are cut where they are long past belief, so that no sum overflows.
-#[inline(always)]
-pub(crate) fn unix_times(start: i64, end: i64, header: i64) -> Span {
-    let since = |stamp: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
-    Span { from: since(start), to: since(end) }
 }

@@ -134,11 +134,6 @@ impl Sequence {
         self.is_ignored = is_ignored;
     }
 
-    /// Whether a datagram would leave a hole.
-    pub(crate) fn skips(&self, numbers: &Numbers) -> bool {
-        !self.is_broken() && (1..LONGEST_LOSS).contains(&self.range(numbers).0.wrapping_sub(self.next))
-    }
-
     /// The first number that a datagram takes up, and how many.
     fn range(&self, numbers: &Numbers) -> (u32, Option<u32>) {
         self.numbering.range(numbers)

@@ -30,10 +30,6 @@ impl Span {
         self.from <= other.to && other.from <= self.to
     }
 
-    pub(crate) fn contains(self, moment: Ms) -> bool {
-        self.from <= moment && moment <= self.to
-    }
-
     pub(crate) fn cover(self, other: Self) -> Self {
         Self { from: self.from.min(other.from), to: self.to.max(other.to) }
     }

@@ -1,42 +1,24 @@
-//! What a clock's readings show by themselves: whether it runs, how finely, and when it last ticked.
+//! What a clock's headers show by themselves: whether it runs, and how finely.
 
-use super::CALM;
+use super::estimate::Bounds;
+use super::scale::{Offset, Stamp};
 use crate::span::{Ms, SECOND};
 
 pub(super) struct Dial {
-    first: (i64, Ms),
-    pub(super) newest: i64,
+    first: (Stamp, Ms),
+    pub(super) newest: Stamp,
     pub(super) newest_arrived: Ms,
-    /// The last arrival with a reading below `newest`. The current whole second began after it.
-    ticked_after: Ms,
-    /// The first arrival of `newest`.
-    ticked_at: Ms,
+    /// `newest` first arrived at `ticked_at`, and the reading before it last arrived at `ticked_after`.
+    pub(super) ticked_after: Ms,
+    pub(super) ticked_at: Ms,
     /// It has been seen to advance. Some exporters send a constant.
     pub(super) runs: bool,
     pub(super) whole_seconds: bool,
     odd_steps: u8,
 }
 
-/// An arrival less its header's reading.
-#[derive(Clone, Copy)]
-pub(super) struct Residual {
-    pub(super) value: Ms,
-    /// By how much it may be too high because the header has whole seconds.
-    pub(super) slack: Ms,
-}
-
-impl Residual {
-    pub(super) fn least(self) -> Ms {
-        self.value - self.slack
-    }
-
-    pub(super) fn lower(self, other: Self) -> Self {
-        if other.value < self.value { other } else { self }
-    }
-}
-
 impl Dial {
-    pub(super) fn new(header: i64, arrived: Ms) -> Self {
+    pub(super) fn new(header: Stamp, arrived: Ms) -> Self {
         Self {
             first: (header, arrived),
             newest: header,
@@ -44,7 +26,7 @@ impl Dial {
             ticked_after: arrived - SECOND,
             ticked_at: arrived,
             runs: false,
-            whole_seconds: header % SECOND == 0,
+            whole_seconds: header.0 % SECOND == 0,
             odd_steps: 0,
         }
     }
@@ -53,8 +35,7 @@ impl Dial {
         self.newest_arrived - self.first.1
     }
 
-    /// Moves to a new reading.
-    pub(super) fn advance(&mut self, header: i64, arrived: Ms) {
+    pub(super) fn advance(&mut self, header: Stamp, arrived: Ms) {
         let step = header - self.newest;
         if step != 0 {
             if step % SECOND != 0 {
@@ -64,25 +45,28 @@ impl Dial {
             } else {
                 self.odd_steps = 0;
                 // A fine clock that is read once a second also steps by one, but never stands still.
-                self.whole_seconds |= step == SECOND && self.newest_arrived - self.ticked_at >= CALM;
+                self.whole_seconds |= step == SECOND && self.newest_arrived - self.ticked_at >= SECOND / 5;
             }
             (self.ticked_after, self.ticked_at) = (self.newest_arrived, arrived);
         }
         (self.newest, self.newest_arrived) = (header, arrived);
+        if header < self.first.0 {
+            self.first = (header, arrived);
+        }
         let advanced = header - self.first.0;
-        self.runs |= advanced >= CALM / 2 && 2 * advanced >= self.watched_for();
+        self.runs |= advanced >= SECOND / 10 && 2 * advanced >= self.watched_for();
     }
 
-    /// The residual of the newest reading, whose datagram had this latest flow end.
-    pub(super) fn residual(&self, latest_end: Option<i64>) -> Residual {
-        let value = self.newest_arrived - self.newest;
+    /// What the newest datagram says of the offset. `latest_end` is that of its flows.
+    pub(super) fn bounds(&self, latest_end: Option<Stamp>) -> Bounds {
+        let residual = Offset::between(self.newest, self.newest_arrived);
         if !self.whole_seconds {
-            return Residual { value, slack: 0 };
+            return Bounds { low: residual, high: residual };
         }
-        // The header was written after its flows ended. Some flows end in the future, though, so believe
-        // no more than arrivals allow.
+        // A header is written after its flows end. Some flows end in the future, so no more is believed than the
+        // time since the tick allows.
         let most = (self.newest_arrived - self.ticked_after).clamp(0, SECOND - 1);
-        let into_second = latest_end.map_or(0, |end| end - self.newest).clamp(0, most);
-        Residual { value: value - into_second, slack: most - into_second }
+        let into_second = latest_end.map(|end| end - self.newest).filter(|into| *into < SECOND);
+        Bounds { low: residual + -most, high: residual + -into_second.unwrap_or(0).clamp(0, most) }
     }
 }

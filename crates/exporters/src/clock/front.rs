@@ -1,247 +1,147 @@
-//! Notices that a whole-second clock has stepped, before its header can show it.
+//! Finds a step back that the headers hide, from the *front*: the latest stamp so far.
 //!
-//! A step of under a second shows in the header only at the next tick, and flows placed until then would
-//! overlap others. Waiting for every tick would add up to a second to every block.
-//!
-//! Flow caches export in no order, so one flow that ended earlier than the last means nothing. But the latest
-//! end so far, the *front*, keeps its distance from the time of arrival as long as the clock runs evenly. So
-//! records pass at once while the front is within [`LEEWAY`] of its usual distance, which bounds what any
-//! step can misplace. Otherwise they wait until it is back, or for the tick.
-//!
-//! Delay and growing export lag also leave the front behind, but records then come fewer by as much. After a
-//! step back they keep coming, and that *surplus* is what would pile up.
+//! Whole seconds, or a pause between two datagrams, can hide a step back of up to a second. The front then stands
+//! still while records keep coming. A delay does not do that: it makes the records pause as well. The front also stands
+//! still by chance, or when traffic ends, so the stream holds its records and sees whether the front returns.
 
-use std::collections::VecDeque;
+use super::STEADY;
+use super::repeats::Ends;
+use super::scale::{Offset, Stamp};
+use crate::pace::RecentMax;
+use crate::span::{Ms, SECOND};
+use crate::surplus::LEAST;
+use crate::usual::Usual;
 
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::step::Lags;
+/// A step back that is shorter than this and the credit cannot lift three quarters of a limit over it.
+pub(super) const HARMLESS: Ms = 150;
+/// How long the front has to return.
+const PATIENCE: Ms = 2_050;
+/// Each datagram that moves the front forgives this much of its standing, so that a growing delay adds up to nothing.
+pub(super) const CREDIT: Ms = 50;
+/// With one record a second for this much of disorder, a front that is only unlucky is sure to return.
+const DISORDER_PER_RECORD: Ms = 30;
 
-const LEEWAY: Ms = 80;
-/// Datagrams that are further apart are not of one burst.
-pub(super) const BURST: Ms = 10;
-/// The usual distance and rate are those of this many seconds.
-const RECENT: usize = 3;
-/// The range of lags is that of this many.
-const REMEMBERED: usize = 8;
-/// A surplus is beyond chance at this many standard deviations.
-const SIGNIFICANT: f32 = 1.5;
-/// So is being this many times as far behind as it has lately been.
-const PLAIN: Ms = 3;
-/// Flows' mean age is that of about this long. A rise of `AGED` is beyond chance, at 200 records a second in no order.
-const AGE_MEMORY: f64 = 300.0;
-const AGED: f64 = 70.0;
-
-/// The flow times of one datagram, by the router's clock.
-#[derive(Clone, Copy)]
-pub(crate) struct Stamps {
-    pub(crate) latest_end: i64,
-    pub(crate) mean_end: i64,
-    /// The earliest start and the earliest end.
-    pub(crate) oldest: Span,
-    /// The most by which a flow ended before one that is ahead of it in the datagram.
-    pub(crate) disorder: Ms,
-    pub(crate) records: usize,
-}
-
-/// What came between two ticks. Its lags are arrivals less flow times, so they include the clock's offset.
-#[derive(Clone, Copy)]
-struct Second {
-    lags: Lags,
-    records: usize,
-    /// The front's [`Front::mean_age`] at its end.
-    mean_age: f64,
-    /// Where the front stood before it.
-    from: i64,
-    /// The furthest that it was behind at the end of a burst.
-    most_behind: Ms,
-}
-
-/// The front when it was last in its usual place.
-#[derive(Clone, Copy)]
-struct Sure {
-    end: i64,
-    arrived: Ms,
-    behind: Ms,
-    records_since: usize,
+/// The front has stood still, and records are held.
+struct Suspicion {
+    since: Ms,
+    /// A step would have used the stamps up to this one twice.
+    through: Stamp,
+    /// The front's usual distance from arrival.
+    usual: Offset,
+    /// The records and packets of the last second of the wait.
+    records: Ms,
+    packets: f32,
+    /// The most that the front has moved for one record.
+    widest: Ms,
 }
 
 pub(super) struct Front {
-    end: i64,
-    moved_at: Ms,
+    stamp: Stamp,
     arrived: Ms,
-    /// Some flow end was not a whole second. Otherwise the front moves a second at a time.
-    is_fine: bool,
-    /// By how much it is further from the time of arrival than usual.
-    behind: Ms,
-    /// Only a tick can tell a clock that is ahead from flows that have become prompter.
-    was_ahead: bool,
-    sure: Option<Sure>,
-    second: Option<Second>,
-    /// Those that a tick has vouched for.
-    seconds: VecDeque<Second>,
-    usual_distance: Option<Ms>,
-    records_per_ms: f32,
-    /// Of arrivals less flow ends, over about `AGE_MEMORY`, and how many records that stands for.
-    mean_age: f64,
-    weight: f64,
-    heard: Ms,
+    /// For how long records have come without moving it.
+    standing: Ms,
+    usual_standing: Usual,
+    usual_advance: Usual,
+    pub(super) longest_standing: RecentMax,
+    /// Its least distance from arrival in this second, and in the one before.
+    nearest: [(Ms, Offset); 2],
+    suspicion: Option<Suspicion>,
 }
 
 impl Front {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(stamp: Stamp, arrived: Ms) -> Self {
         Self {
-            end: LONG_AGO,
-            moved_at: LONG_AGO,
-            arrived: LONG_AGO,
-            is_fine: false,
-            behind: 0,
-            was_ahead: false,
-            sure: None,
-            second: None,
-            seconds: VecDeque::new(),
-            usual_distance: None,
-            records_per_ms: 0.0,
-            mean_age: 0.0,
-            weight: 0.0,
-            heard: LONG_AGO,
+            stamp,
+            arrived,
+            standing: 0,
+            usual_standing: Usual::new(arrived),
+            usual_advance: Usual::new(arrived),
+            longest_standing: RecentMax::new(5 * SECOND, arrived),
+            nearest: [(arrived, Offset::between(stamp, arrived)); 2],
+            suspicion: None,
         }
     }
 
-    pub(super) fn observe(&mut self, stamps: Stamps, arrived: Ms) {
-        let lags = Lags {
-            end: Span::between(arrived - stamps.latest_end, arrived - stamps.oldest.to),
-            longest_start: arrived - stamps.oldest.from,
-        };
-        let from = if self.end == LONG_AGO { stamps.oldest.to } else { self.end };
-        let fading = AGE_MEMORY / (AGE_MEMORY + (arrived - self.heard).max(0) as f64);
-        (self.weight, self.heard) = (self.weight * fading + stamps.records as f64, arrived);
-        self.mean_age +=
-            ((arrived - stamps.mean_end) as f64 - self.mean_age) * stamps.records as f64 / self.weight;
-        let second =
-            self.second.get_or_insert(Second { lags, records: 0, mean_age: 0.0, from, most_behind: 0 });
-        second.mean_age = self.mean_age;
-        (second.lags, second.records) = (second.lags.cover(lags), second.records + stamps.records);
-        if arrived - self.arrived > BURST {
-            second.most_behind = second.most_behind.max(self.behind);
-        }
-        if stamps.latest_end > self.end {
-            (self.end, self.moved_at) = (stamps.latest_end, arrived);
-        }
-        self.is_fine |= stamps.latest_end % SECOND != 0;
+    /// Takes a fine header, whose own pauses say how often its router sends, whatever the path does.
+    pub(super) fn observe_header(&mut self, header: Stamp, arrived: Ms) {
+        self.usual_advance.observe(header - self.stamp, arrived);
+        self.observe(Ends::of(header, 1, u64::MAX), arrived, self.usual_advance.get());
+    }
 
-        let Some(usual) = self.usual_distance else { return };
-        let grain = if self.is_fine { 0 } else { SECOND };
-        self.behind = self.moved_at.max(arrived - grain) - self.end - usual;
-        self.arrived = arrived;
-        self.was_ahead |= self.behind < -LEEWAY;
-        if !self.is_out_of_place() {
-            self.sure = Some(Sure { end: self.end, arrived, behind: self.behind, records_since: 0 });
-        } else if let Some(sure) = &mut self.sure {
-            sure.records_since += stamps.records;
+    /// Takes a datagram's flows, and its stream's usual pause.
+    pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms) {
+        let Ends { latest, records, packets, .. } = ends;
+        let (pause, advance) = ((arrived - self.arrived).max(0), (latest - self.stamp).max(0));
+        self.standing =
+            (self.standing + pause.min(usual_pause) - advance - (advance.min(pause) / 2).min(CREDIT)).max(0);
+        (self.stamp, self.arrived) = (self.stamp + advance, arrived);
+        let distance = self.distance();
+        if arrived - self.nearest[0].0 >= SECOND {
+            self.nearest = [(arrived, distance), self.nearest[0]];
+        }
+        self.nearest[0].1 = self.nearest[0].1.min(distance);
+        if let Some(suspicion) = &mut self.suspicion {
+            if arrived - suspicion.since > PATIENCE - SECOND {
+                suspicion.records += records as Ms;
+                suspicion.packets += packets as f32;
+            }
+            suspicion.widest = suspicion.widest.max(advance / records as Ms);
+            if distance - suspicion.usual <= HARMLESS + CREDIT {
+                (self.suspicion, self.standing) = (None, 0);
+            }
         }
     }
 
-    pub(super) fn is_out_of_place(&self) -> bool {
-        self.was_ahead || self.is_behind()
+    /// Whether records must wait. In the middle of a burst they wait only for the next tick. They begin to wait sooner
+    /// if a flow has just ended further back than is usual, at `stretched_at`.
+    pub(super) fn is_unsure(&self, stretched_at: Ms) -> bool {
+        self.is_behind() || (self.standing > CREDIT && self.arrived - stretched_at < 2 * HARMLESS)
+    }
+    fn is_behind(&self) -> bool {
+        self.suspicion.is_some() || self.standing > HARMLESS.max(self.usual_standing.get() * 5 / 4)
     }
 
-    pub(super) fn is_behind(&self) -> bool {
-        self.behind > LEEWAY
+    /// Its distance from arrival, and the least of the last second or two.
+    pub(super) fn distance(&self) -> Offset {
+        Offset::between(self.stamp, self.arrived)
     }
 
-    /// Whether it is behind by far more than it has lately been by chance.
-    pub(super) fn is_plainly_behind(&self) -> bool {
-        let usual = self.seconds.iter().map(|second| second.most_behind).max();
-        self.seconds.len() > RECENT && usual.is_some_and(|usual| self.behind > PLAIN * usual)
+    pub(super) fn usual_distance(&self) -> Offset {
+        self.nearest[0].1.min(self.nearest[1].1)
     }
 
-    /// Whether it has yet to learn its usual place.
-    pub(super) fn is_new(&self) -> bool {
-        self.sure.is_none()
+    pub(super) fn suspected_since(&self) -> Option<Ms> {
+        self.suspicion.as_ref().map(|suspicion| suspicion.since)
     }
 
-    /// How much later than usual the last datagram with flows may have come.
-    pub(super) fn delay(&self) -> Ms {
-        self.behind.max(0)
-    }
-
-    /// Whether it has leapt past the time of arrival, as it does just after a step ahead.
-    pub(super) fn is_in_the_future(&self, offset: Ms) -> bool {
-        self.behind < -LEEWAY && self.end + offset > self.arrived + LEEWAY / 2
-    }
-
-    /// A tick has shown no step.
-    pub(super) fn vouch(&mut self) {
-        self.was_ahead = false;
-        self.seconds.extend(self.second.take());
-        if self.seconds.len() > REMEMBERED {
-            self.seconds.pop_front();
+    /// If the front has not returned, gives the last stamp that may have been used twice. `disorder` is how far
+    /// behind the front flows usually end, if they make it, and `receded_at` when one last ended much further behind.
+    pub(super) fn handle_time(
+        &mut self,
+        now: Ms,
+        disorder: Option<Ms>,
+        receded_at: Ms,
+        is_backlog: bool,
+    ) -> Option<Stamp> {
+        self.longest_standing.observe(self.standing, now);
+        if self.suspicion.is_none() && self.is_behind() {
+            let (through, usual) = (self.stamp + self.standing, self.usual_distance());
+            self.suspicion =
+                Some(Suspicion { since: now, through, usual, records: 0, packets: 0.0, widest: 0 });
         }
-        let recent = || self.seconds.iter().rev().take(RECENT);
-        self.usual_distance = recent().map(|second| second.lags.end.from).min();
-        let length = recent().map(|second| self.end - second.from).max().unwrap_or(0);
-        self.records_per_ms =
-            recent().map(|second| second.records as f32).sum::<f32>() / length.max(1) as f32;
-    }
-
-    /// Whether a step back of at most `step` explains it better than delay or lag. Unless a late tick bears
-    /// that out, traffic must have been steady and the surplus plain. `longest` is the most that flows have receded.
-    pub(super) fn shows_step_back(
-        &self,
-        step: Ms,
-        tick_is_late: bool,
-        was_held_up: bool,
-        longest: Ms,
-    ) -> bool {
-        let Some(sure) = self.sure.filter(|_| self.records_per_ms > 0.0) else { return false };
-        let records = sure.records_since as f32;
-        let moved = (self.arrived - sure.arrived) - (self.behind - sure.behind);
-        let surplus = records / self.records_per_ms - moved as f32;
-        // A flood that comes with a delay leaves more than a step can.
-        if was_held_up && surplus > (self.behind * 3 / 2).min(longest) as f32 {
-            return false;
+        if now - self.arrived < HARMLESS {
+            self.usual_standing.observe(self.standing, now);
         }
-        if tick_is_late {
-            // The part of the step that the leeway hid is not in the surplus.
-            return surplus >= (step.min(self.behind) - sure.behind.max(0)).max(LEEWAY / 2) as f32 / 3.0;
-        }
-        let chance = SIGNIFICANT * (records.sqrt() / self.records_per_ms).min(self.unevenness());
-        // The last flows of a lone burst also straggle out behind the front.
-        (0.5..=1.5).contains(&(surplus / (self.behind - sure.behind.max(0)) as f32))
-            && self.seconds.len() > RECENT
-            && surplus > chance
-            && (self.has_aged() || self.is_plainly_behind())
-            && self.behind <= step + LEEWAY
-    }
-
-    /// Whether flows as a whole are older than they were. The front is one flow, and can be behind by chance.
-    fn has_aged(&self) -> bool {
-        let usual =
-            self.seconds.iter().map(|second| second.mean_age).sum::<f64>() / self.seconds.len() as f64;
-        self.mean_age - usual > AGED
-    }
-
-    /// The most by which a recent second's records were not those of its length, in milliseconds of traffic.
-    fn unevenness(&self) -> f32 {
-        let pairs = self.seconds.iter().zip(self.seconds.iter().skip(1));
-        let surplus = |(second, next): (&Second, &Second)| {
-            (second.records as f32 / self.records_per_ms - (next.from - second.from) as f32).abs()
-        };
-        pairs.map(surplus).reduce(f32::max).unwrap_or(f32::INFINITY)
-    }
-
-    /// Up to when the clock is known to have run with this offset.
-    pub(super) fn sure_until(&self, offset: Ms) -> Option<Ms> {
-        self.sure.map(|sure| (sure.end + offset).min(sure.arrived) - LEEWAY)
-    }
-
-    /// When a step back stopped it, given the latest that this can have been.
-    pub(super) fn stopped(&self, offset: Ms, latest: Ms) -> Span {
-        let from = self.sure_until(offset).unwrap_or(latest - SECOND);
-        Span::between(from, if self.is_fine { latest.min(self.end + offset + 2 * LEEWAY) } else { latest })
-    }
-
-    pub(super) fn lags(&self, offset: Ms) -> Option<Lags> {
-        self.seconds.iter().map(|second| second.lags).reduce(Lags::cover).map(|lags| lags.less(offset))
+        let has_receded = now - receded_at < SECOND;
+        let suspicion =
+            self.suspicion.take_if(|suspicion| has_receded || now - suspicion.since >= PATIENCE)?;
+        self.standing = 0;
+        let could_hide =
+            suspicion.widest > STEADY || disorder.is_none_or(|disorder| disorder > STEADY && !is_backlog);
+        let is_busy =
+            suspicion.records * DISORDER_PER_RECORD > disorder.unwrap_or(0).max(self.usual_standing.get());
+        // Flows that leave in order, and close together, would have receded. In a backlog the others are a surplus.
+        let is_sure = has_receded || (could_hide && is_busy && suspicion.packets >= LEAST);
+        is_sure.then_some(suspicion.through)
     }
 }

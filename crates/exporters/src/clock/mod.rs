@@ -1,140 +1,127 @@
-//! Where one of a router's clocks stands against ours.
+//! One of a router's clocks, and where its stamps belong in the collector's time.
 //!
-//! Each datagram gives a *residual*: its arrival less the reading in its header. That is the clock's offset
-//! plus the datagram's delay, plus up to a second if the header has whole seconds. Neither extra is ever
-//! negative, so the offset is the least recent residual.
+//! There are three time scales. A [`Stamp`] is a router's, [`Ms`] is the collector's monotonic time, and
+//! [`Time`](floodwall_model::Time) is true time, which only `windows` knows. An [`Offset`] leads from the first to the second.
 //!
-//! The hard part is a residual that jumps. A clock set back by 3 s and an exporter that stalls for 3 s both
-//! raise it by 3 s, and taking the stall for a step would squeeze its backlog into a burst. So:
+//! The argument is that traffic is blocked falsely only if some second is given more than a second of it: over 1.11
+//! from a steady router at 0.9 times a limit, or over 1.33 in a disturbance at 0.75 times. Stamps can pile up in two ways.
 //!
-//! - A *fall* is believed at once, since nothing arrives before it is sent.
-//! - A *rise* is believed at once only if the readings ran backwards while the sequence ran forwards.
-//!   Delay cannot do that.
-//!   Whole seconds hide a step back of under a second, but then the flows' [`Front`] falls behind
-//!   while they keep coming.
-//! - Any other rise is weighed over several [`Rounds`].
+//! - **The offset falls**, because the clock stepped ahead, a delay ended or the [`estimate`] improved. The [`fence`]
+//!   makes up a small fall slowly, and takes no more evidence for the time that a large one would fill again.
+//! - **Stamps are used twice**, because the clock stepped back. The header shows that by running back, the [`front`]
+//!   by standing still, and a backlog by its [`repeats`]. Each raises the same fence. What none of them shows is too
+//!   short to matter.
 //!
-//! The stream holds its records back while the clock is [`Settling`], or its front is out of place. The
-//! [`Floor`] says how exact the estimate is.
+//! A delay does neither. It leaves the offset and the stamps as they are, so its records stay evidence.
+//!
+//! This design is frozen. A new way to fool it gets a fence that rises sooner, and not another estimator.
 
 mod dial;
-mod floor;
+mod estimate;
+mod fence;
 mod front;
-mod overlap;
-mod rounds;
-mod settling;
+mod repeats;
+mod scale;
 
-use self::dial::{Dial, Residual};
-use self::floor::Floor;
-pub(crate) use self::front::Stamps;
-use self::front::{BURST, Front};
-use self::overlap::Overlap;
-use self::rounds::{Rise, Rounds};
-use self::settling::Settling;
+use self::dial::Dial;
+use self::estimate::Estimate;
+pub(crate) use self::fence::Fence;
+use self::fence::Placement;
+use self::front::{CREDIT, Front, HARMLESS};
+use self::repeats::{Finding, Repeats};
+pub(crate) use self::scale::{Offset, Stamp};
 use crate::sequence::Order;
-use crate::span::{Ms, SECOND, Span};
-use crate::step::{Lags, STEP_MEMORY};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
-/// A smaller change of offset is drift or jitter.
-const STEP: Ms = 80;
+/// A router is steady while its clock and its datagrams' arrivals keep their distance to within this.
+pub(crate) const STEADY: Ms = 100;
 /// Records are promised to land within this of their true time.
 pub(crate) const EXACT: Ms = 50;
-/// A flow that ends this soon before its header is as good as under way.
-const PROMPT: Ms = 10;
-/// The estimate has settled once it has not fallen by `CREEP` for `CALM`.
-const CREEP: Ms = 30;
-const CALM: Ms = 200;
+/// A flow that ends further than this from its sending has no believable time.
+pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
+/// Whole seconds and the path both make an estimate late, by up to 70 ms together. Records are placed
+/// this much earlier.
+const LEAN: Ms = 20;
 /// A whole-second clock ticks within this time, or is not going to.
 const LONGEST_TICK: Ms = 1_200;
-/// Delayed bursts make an estimate seem more precise than it is, by up to this much. More would take over five
-/// seconds to make up, if it turned out to be a step.
-const OVERSTATED: Ms = 250;
-/// Records wait no longer than this for a tick, or for the estimate to settle.
-const LONGEST_WAIT: Ms = 2_000;
-/// Without a usable sequence, a reading up to this much behind the newest is taken for reordering.
-const LONGEST_REORDERING: Ms = 5_000;
+/// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
+const LONGEST_REORDERING: Ms = 5 * SECOND;
+/// How long after a sign of a step, or of a delay, the estimate has decided on it.
+const DECIDED: Ms = 6 * SECOND;
 
-/// What one datagram says of a clock.
-pub(crate) struct Reading {
-    pub(crate) header: i64,
-    /// Only for a whole-second header. Its latest flow end shows how far into the second it was written.
-    pub(crate) stamps: Option<Stamps>,
-    pub(crate) arrived: Ms,
+/// When a datagram came, and what is usual for its stream.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub(crate) at: Ms,
     pub(crate) order: Order,
-    /// Those just before it are missing.
-    pub(crate) skips: bool,
+    /// The longest pause between its datagrams, and the longest time from a flow's start to its sending.
+    pub(crate) pause: Ms,
+    pub(crate) lag: Ms,
 }
 
-/// A tick that came while the front was behind. A prompt datagram can still show that the clock is right.
+/// A clock as it stands for one datagram.
 #[derive(Clone, Copy)]
-struct Trial {
-    at: Ms,
-    /// It is decided then, unless the case is plain.
-    until: Ms,
-    /// The least residual since.
-    low: Residual,
-    /// A step back of this much may leave a coarse estimate standing.
-    depth: Ms,
-}
-
-/// The offset that held until a step.
-#[derive(Clone, Copy)]
-pub(crate) struct Era {
-    pub(crate) offset: Ms,
-    /// It ended at some moment in here.
-    pub(crate) ended: Span,
-    /// How old its flows were when they left, if that was measured.
-    pub(crate) lags: Option<Lags>,
-    /// It ended in a restart, which no flow outlives.
-    pub(crate) restarted: bool,
-    pub(crate) was_set_back: bool,
+pub(crate) struct Scale {
+    /// The moment of the header's reading, and how much later that is than the estimate says.
+    pub(crate) header: Ms,
+    pub(crate) lateness: Ms,
+    pub(crate) fence: Fence,
 }
 
 pub(crate) struct Clock {
-    offset: Ms,
-    slack: Ms,
     dial: Dial,
-    rounds: Rounds,
-    settling: Option<Settling>,
-    previous: Option<Era>,
-    has_seen_flows: bool,
-    front: Front,
-    floor: Floor,
-    overlap: Overlap,
-    /// Since when records have waited for the front to return, or for a tick.
-    unsure_since: Option<Ms>,
-    trial: Option<Trial>,
-    burst_began: Ms,
+    estimate: Estimate,
+    placement: Placement,
+    front: Option<Front>,
+    repeats: Repeats,
+    usual_pause: Ms,
+    /// A new whole-second clock's flows wait for its first tick, until then at most.
+    starting_until: Option<Ms>,
+    /// The last unusual pause in arrivals.
+    pause: Span,
+    /// A backlog may be draining until then, or until the front is back at this distance from arrival.
+    backlog: Option<(Ms, Option<Offset>)>,
+    /// Flows that were stamped before a step may come until then.
+    shaken_until: Ms,
+    stepped_back_at: Ms,
+    /// When the datagrams were sent that a step has affected, until the stream takes note.
+    pub(crate) stepped: Option<Span>,
 }
 
 impl Clock {
-    pub(crate) fn new(header: i64, arrived: Ms) -> Self {
-        let offset = arrived - header;
+    pub(crate) fn new(header: Stamp, arrived: Ms) -> Self {
+        let dial = Dial::new(header, arrived);
+        let estimate = Estimate::new(dial.bounds(None), arrived);
         Self {
-            offset,
-            slack: SECOND,
-            dial: Dial::new(header, arrived),
-            rounds: Rounds::new(arrived),
-            settling: Some(Settling::new(arrived, offset)),
-            previous: None,
-            has_seen_flows: false,
-            front: Front::new(),
-            floor: Floor::new(),
-            overlap: Overlap::new(arrived),
-            unsure_since: None,
-            trial: None,
-            burst_began: arrived,
+            placement: Placement::new(estimate.offset, arrived),
+            dial,
+            estimate,
+            front: None,
+            repeats: Repeats::new(arrived),
+            usual_pause: SECOND,
+            starting_until: None,
+            pause: Span::at(LONG_AGO),
+            backlog: None,
+            shaken_until: LONG_AGO,
+            stepped_back_at: LONG_AGO,
+            stepped: None,
         }
     }
 
     /// A 32-bit uptime as the nearest reading that does not wrap.
-    pub(crate) fn unwrap(&self, uptime: u32) -> i64 {
-        self.dial.newest + i64::from(uptime.wrapping_sub(self.dial.newest as u32) as i32)
+    pub(crate) fn unwrap(&self, uptime: u32) -> Stamp {
+        self.dial.newest + Ms::from(uptime.wrapping_sub(self.dial.newest.0 as u32).cast_signed())
     }
 
-    /// How far behind the newest reading this one is.
-    pub(crate) fn age(&self, header: i64) -> Ms {
+    /// How far behind the newest header this one is.
+    pub(crate) fn age(&self, header: Stamp) -> Ms {
         self.dial.newest - header
+    }
+
+    /// A whole-second clock that stamps flows is taken to run until its first tick is overdue.
+    pub(crate) fn runs(&self) -> bool {
+        self.dial.runs
+            || (self.dial.whole_seconds && self.front.is_some() && self.dial.watched_for() < LONGEST_TICK)
     }
 
     /// How long after its reading a header may have been written.
@@ -142,310 +129,197 @@ impl Clock {
         if self.dial.whole_seconds && self.runs() { SECOND - 1 } else { 0 }
     }
 
-    /// A whole-second clock that stamps flows is taken to run until its first tick is overdue.
-    pub(crate) fn runs(&self) -> bool {
-        self.dial.runs || (self.has_seen_flows && self.dial.watched_for() < LONGEST_TICK)
-    }
-
-    pub(crate) fn has_whole_seconds(&self) -> bool {
-        self.dial.whole_seconds
-    }
-
-    /// Monotonic time less this clock's reading.
-    pub(crate) fn offset(&self) -> Ms {
-        self.offset
-    }
-
-    /// By how much the offset may be wrong, the path's own delay aside.
-    pub(crate) fn precision(&self) -> Ms {
-        if self.grain() > 0 { self.floor.depth(self.offset) } else { 0 }
-    }
-
-    /// By how much the offset may fall for no other reason than that its headers have whole seconds.
+    /// By how much the offset may be wrong, the path's own delay aside. Whole seconds fix it only as closely as
+    /// datagrams follow one another.
     pub(crate) fn coarseness(&self) -> Ms {
-        if self.grain() > 0 { self.precision().max(self.rounds.longest_pause().min(OVERSTATED)) } else { 0 }
+        self.grain().min(self.usual_pause)
     }
 
-    /// How far below its estimate the offset may plausibly be. `right` is the offset of a clock with no error.
-    ///
-    /// Bursts on a timer may never say more than [`Self::precision`]. A router whose flows lag by less than that
-    /// sends the very same datagrams as a prompt one whose clock is slower. So it is taken to be prompt if it can be,
-    /// unless it can also be a lagging one that has the right time.
-    pub(crate) fn play(&self, right: Option<Ms>) -> Ms {
-        let precision = self.precision();
-        let may_be_prompt = || self.front.lags(self.offset).is_some_and(|lags| lags.end.from <= PROMPT);
-        if precision <= CREEP || !(self.floor.is_on_a_timer() && may_be_prompt()) {
-            return precision;
-        }
-        right.map(|right| self.offset - right).filter(|lag| (0..precision).contains(lag)).unwrap_or(0)
+    /// How closely its records are placed.
+    pub(crate) fn precision(&self) -> Ms {
+        self.coarseness() + (self.placement.offset - self.estimate.offset).max(0)
     }
 
-    /// Gives up the wait for a better estimate, because records must be placed now. A later fall is then slewed.
-    pub(crate) fn stop_settling(&mut self) {
-        self.settling = None;
+    pub(crate) fn offset(&self) -> Offset {
+        self.estimate.offset
     }
 
-    /// Whether records placed now could land on others.
-    pub(crate) fn is_settling(&self) -> bool {
-        self.settling.is_some() || self.unsure_since.is_some() || self.trial.is_some()
-    }
-
-    /// Since when its datagrams have been late for a reason not yet known.
+    /// Since when a step back may have misplaced its records.
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
-        self.rounds.doubted_since()
+        let suspected = self.front.as_ref().and_then(Front::suspected_since);
+        self.estimate.late_since.into_iter().chain(suspected).min().map(|since| since - self.grain() - STEADY)
     }
 
-    /// Stamps up to this one may have been used twice.
-    pub(crate) fn overlap(&self) -> Option<i64> {
-        self.overlap.through()
+    /// Whether records must wait beyond the next tick.
+    pub(crate) fn is_unsure(&self) -> bool {
+        self.starting_until.is_some()
+            || self.front.as_ref().is_some_and(|front| front.is_unsure(self.repeats.stretched_at))
     }
 
-    pub(crate) fn last_era(&self) -> Option<Era> {
-        self.previous
+    /// Whether a header is so far from the last that records which wait must be placed before it is observed.
+    pub(crate) fn jumps(&self, header: Stamp, arrival: Arrival) -> bool {
+        let fall = self.estimate.offset - Offset::between(header, arrival.at);
+        self.runs_back(header, arrival) || fall > SECOND + STEADY
     }
 
-    /// Whether this in-order reading shows that the clock was set back.
-    pub(crate) fn steps_back(&self, header: i64, arrived: Ms, order: Order) -> bool {
-        let ran_back = match order {
+    /// No delay makes the headers run back while the sequence runs on.
+    fn runs_back(&self, header: Stamp, arrival: Arrival) -> bool {
+        let ran_back = match arrival.order {
             Order::Next => header < self.dial.newest,
             Order::Restart => true,
             Order::Unknown => self.age(header) > LONGEST_REORDERING,
             Order::Late => false,
         };
-        self.dial.runs && ran_back && arrived - header - self.offset > self.grain() + STEP
+        ran_back
+            && self.runs()
+            && Offset::between(header, arrival.at) - self.estimate.offset > self.grain() + STEADY
     }
 
-    /// The offset that held for a datagram that was observed earlier.
-    pub(crate) fn offset_for(&self, header: i64, arrived: Ms) -> Ms {
-        let residual = arrived - header;
-        if !self.runs() {
-            return residual;
-        }
-        match self.previous {
-            // Sent before a step, and overtaken.
-            Some(era)
-                if arrived - era.ended.to < LONGEST_REORDERING
-                    && header + era.offset <= era.ended.to + STEP
-                    && (-STEP..=self.grain() + LONGEST_REORDERING).contains(&(residual - era.offset))
-                    && !(-STEP..=self.grain() + STEP).contains(&(residual - self.offset))
-                    && (residual - era.offset).abs() < (residual - self.offset).abs() =>
-            {
-                era.offset
-            }
-            _ => self.offset,
-        }
-    }
-
-    /// Takes in a datagram. If that reveals a step, returns when the datagrams it affects were sent.
-    pub(crate) fn observe(&mut self, reading: &Reading) -> Option<Span> {
-        let &Reading { header, arrived, order, .. } = reading;
-        let stepped_back = self.steps_back(header, arrived, order);
-        if order == Order::Late || (header < self.dial.newest && !stepped_back) {
-            return None;
-        }
-        let (pause, ticks) = (arrived - self.dial.newest_arrived, header > self.dial.newest);
-        if let Some(settling) = &mut self.settling {
-            let is_unseen =
-                (pause > STEP && (reading.skips || !self.has_seen_flows)) || settling.is_outage(pause);
-            if header != self.dial.newest {
-                settling.handle_tick(arrived, is_unseen);
-            }
-            if self.has_seen_flows {
-                settling.handle_pause(pause);
-            }
-        }
-        if pause > STEP {
-            self.burst_began = arrived;
-        }
-        self.dial.advance(header, arrived);
-        let stamps =
-            reading.stamps.filter(|stamps| !stepped_back && !self.may_be_old(stamps.latest_end, arrived));
-        // The first flows can lower a coarse estimate by most of a second, and their burst must be seen whole.
-        if stamps.is_some() && !self.has_seen_flows && self.precision() > EXACT {
-            self.settling.get_or_insert(Settling::after_a_tick(arrived, self.offset));
-        }
-        let residual = self.dial.residual(stamps.map(|stamps| stamps.latest_end));
-
-        let stepped = stepped_back || (residual.value < self.offset && self.fall(residual, arrived));
-        let delay = self.rounds.delay(self.offset).filter(|_| stepped_back);
-        let sent = arrived - delay.unwrap_or(0);
-        let step = stepped.then(|| Span::between(sent - pause - self.grain(), arrived));
-        if let Some(when) = step {
-            let to = delay.map_or(residual, |delay| self.less_delay(residual, delay, reading));
-            self.begin_era(
-                to,
-                Span { to: sent, ..when },
-                stepped_back,
-                stepped_back && order == Order::Restart,
-            );
-            self.settling = Some(Settling::new(arrived, self.offset));
-        }
-        // The datagram that shows a step ahead may itself hold only flows from before it.
-        let stamps = stamps.filter(|stamps| !stepped || !self.may_be_old(stamps.latest_end, arrived));
-        self.watch_front(stamps, ticks, residual, arrived);
-        self.rounds.observe(residual, pause, self.offset);
-        let latest =
-            if self.dial.whole_seconds { stamps.map(|stamps| stamps.latest_end) } else { Some(header) };
-        if let Some(latest) = latest.filter(|latest| latest % SECOND != 0) {
-            self.rounds.observe_age(arrived - latest);
-        }
-        if self.dial.whole_seconds {
-            // Flows in no order leave the front behind too, but a delay needs a pause before it.
-            let delay =
-                stamps.map_or(0, |_| self.front.delay().min((self.rounds.longest_pause() - CREEP).max(0)));
-            self.floor.observe(header, arrived, ticks, delay, self.offset);
-            self.floor.observe_pause(pause);
-        }
-        step.or(self.handle_time(arrived)).or_else(|| self.rise(arrived))
-    }
-
-    /// Ends any wait whose time has come. Returns the same as [`Self::observe`].
-    pub(crate) fn handle_time(&mut self, now: Ms) -> Option<Span> {
-        let is_silent = now - self.dial.newest_arrived >= LONGEST_TICK;
-        self.unsure_since.take_if(|since| is_silent || now - *since >= LONGEST_WAIT);
-        self.settling.take_if(|settling| settling.is_over(&self.dial, now));
-        self.end_trial(now)
-    }
-
-    /// A delay that is known is no part of a step back. No prompter datagram will soon lower the estimate, so the
-    /// flows must say how far into its second this one was written.
-    fn less_delay(&self, residual: Residual, delay: Ms, reading: &Reading) -> Residual {
-        let into_second = reading.stamps.map_or(0, |stamps| (stamps.latest_end - reading.header).max(0));
-        Residual { value: (residual.value - delay - into_second).max(self.offset), ..residual }
-    }
-
-    /// Whether a flow may have been stamped before the last step, and so says nothing of the clock now.
-    fn may_be_old(&self, end: i64, arrived: Ms) -> bool {
-        self.previous.filter(|era| !era.restarted && arrived - era.ended.to < STEP_MEMORY).is_some_and(
-            |era| {
-                let longest_lag = era.lags.map_or(SECOND, |lags| lags.end.to);
-                (arrived - longest_lag - STEP..=era.ended.to + STEP).contains(&(end + era.offset))
-            },
-        )
-    }
-
-    /// A stamp from before a step ahead seems older by that step, which is no habit of its router.
-    fn less_step_ahead(&self, stamps: Stamps) -> Stamps {
-        let Some(era) = self.previous.filter(|era| !era.was_set_back) else { return stamps };
-        let step = era.offset - self.offset;
-        let [from, to] = [stamps.oldest.from, stamps.oldest.to].map(|stamp| {
-            if stamp + self.offset < era.ended.from { (stamp + step).min(stamps.latest_end) } else { stamp }
-        });
-        Stamps { oldest: Span { from, to }, ..stamps }
-    }
-
-    /// Follows a residual below the offset, unless it shows a step ahead. Returns whether it does.
-    fn fall(&mut self, residual: Residual, arrived: Ms) -> bool {
-        let fall = self.offset - residual.value;
-        if let Some(settling) = self.settling.as_mut().filter(|_| fall <= LONGEST_REORDERING) {
-            settling.handle_fall(residual.value, arrived);
-        } else if fall > STEP.max(CREEP + self.slack) && self.dial.runs {
+    /// Takes in a datagram, with each flow's end, relative to its header, and packets. Returns whether they may be evidence.
+    #[inline]
+    pub(crate) fn observe(
+        &mut self,
+        header: Stamp,
+        flows: impl Iterator<Item = (Ms, u64)>,
+        arrival: Arrival,
+    ) -> bool {
+        let (now, runs_back) = (arrival.at, self.runs_back(header, arrival));
+        if arrival.order == Order::Late || (header < self.dial.newest && !runs_back) {
             return true;
         }
-        (self.offset, self.slack) = (residual.value, residual.slack);
-        false
-    }
+        let last_heard = self.dial.newest_arrived;
+        self.usual_pause = arrival.pause;
+        if now - last_heard - arrival.pause > STEADY {
+            self.pause = Span { from: last_heard + arrival.pause, to: now };
+        }
+        if now - last_heard - arrival.pause * 5 / 4 > HARMLESS {
+            // A backlog that takes longer than this is too slow to hide anything.
+            let until = now + SECOND + 4 * (now - self.pause.from).min(LONGEST_REORDERING);
+            let (earlier, usual) =
+                self.backlog.unwrap_or((until, self.front.as_ref().map(Front::usual_distance)));
+            self.backlog = Some((until.max(earlier), usual));
+        }
+        self.dial.advance(header, now);
+        if runs_back {
+            (self.front, self.shaken_until) = (None, now + arrival.lag + SECOND);
+            self.backlog.iter_mut().for_each(|(_, usual)| *usual = None);
+            self.repeats.restart();
+        }
+        // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
+        let ahead = if runs_back { 0 } else { now - self.estimate.offset.moment_of(header) };
+        let believable = BELIEVABLE.from..ahead.max(BELIEVABLE.to);
+        let ends = self.repeats.read(
+            flows.filter(|(end, _)| believable.contains(end)).map(|(end, packets)| (header + end, packets)),
+        );
+        let bounds = self.dial.bounds(ends.map(|ends| ends.latest));
 
-    fn rise(&mut self, now: Ms) -> Option<Span> {
-        match self.rounds.handle_time(now, &self.dial, self.offset)? {
-            Rise::Drift(to) => {
-                (self.offset, self.slack) = (to.value, to.slack);
-                None
-            }
-            Rise::Step { to, when } => {
-                self.begin_era(to, when, true, false);
-                Some(when)
-            }
+        if let Some(ends) = ends.filter(|_| self.dial.whole_seconds) {
+            let is_new = self.front.is_none()
+                && self.placement.filled == LONG_AGO
+                && self.dial.watched_for() < 2 * SECOND;
+            self.starting_until = self.starting_until.or(is_new.then_some(now + LONGEST_TICK));
+            self.front.get_or_insert_with(|| Front::new(ends.latest, now)).observe(ends, now, arrival.pause);
+        } else if !self.dial.whole_seconds {
+            self.front.get_or_insert_with(|| Front::new(header, now)).observe_header(header, now);
         }
-    }
+        if !self.dial.whole_seconds || self.dial.ticked_at - self.dial.ticked_after <= STEADY {
+            self.starting_until = None;
+        }
 
-    /// Holds records while the front is out of place, and lets the next tick say whether the clock stepped.
-    fn watch_front(&mut self, stamps: Option<Stamps>, ticks: bool, residual: Residual, arrived: Ms) {
-        if let Some(stamps) = stamps {
-            self.has_seen_flows = true;
-            self.front.observe(self.less_step_ahead(stamps), arrived);
-            self.overlap.observe(stamps, arrived, self.offset);
-        }
-        self.unsure_since = self.front.is_out_of_place().then(|| self.unsure_since.unwrap_or(arrived));
-        // A step ahead just before a tick hardly moves that tick. The next one shows it.
-        let too_soon = self.front.is_in_the_future(self.offset)
-            && self.unsure_since.is_some_and(|since| arrived - since < SECOND);
-        if ticks && self.rounds.is_delayed() {
-            return self.acquit();
-        }
-        if ticks && !too_soon && self.trial.is_none() {
-            // Flows in no order can leave the front behind by chance, but hardly for a second on end.
-            let latest = self.unsure_since.unwrap_or(arrived) + LONGEST_WAIT;
-            let until = (arrived + LONGEST_TICK).min(latest).max(arrived + CALM);
-            let depth = (self.precision() - EXACT).max(0);
-            self.trial = Some(Trial { at: arrived, until, low: residual, depth });
-        }
-        let Some(trial) = &mut self.trial else { return };
-        trial.low = trial.low.lower(residual);
-        if !self.front.is_behind() || trial.low.value - self.offset + trial.depth <= EXACT {
-            self.acquit();
-        }
-    }
-
-    fn acquit(&mut self) {
-        self.front.vouch();
-        (self.trial, self.unsure_since) = (None, None);
-    }
-
-    /// Decides whether the clock was set back, once the datagrams after a tick have had time to come.
-    fn end_trial(&mut self, now: Ms) -> Option<Span> {
-        // In the middle of a burst, the front is behind by the flows that are still to come.
-        let trial = self.trial.filter(|_| now - self.burst_began > BURST)?;
-        let step = trial.low.value - self.offset;
-        let is_late = step - trial.low.slack > CREEP;
-        let is_plain = is_late || self.front.is_plainly_behind();
-        if now < if is_plain { trial.at + CALM } else { trial.until } {
-            return None;
-        }
-        let was_held_up = self.rounds.explains(step);
-        // A longer step would have turned the header back.
-        let may_be_hidden = step <= SECOND;
-        let is_step = if self.front.is_new() {
-            // Just after another step, the tick is the only witness.
-            self.previous.is_some() && is_late && may_be_hidden && !was_held_up
+        let before = self.estimate.offset;
+        if runs_back {
+            self.estimate = Estimate::new(bounds, now);
+            self.step_back(
+                now.max(self.placement.filled),
+                0,
+                Span { from: last_heard - self.grain(), to: now },
+            );
+            self.placement.set_back(self.estimate.offset - before, arrival.lag);
+        } else if !self.runs() {
+            self.estimate = Estimate::new(bounds, now);
         } else {
-            (may_be_hidden || !was_held_up)
-                && self.front.shows_step_back(
-                    step + trial.depth,
-                    is_late,
-                    was_held_up,
-                    self.overlap.longest_step(),
-                )
-        };
-        if !is_step {
-            self.acquit();
-            return None;
+            // A delay begins with a pause, or grows by degrees. A step does neither.
+            let standing = self.front.as_ref().map_or(Ms::MAX, |front| front.longest_standing.get());
+            let since = self.estimate.late_since.unwrap_or(now);
+            let paused = if since - self.pause.to < 2 * SECOND { self.pause.to - self.pause.from } else { 0 };
+            let has_stepped = now - self.stepped_back_at < DECIDED;
+            let is_step = |rise: Ms| has_stepped || (2 * paused < rise && standing >= (rise - CREDIT) / 2);
+            if let Some(since) = self.estimate.observe(bounds, now, is_step) {
+                let rise = self.estimate.offset - before;
+                self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
+                self.placement.set_back(rise, arrival.lag);
+            }
         }
-        // A backlog of traffic that has risen leaves a surplus too. The tick that fell in its silence says nothing.
-        if was_held_up && !is_late && now < trial.until {
-            return None;
+        let distance = self.front.as_ref().map(Front::distance);
+        self.backlog.take_if(|(until, usual)| {
+            now > *until || distance.zip(*usual).is_some_and(|(distance, usual)| distance - usual <= HARMLESS)
+        });
+        let Some(ends) = ends else { return true };
+        match self.repeats.observe(ends, now, self.backlog.is_some(), now > self.shaken_until) {
+            Finding::Nothing => true,
+            Finding::Surplus => false,
+            Finding::Repeated(through) => {
+                self.step_back_through(through, now);
+                true
+            }
         }
-        let when =
-            self.front.stopped(self.offset, if trial.low.slack <= STEP { trial.at - step } else { trial.at });
-        self.begin_era(trial.low, when, true, false);
-        Some(Span { to: now, ..when })
     }
 
-    fn begin_era(&mut self, to: Residual, when: Span, was_set_back: bool, restarted: bool) {
-        let sure = self.front.sure_until(self.offset);
-        let from = sure.map_or(when.from, |sure| sure.clamp(when.from, when.to));
-        let from = self.previous.map_or(from, |era| from.max(era.ended.from));
-        let lags = self.front.lags(self.offset).or(self.previous.and_then(|era| era.lags));
-        self.previous = Some(Era {
-            offset: self.offset,
-            ended: Span { from, to: when.to.max(from) },
-            lags,
-            restarted,
-            was_set_back,
-        });
-        self.overlap.forget_front(self.dial.newest_arrived, to.value - self.offset);
-        (self.offset, self.slack) = (to.value, to.slack);
-        (self.rounds, self.front, self.floor) = (Rounds::new(when.to), Front::new(), Floor::new());
-        (self.unsure_since, self.trial) = (None, None);
+    pub(crate) fn handle_time(&mut self, now: Ms) {
+        self.starting_until.take_if(|until| now >= *until);
+        let disorder = self.dial.whole_seconds.then_some(self.repeats.disorder());
+        if let Some(through) = self.front.as_mut().and_then(|front| {
+            front.handle_time(now, disorder, self.repeats.receded_at, self.backlog.is_some())
+        }) {
+            self.step_back_through(through, now);
+        }
+    }
+
+    /// The clock was set back, by up to a second or the length of a pause, and the headers did not show it.
+    fn step_back_through(&mut self, stamp: Stamp, now: Ms) {
+        let (through, back) = (self.placement.offset.moment_of(stamp), SECOND);
+        self.step_back(through, back, Span { from: through - back, to: through.max(now - SECOND) });
+        self.stepped_back_at = now;
+    }
+
+    fn step_back(&mut self, through: Ms, back: Ms, affected: Span) {
+        self.placement.raise(through, back);
+        self.note_step(affected);
+    }
+
+    fn note_step(&mut self, affected: Span) {
+        self.stepped = Some(self.stepped.map_or(affected, |earlier| earlier.cover(affected)));
+    }
+
+    /// Prepares to place a datagram's records.
+    pub(crate) fn place(&mut self, header: Stamp, arrived: Ms, lag: Ms) -> Scale {
+        let target = self.estimate.offset + -LEAN.min(self.grain());
+        if !self.runs() {
+            self.placement.offset = Offset::between(header, arrived);
+        } else if self.front.is_none() {
+            // Its whole seconds have stamped no flow, so there is nothing to keep apart.
+            self.placement.offset = target;
+        } else {
+            let tolerated = (2 * self.coarseness()).clamp(STEADY, SECOND);
+            let filled = self.placement.filled;
+            if self.placement.follow(target, tolerated, lag, arrived) {
+                let from = filled.min(arrived) - self.grain();
+                self.note_step(Span { from, to: arrived.max(filled) });
+                // If a delay is ending, what follows is a backlog. If the clock stepped, old stamps follow.
+                self.backlog = self.backlog.or(Some((arrived + 2 * SECOND, None)));
+                self.shaken_until = arrived + lag + SECOND;
+            } else if self.placement.fence.stands()
+                && self.placement.offset - target > self.coarseness().max(EXACT - LEAN)
+            {
+                self.note_step(Span::at(arrived));
+            }
+        }
+        let Placement { offset, fence, .. } = self.placement;
+        Scale { header: offset.moment_of(header), lateness: offset - target, fence }
+    }
+
+    /// Records have been placed up to this moment.
+    pub(crate) fn fill(&mut self, moment: Ms) {
+        self.placement.filled = self.placement.filled.max(moment);
     }
 }

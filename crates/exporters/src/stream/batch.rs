@@ -1,115 +1,129 @@
 //! Hands the records of one datagram to the count.
 //!
-//! None is left out for doubt about its time. What has no place is counted near where it seems to belong, in windows
-//! that are still open and will be partial, and is no evidence of a flood.
+//! None is left out for doubt about its time. A doubted record is counted near where it seems to belong, in windows
+//! that will be partial, and is no evidence of a flood.
 
 use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::Context;
-use crate::chart::{Place, Thinner};
+use crate::backlog::Stall;
 use crate::gaps::{Marks, Reason};
-use crate::margin::Margin;
-use crate::placer::Placed;
-use crate::span::{Ms, Span};
+use crate::placer::{Placed, Placer};
+use crate::span::{LONG_AGO, Ms, Span};
 use crate::{Flows, Sending};
 
 pub(super) struct Batch<'a> {
     pub(super) datagram: &'a Datagram,
     pub(super) sending: Sending,
-    pub(super) sent: Span,
-    /// How far back from `sent` a mark reaches.
+    pub(super) placer: &'a Placer,
+    pub(super) is_evidence: bool,
+    pub(super) stall: Option<&'a mut Stall>,
+    /// The longest that is usual for this stream.
     pub(super) lag: Ms,
-    pub(super) margin: Margin,
     pub(super) marks: &'a mut Marks,
-    pub(super) thinner: &'a mut Thinner,
 }
 
-/// The earliest start and end of the records that had a place, and whether any was for a window that had closed as
-/// complete.
-pub(super) struct Oldest {
-    pub(super) start: Ms,
-    pub(super) end: Ms,
+/// Where the records of a datagram went.
+pub(super) struct Extent {
+    /// The earliest start and end that say something of the stream's lag.
+    pub(super) oldest: Span,
+    pub(super) latest_end: Ms,
+    /// Some record was for a window that had closed as complete.
     pub(super) was_late: bool,
 }
 
 impl Batch<'_> {
     /// Records with the same times have the same place, unless they are a backlog, which is judged by address.
     #[inline(always)]
-    pub(super) fn emit<F: FnMut(&Flows<'_>)>(
-        mut self,
-        is_backlog: bool,
-        mut place: impl FnMut(&Record) -> Placed,
-        cx: &mut Context<'_, '_, F>,
-    ) -> Oldest {
-        let (datagram, sending, sent, shift) =
-            (self.datagram, self.sending, self.sent, cx.outlet.windows.shift());
-        let (stream, sending) = (&datagram.header.stream, &sending);
-        let (mut oldest, mut is_loose) = (Span::at(sent.to), false);
+    pub(super) fn emit<F: FnMut(&Flows<'_>)>(mut self, cx: &mut Context<'_, '_, F>) -> Extent {
+        let (datagram, sending, placer) = (self.datagram, self.sending, self.placer);
+        let (stream, sending, shift) = (&datagram.header.stream, &sending, cx.outlet.windows.shift());
+        let (mut oldest, mut latest_end) = (Span::at(placer.sent.to), LONG_AGO);
         let (mut counted, mut untimed, mut late) = (0, 0, 0);
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
+        let is_backlog = self.stall.is_some();
         let are_alike = |a: &Record, b: &Record| {
             (a.times, a.sampling_rate, a.is_suspect) == (b.times, b.sampling_rate, b.is_suspect)
         };
         for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
             let Some(mut rate) = records[0].sampling_rate else { continue };
-            let Placed { place: Place { span, kept }, is_timed, is_evidence } = place(&records[0]);
-            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, span.from) {
-                self.marks.add(Reason::RateChange, span, 1.0);
+            let (mut placed, mut is_evidence) =
+                (placer.place(records[0].times), self.is_evidence && !records[0].is_suspect);
+            let stamped = placed.span;
+            if let Some(stall) = &mut self.stall {
+                let judged = stall.judge(records[0].dst);
+                is_evidence &= judged.is_some();
+                if let Some(silence) = judged.filter(|span| span.from < span.to) {
+                    placed.span = Span { from: silence.from - (stamped.to - stamped.from), ..silence };
+                }
+            }
+            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, placed.span.from) {
+                self.marks.add(Reason::RateChange, placed.span, 1.0);
                 rate = lowest;
             }
-            let (start, end, first) = (Time(span.from + shift), Time(span.to + shift), counted == 0);
-            let is_evidence = is_evidence && !records[0].is_suspect;
-            let (rate, count) = (rate.get(), records.len() as u64);
+            let (start, end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
+            let (rate, count, first) = (rate.get(), records.len() as u64, counted == 0);
             let flows =
                 Flows { stream, sending, first, records, start, end, rate, is_evidence, is_rest: false };
+            let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
             counted += count;
-            untimed += count * u64::from(!is_timed || kept < 1.0);
-            late += if kept < 1.0 {
-                self.divide(&flows, kept, cx)
+            untimed += count * u64::from(placed.is_untimed || is_fenced);
+            latest_end = latest_end.max(placed.span.to);
+            if is_fenced {
+                late += self.divide(&flows, &placed, cx);
             } else {
-                count * u64::from(cx.outlet.emit(&flows))
-            };
-            if kept > 0.0 {
-                is_loose |= self.margin.is_overstepped(span, shift);
-                oldest = Span { from: oldest.from.min(span.from), to: oldest.to.min(span.to) };
+                late += count * u64::from(cx.outlet.emit(&flows));
+                oldest = Span { from: oldest.from.min(stamped.from), to: oldest.to.min(stamped.to) };
             }
-        }
-        if is_loose {
-            self.marks.add(Reason::LooseClock, Span { from: sent.from - self.margin.late(), ..sent }, 0.0);
         }
         cx.counters.records += counted;
         cx.counters.untimed_records += untimed;
         cx.counters.late_records += late;
-        Oldest { start: oldest.from, end: oldest.to, was_late: late > 0 }
+        Extent { oldest, latest_end, was_late: late > 0 }
     }
 
-    /// Counts flows of which only the part `kept` has a place. Returns how many of those parts were late.
+    /// Counts flows that reach behind the fence. The part beyond it is evidence, at the least rate that the flow can
+    /// have had. Returns how many were late.
     #[cold]
     fn divide<F: FnMut(&Flows<'_>)>(
         &mut self,
         flows: &Flows<'_>,
-        kept: f32,
+        placed: &Placed<'_>,
         cx: &mut Context<'_, '_, F>,
     ) -> u64 {
-        let (sent, shift) = (self.sent, cx.outlet.windows.shift());
-        let earliest = (sent.from - self.lag).max(cx.outlet.windows.next().from);
-        let [from, to] = [flows.start, flows.end].map(|time| (time.0 - shift).min(sent.to).max(earliest));
-        self.marks.add(Reason::ClockStep, Span { to: to.max(sent.to), ..sent }, 1.0);
-        let doubtful =
-            Flows { start: Time(from + shift), end: Time(to + shift), is_evidence: false, ..*flows };
+        let (&Placed { span, fence, is_astray, .. }, sent) = (placed, self.placer.sent);
+        let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
+        let part = beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
+        // A step may have made the flow older than any that windows wait for.
+        let earliest = (fence.through.min(sent.from) - self.lag).max(cx.outlet.windows.next().from);
+        let moved = |time: Ms| {
+            if is_astray { time.max(earliest) } else { time.max(earliest.min(time + fence.aged)) }
+        };
+        let to = if beyond > 0 { span.to } else { moved(span.to).min(sent.to) };
+        let from = moved(span.from).min(to);
+        if beyond == 0 {
+            self.marks.add(Reason::ClockStep, Span::at(to), 1.0);
+        }
+        let shift = cx.outlet.windows.shift();
+        let rest_until = if beyond > 0 { fence.through.max(from) } else { to };
+        let doubted =
+            Flows { start: Time(from + shift), end: Time(rest_until + shift), is_evidence: false, ..*flows };
         let (mut first, mut late) = (flows.first, 0);
         for record in flows.records {
-            let (part, rest) = self.thinner.divide(record, kept);
-            if let Some(part) = part {
-                let first = std::mem::take(&mut first);
-                late += u64::from(cx.outlet.emit(&Flows { first, records: &[part], ..*flows }));
+            let [packets, bytes] =
+                [record.packets, record.bytes].map(|count| ((count as f64 * part) as u64).min(count));
+            let mut rest = Flows { records: std::slice::from_ref(record), end: Time(to + shift), ..doubted };
+            let remainder =
+                [Record { packets: record.packets - packets, bytes: record.bytes - bytes, ..*record }];
+            if packets > 0 {
+                let (start, records) =
+                    (Time(fence.through + 1 + shift), &[Record { packets, bytes, ..*record }]);
+                cx.outlet.emit(&Flows { first: std::mem::take(&mut first), records, start, ..*flows });
+                rest = Flows { records: &remainder, is_rest: true, ..doubted };
             }
-            if let Some(rest) = rest {
-                let (first, is_rest) = (std::mem::take(&mut first), part.is_some());
-                cx.outlet.emit(&Flows { first, records: &[rest], is_rest, ..doubtful });
-            }
+            late += u64::from(cx.outlet.emit(&Flows { first: std::mem::take(&mut first), ..rest }));
         }
         late
     }

@@ -2,7 +2,6 @@
 
 mod batch;
 mod outflow;
-mod parked;
 mod waits;
 
 use std::collections::VecDeque;
@@ -11,10 +10,10 @@ use floodwall_flow::{Datagram, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::parked::Parked;
+use self::outflow::Waiting;
 use crate::Flows;
 use crate::backlog::Backlog;
-use crate::chart::Thinner;
+use crate::clock::Arrival;
 use crate::gaps::{Marks, Reason};
 use crate::lags::{LONGEST_LAG, Lags};
 use crate::numbering::Numbers;
@@ -61,12 +60,11 @@ pub(crate) struct Stream {
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
     stepped_at: Ms,
-    thinner: Thinner,
+    /// The datagram last observed may repeat stamps, so its records are no evidence.
+    is_surplus: bool,
     turns: Turns,
     backlog: Backlog,
-    awaiting_clock: VecDeque<Parked>,
-    /// Datagrams that follow a silence, and are to be judged together. Each has its arrival and own time.
-    awaiting_look: Vec<(Datagram, Ms, Ms)>,
+    waiting: VecDeque<Waiting>,
     sample_loss: SampleLoss,
 }
 
@@ -93,11 +91,10 @@ impl Stream {
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
-            thinner: Thinner::default(),
+            is_surplus: false,
             turns: Turns::default(),
-            backlog: Backlog::new(),
-            awaiting_clock: VecDeque::new(),
-            awaiting_look: Vec::new(),
+            backlog: Backlog::new(arrived),
+            waiting: VecDeque::new(),
             sample_loss: SampleLoss::default(),
         }
     }
@@ -114,11 +111,6 @@ impl Stream {
             && self.sequence.repeats(&numbers, arrived)
     }
 
-    /// Whether it carries records that have no time but their datagram's.
-    pub(crate) fn is_untimed(&self) -> bool {
-        self.carries_flows && !self.timeline.has_stamps()
-    }
-
     /// Takes in a datagram's header and counters, and returns when it was sent.
     pub(crate) fn observe<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Span
     where
@@ -128,19 +120,16 @@ impl Stream {
         let order = self.sequence.order(&numbers, arrived);
         // Messages that use no number share one, so nothing shows whether they were overtaken.
         let proved = if order == Order::Next && numbers.step == Some(0) { Order::Unknown } else { order };
-        if self.timeline.steps_back(&datagram.header, arrived, proved) {
-            self.release_looked_at(cx);
-            self.abandon_held(arrived, cx);
+        let arrival =
+            Arrival { at: arrived, order: proved, pause: self.pace.median_pause(), lag: self.lag(cx.router) };
+        if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
+            self.release(cx);
         }
-        let had_stepped_back = self.timeline.has_stepped_back();
-        if let Some(affected) =
-            self.timeline.observe(datagram, arrived, proved, self.sequence.skips(&numbers))
-            && order != Order::Restart
-        {
-            self.note_step(affected, arrived, cx.counters);
-            if had_stepped_back {
-                self.abandon_held(arrived, cx);
-            }
+        self.is_surplus = !self.timeline.observe(datagram, arrival);
+        if order == Order::Restart {
+            // A restart has a reason of its own, and leaves no backlog.
+            self.timeline.take_step();
+            self.backlog = Backlog::new(arrived);
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
@@ -166,7 +155,8 @@ impl Stream {
         sent
     }
 
-    fn note_step(&mut self, affected: Span, now: Ms, counters: &mut ExporterCounters) {
+    fn note_step(&mut self, now: Ms, counters: &mut ExporterCounters) {
+        let Some(affected) = self.timeline.take_step() else { return };
         self.marks.add(Reason::ClockStep, affected, 1.0);
         // One step can show in several datagrams.
         counters.clock_steps += u64::from(now - self.stepped_at > WARM_UP);
@@ -182,9 +172,7 @@ impl Stream {
 
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.
     pub(crate) fn seen_through(&self, now: Ms) -> Option<Ms> {
-        let looked_at = self.awaiting_look.first().map(|(_, arrived, _)| *arrived);
-        let held = looked_at.or(self.awaiting_clock.front().map(|parked| parked.arrived));
-        let through = held.unwrap_or(self.sent_through);
+        let through = self.waiting.front().map_or(self.sent_through, |first| first.arrived);
         (self.carries_flows && !self.is_silent(now)).then(|| through - self.lags.present())
     }
 }

@@ -44,11 +44,7 @@ impl Stream {
 
     /// Whether it has shown that nothing more of a window is to come.
     fn has_passed(&self, window: Span, router: &Router) -> bool {
-        let doubts = self
-            .timeline
-            .doubted_since()
-            .into_iter()
-            .chain(self.backlog.silence().map(|silence| self.timeline.of_own(silence).from));
+        let doubts = self.timeline.doubted_since().into_iter().chain(self.backlog.silent_since());
         let through = doubts.fold(self.sent_through, Ms::min);
         let carrying = self.carrying(window, router);
         through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
@@ -60,7 +56,7 @@ impl Stream {
         if window.from >= self.expected_until {
             return true;
         }
-        if waited < self.wait(router) || (!self.awaiting_clock.is_empty() && waited < PATIENCE) {
+        if waited < self.wait(router) || (!self.waiting.is_empty() && waited < PATIENCE) {
             return false;
         }
         let next_datagram = if self.is_silent(now) { 0 } else { self.pace.usual_pause() * 5 / 4 + SLACK / 2 };

@@ -18,20 +18,6 @@ fn in_bursts(phase: i64, lag: i64, pause: impl Fn(i64) -> i64) -> Rig {
     rig
 }
 
-#[test]
-fn a_busy_router_that_sends_in_bursts_from_its_start_has_no_complete_window_until_its_clock_is_pinned() {
-    for lag in [0, 100, 300] {
-        let mut complete = 0;
-        for phase in (0..1000).step_by(100) {
-            println!("lag {lag}, phase {phase}");
-            let rig = in_bursts(phase, lag, |seed| 100 + noise(seed, 240));
-            rig.assert_never_silently_wrong(50);
-            complete += (20..35).filter(|window| rig.reasons(*window).is_empty()).count();
-        }
-        assert!(complete >= 120, "{complete} of 150 later windows are complete");
-    }
-}
-
 const TIMERS: [i64; 7] = [60, 100, 170, 250, 340, 500, 1_000];
 
 #[test]
@@ -46,48 +32,46 @@ fn a_prompt_router_on_any_timer_is_exact_and_complete_after_five_seconds() {
     }
 }
 
+#[track_caller]
+fn assert_as_exact_as_health_says(rig: &Rig, longest_pause: i64) {
+    rig.assert_no_burst_of(30);
+    rig.assert_undisturbed(7..36);
+    let health = rig.health();
+    assert!(health.clock_precision_ms <= longest_pause + 20, "{} ms", health.clock_precision_ms);
+    assert!(health.warnings[0].contains("coarse"));
+    rig.assert_never_silently_wrong(health.clock_precision_ms);
+}
+
 #[test]
-fn a_router_whose_flows_lag_by_more_than_its_timer_has_no_complete_window_that_is_wrong() {
+fn a_router_that_sends_in_uneven_bursts_is_complete_and_as_exact_as_health_says() {
+    for lag in [0, 100, 300] {
+        for phase in (0..1000).step_by(100) {
+            println!("lag {lag}, phase {phase}");
+            assert_as_exact_as_health_says(&in_bursts(phase, lag, |seed| 100 + noise(seed, 240)), 340);
+        }
+    }
+}
+
+#[test]
+fn a_lagging_router_on_a_timer_is_complete_and_as_exact_as_health_says() {
     for pause in TIMERS {
-        for phase in (50..1000).step_by(130).chain([0, -300]) {
-            println!("pause {pause}, phase {phase}");
-            let rig = in_bursts(phase, pause + 200, |_| pause);
-            rig.assert_no_burst_of(30);
-            rig.assert_complete_windows_keep_the_bound();
-            let precision = rig.health().clock_precision_ms;
-            assert!(precision <= pause + 20, "{precision} ms");
-            rig.assert_never_silently_wrong(precision.max(50));
-            if pause <= 100 {
-                rig.assert_undisturbed(6..36);
-            } else if 1_000 % pause == 0 {
-                rig.assert_partial(6..36, "not known closely enough");
-            }
+        for (phase, lag) in
+            (50..1000).step_by(130).chain([0, -300]).zip([pause + 200, 70, 300].into_iter().cycle())
+        {
+            println!("pause {pause}, phase {phase}, lag {lag}");
+            assert_as_exact_as_health_says(&in_bursts(phase, lag, |_| pause), pause);
         }
     }
 }
 
 #[test]
-fn a_router_with_the_right_time_is_not_taken_for_a_prompt_one_whose_clock_is_slow() {
-    for (pause, lag) in [(100, 70), (250, 120), (340, 200), (500, 300), (1_000, 300), (1_000, 700)] {
-        for start in (430..1_430).step_by(110) {
-            println!("pause {pause}, lag {lag}, from {start}");
-            let rig = in_bursts(0, lag, |now| if now == 430 { start - 429 } else { pause });
-            rig.assert_complete_windows_keep_the_bound();
-        }
-    }
-}
-
-#[test]
-fn a_lagging_router_on_a_timer_is_as_exact_as_health_says_even_if_it_looks_prompt() {
-    for pause in [100, 200, 250, 1_000] {
-        for phase in (50..1000).step_by(200).chain([0]) {
-            println!("pause {pause}, phase {phase}");
-            let rig = in_bursts(phase, 300, |_| pause);
-            let precision = rig.health().clock_precision_ms;
-            assert!(precision <= pause + 20, "{precision} ms");
-            let errors = rig.counted.iter().map(|counted| (counted.end - rig.truth[counted.number]).abs());
-            assert!(errors.max().unwrap() <= precision.max(50));
-        }
+fn a_lagging_router_whose_pauses_are_fifty_milliseconds_is_exact_behind_a_path_of_twenty() {
+    for phase in (0..100).step_by(7) {
+        let mut rig = Rig::with(Format::Ipfix, |router| {
+            (router.period, router.lag, router.wall) = (50, 700, router.wall + phase)
+        });
+        rig.network(|_| vec![20]).run_to(15_000).assert_sound();
+        rig.assert_undisturbed(6..11);
     }
 }
 

@@ -85,7 +85,8 @@ fn a_step_of_the_routers_clock_is_followed_and_never_looks_like_a_burst() {
                     router.wall += step;
                     // Uptime does not step with the time of day, except where it is the only clock.
                     router.uptime += if format == Format::Sflow { step } else { 0 };
-                    rig.run_to(25_000).assert_sound();
+                    rig.run_to(25_000).assert_innocent();
+                    rig.assert_never_silently_wrong(50);
                     rig.assert_undisturbed(5..7);
                     rig.assert_undisturbed(16..21);
                     assert!(rig.counted.len() >= rig.truth.len() - 150);
@@ -139,7 +140,7 @@ fn a_stall_with_fresh_headers_is_export_lag() {
 fn a_backlog_as_the_first_thing_heard_is_not_a_burst() {
     for format in FORMATS {
         let mut rig = Rig::with(format, |_| ());
-        rig.network(|sent| vec![(3_500 + sent / 100 - sent).max(1)]).run_to(15_000).assert_no_burst();
+        rig.network(|sent| vec![(3_500 + sent / 100 - sent).max(1)]).run_to(15_000).assert_innocent();
         rig.assert_complete(9..12);
     }
 }

@@ -1,56 +1,65 @@
-//! Puts what a rig has counted before the real detector.
+//! A model of the detector: a limit is crossed in some second, and the samples of some span beat chance.
 
-use std::sync::Arc;
+use floodwall_model::chance::{Samples, spans_ms};
 
-use floodwall_detect::Traffic;
-use floodwall_model::{Action, Class, Limit, Limits, Plan, Plans, Policy, Row, Time};
-use floodwall_sketch::{Sample, Sketcher};
+use crate::rig::Rig;
 
-use crate::rig::{Rig, START};
-use crate::wire::VICTIM;
+const SLICE: i64 = 50;
+const SLICES: usize = 20;
+/// The slices reach this far before and after a run.
+const ROOM: i64 = 5_000;
 
-const RATE: u32 = 1_000;
-const TICK_MS: usize = 20;
+/// A sample's traffic passed from `start` to `end`, and the detector has it from `at`.
+#[derive(Clone, Copy)]
+pub(crate) struct Evidence {
+    pub(crate) start: i64,
+    pub(crate) end: i64,
+    pub(crate) at: i64,
+    pub(crate) packets: u64,
+}
 
-/// When the victim was first proved to be over a limit of so many sampled packets a second.
-pub(crate) fn blocked_at(rig: &Rig, limit: f64) -> Option<i64> {
-    let [host, wide] = [(limit * f64::from(RATE)) as u64, u64::MAX].map(|pps| Limit { pps, bps: u64::MAX });
-    let row = Row {
-        customer: "acme".into(),
-        prefix: "198.18.0.0/16".parse().unwrap(),
-        limits: Limits { host, subnet: wide, prefix: wide, ..Limits::NONE },
-        action: Action::Drop,
-        alert_only: false,
-        escalation: Default::default(),
-    };
-    let (customers, policy) = (vec![row].into(), Policy::default());
-    let plans =
-        Plans::new(Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: vec![], policy }));
-    let (mut sketcher, mut traffic) = (Sketcher::new(plans.clone()), Traffic::new(plans));
-    let mut flows = rig.counted.iter().filter(|flow| flow.is_for_victim).peekable();
-    (0..rig.now).step_by(TICK_MS).find(|at| {
-        while let Some(flow) = flows.next_if(|flow| flow.at <= *at) {
-            sketcher.add(&Sample {
-                dst: (VICTIM as u32).to_be_bytes().into(),
-                class: Class::Udp,
-                treatment: if flow.is_evidence {
-                    floodwall_sketch::Treatment::Evidence
-                } else {
-                    floodwall_sketch::Treatment::Doubted
-                },
-                protocol_unknown: false,
-                is_rest: flow.is_rest,
-                start: Time(START + flow.start),
-                end: Time(START + flow.end),
-                packets: flow.packets,
-                bytes: 100,
-                rate: RATE,
-            });
-        }
-        let now = Time(START + at);
-        for (_, block) in sketcher.take(now.plus_ms(-100).epoch() - 1) {
-            traffic.merge(&block, 0, now).unwrap();
-        }
-        !traffic.poll_crossings(now, now).is_empty()
+pub(crate) fn evidence(rig: &Rig) -> Vec<Evidence> {
+    let counted = rig.counted.iter().filter(|flow| flow.is_for_victim && flow.is_evidence);
+    counted
+        .map(|flow| Evidence { start: flow.start, end: flow.end, at: flow.at, packets: flow.packets })
+        .collect()
+}
+
+/// When a limit that is worth so many samples a second is first crossed.
+pub(crate) fn crossed_at(evidence: Vec<Evidence>, worth: f64) -> Option<i64> {
+    first_proof(evidence, worth, |_| true)
+}
+
+/// The same, with more samples than chance gives in a span that ends with the crossing.
+pub(crate) fn blocked_at(evidence: Vec<Evidence>, worth: f64) -> Option<i64> {
+    first_proof(evidence, worth, |slices| {
+        let (mut older, mut sum, mut taken) = (slices.iter().rev(), 0.0, 0);
+        spans_ms().any(|length| {
+            sum += older.by_ref().take(((length - taken) / SLICE) as usize).sum::<f64>();
+            taken = length;
+            Samples::of_packets(sum, 1.0).beat_chance(worth, length as f64 / 1_000.0)
+        })
     })
+}
+
+/// `is_proof` is given the slices up to the end of a second that is over the limit.
+fn first_proof(mut evidence: Vec<Evidence>, worth: f64, is_proof: impl Fn(&[f64]) -> bool) -> Option<i64> {
+    evidence.sort_by_key(|sample| sample.at);
+    let mut slices = vec![0.0; ((evidence.last()?.at + 2 * ROOM) / SLICE) as usize];
+    let mut ticks = evidence.chunk_by(|a, b| (a.at + 19) / 20 == (b.at + 19) / 20);
+    let proof = ticks.find(|samples| {
+        let (mut first, mut last) = (slices.len(), 0);
+        for sample in *samples {
+            let (start, end) = (sample.start + ROOM, sample.end + ROOM);
+            for slice in start.max(0) / SLICE..=end.div_euclid(SLICE) {
+                let inside = end.min(slice * SLICE + SLICE - 1) - start.max(slice * SLICE) + 1;
+                slices[slice as usize] += sample.packets as f64 * inside as f64 / (end - start + 1) as f64;
+                (first, last) = (first.min(slice as usize), last.max(slice as usize));
+            }
+        }
+        (first.max(SLICES) + 1..=last + SLICES).any(|end| {
+            slices[end - SLICES..end].iter().sum::<f64>() > worth + 1e-6 && is_proof(&slices[..end])
+        })
+    });
+    proof.map(|samples| samples[samples.len() - 1].at)
 }

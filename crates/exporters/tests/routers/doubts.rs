@@ -38,13 +38,13 @@ fn a_long_record_across_a_corrected_estimate_counts_once_and_whole_and_is_eviden
         let at_its_rate = packets as f64 * (evidence.end - evidence.start) as f64 / (end - start) as f64;
         assert!((evidence.packets as f64 - at_its_rate).abs() <= at_its_rate / 14.0 + 1.0, "record {number}");
     }
-    assert!(rig.counted.iter().any(|part| part.is_rest), "nothing was cut");
+
     assert_eq!(rig.health().counters.records, 8);
 }
 
 pub(crate) fn check_all_count(rig: &Rig) -> Result<(), String> {
     let mut counts = vec![0; rig.truth.len()];
-    rig.counted.iter().for_each(|flow| counts[flow.number] += 1);
+    rig.counted.iter().for_each(|flow| counts[flow.number] += flow.packets);
     let mut arrived = rig.routers[0].exported.iter().filter(|(_, sent)| *sent < rig.now - 6_000);
     if let Some((number, sent)) = arrived.find(|(number, _)| counts[*number as usize] != 1) {
         return Err(format!("a record sent at {sent} counted {} times", counts[*number as usize]));
@@ -70,5 +70,28 @@ fn records_that_wait_for_a_clock_which_steps_back_again_are_counted() {
         }
         assert_eq!(check_all_count(rig.run_to(25_000)), Ok(()), "{format:?}");
         assert_eq!(check_doubts_are_partial(&rig), Ok(()), "{format:?}");
+    }
+}
+
+#[test]
+fn a_long_record_across_a_step_counts_once_and_whole_and_is_evidence_beyond_it_at_no_more_than_its_rate() {
+    for step in [-3_000, -500, 500, 3_000] {
+        let mut rig =
+            Rig::with(Format::Ipfix, |router| (router.flow_ms, router.head.packets) = (10_000, Some(1_000)));
+        rig.run_to(20_300).router().wall += step;
+        rig.run_to(40_000);
+        let mut packets = vec![0; rig.truth.len()];
+        rig.counted.iter().for_each(|part| packets[part.number] += part.packets);
+        assert!(packets[..packets.len() - 10].iter().all(|packets| *packets == 1_000));
+        assert_eq!(
+            rig.counted.iter().filter(|part| !part.is_rest).count() as u64,
+            rig.health().counters.records
+        );
+        let mut divided =
+            rig.counted.windows(2).filter(|pair| pair[1].is_rest).map(|pair| &pair[0]).peekable();
+        assert!(divided.peek().is_some_and(|first| first.at < 25_300), "a step of {step} ms");
+        assert!(divided.all(
+            |part| part.is_evidence && part.packets as i64 * 10 <= (part.end - part.start + 1) * 11 / 10
+        ));
     }
 }

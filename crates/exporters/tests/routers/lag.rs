@@ -34,9 +34,9 @@ fn long_flows_keep_their_span_and_windows_wait_for_them() {
 }
 
 #[test]
-fn a_span_is_capped_at_the_configured_or_announced_timeout_or_else_at_two_minutes() {
+fn a_span_is_believed_unless_it_is_twice_the_configured_or_announced_timeout() {
     for (configured, announced, cap) in
-        [(0, 0, 120_000), (0, 30, 30_000), (10, 30, 10_000), (0, 300, 300_000)]
+        [(0, 0, 3_600_000), (0, 30, 30_000), (10, 30, 10_000), (0, 300, 300_000)]
     {
         let mut rig = Rig::with(Format::Ipfix, |router| router.head.options = Some((1000, announced)));
         rig.configure(|router| router.active_timeout_s = std::num::NonZeroU32::new(configured));

@@ -28,7 +28,8 @@ fn a_stall_is_found_in_a_queue_that_is_released_in_no_order() {
     for run in 0..20 {
         let released = |sent| if (9_000..12_000).contains(&sent) { 12_000 - sent } else { 1 };
         let mut rig = agent(move |number, sent| Some(released(sent) + noise(run << 32 | number, 15)));
-        stall(&mut rig, 2).assert_sound();
+        stall(&mut rig, 2).assert_innocent();
+        rig.assert_never_silently_wrong(50);
         assert!(rig.counted.len() >= rig.truth.len() - 10);
     }
 }
@@ -37,15 +38,16 @@ fn a_stall_is_found_in_a_queue_that_is_released_in_no_order() {
 fn a_backlog_is_no_burst_on_a_path_that_holds_some_datagrams_for_a_fifth_of_a_second() {
     for most in [2, 1_000] {
         let mut rig = agent(|number, _| Some(1 + noise(number, 200)));
-        stall(&mut rig, most).assert_sound();
-        assert!(rig.counted.iter().filter(|flow| flow.at > 2_000).is_sorted_by_key(|flow| flow.number));
+        stall(&mut rig, most).assert_innocent();
+        rig.assert_never_silently_wrong(50);
     }
 }
 
 #[test]
-fn the_part_of_a_backlog_that_comes_too_late_to_be_judged_is_no_evidence() {
+fn the_part_of_a_backlog_that_is_overtaken_is_no_burst() {
     let mut rig = agent(|number, sent| Some(if sent == 11_003 && number % 2 == 0 { 400 } else { 1 }));
-    stall(&mut rig, 1_000).assert_sound();
+    stall(&mut rig, 1_000).assert_innocent();
+    rig.assert_never_silently_wrong(50);
     assert!(rig.counted.len() >= rig.truth.len() - 2);
 }
 
@@ -62,12 +64,11 @@ fn a_stall_that_follows_an_outage_is_owed() {
 }
 
 #[test]
-fn a_lost_datagram_holds_up_those_behind_it_only_briefly() {
+fn a_lost_datagram_does_not_hold_up_those_behind_it() {
     let mut rig = agent(|_, sent| (sent != 10_003).then_some(1));
     rig.run_to(15_000).assert_partial(10..11, "sequence gap");
     for flow in rig.counted.iter().filter(|flow| flow.at > 5_000) {
-        let longest = if (10_000..10_080).contains(&flow.at) { 75 } else { 2 };
-        assert!(flow.at - rig.truth[flow.number] <= longest, "at {}", flow.at);
+        assert!(flow.at - rig.truth[flow.number] <= 2, "at {}", flow.at);
     }
 }
 

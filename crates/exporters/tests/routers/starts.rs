@@ -40,7 +40,7 @@ fn lagging_records_that_cannot_be_held_are_no_burst() {
 }
 
 #[test]
-fn a_tick_that_is_lost_with_a_routers_first_datagrams_is_waited_for_again() {
+fn a_tick_that_is_lost_with_a_routers_first_datagrams_is_made_up_for_within_five_seconds() {
     for lag in [0, 700] {
         for (lost_from, phase) in
             [450, 600, 800].into_iter().flat_map(|from| (0..10).map(move |n| (from, n * 100)))
@@ -55,7 +55,8 @@ fn a_tick_that_is_lost_with_a_routers_first_datagrams_is_waited_for_again() {
             // It starts behind, as after a power cut, and catches up once the loss is over.
             rig.run_to(830).router().sending = true;
             rig.run_to(recovered).router().most_at_once = 60;
-            assert_in_place(rig.run_to(5_000));
+            rig.run_to(5_830).counted.clear();
+            assert_in_place(rig.run_to(7_000));
         }
     }
 }

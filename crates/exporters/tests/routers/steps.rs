@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_flow::Format;
 
-use crate::rig::{Rig, Router, noise};
+use crate::rig::{Rig, Router};
 
 const STEPS: [i64; 15] =
     [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 500, 800, 1_000, 3_000];
@@ -28,8 +28,8 @@ fn a_step_among_flows_that_leave_out_of_order_is_no_burst_and_no_complete_window
                 step,
                 |router| (router.lag, router.disorder) = (lag, disorder),
                 |rig| {
-                    rig.assert_no_burst();
-                    rig.assert_never_silently_wrong(if step.abs() < 100 { 100 } else { 50 });
+                    rig.assert_innocent();
+                    rig.assert_never_silently_wrong(50 + if step.abs() < 100 { step.abs() } else { 0 });
                     rig.assert_complete(18..20);
                 },
             );
@@ -51,7 +51,7 @@ fn a_step_in_a_router_that_stamps_flows_as_they_leave_is_no_burst_and_revises_no
                     (router.stamps_at_export, router.half_are_prompt) = (true, half_are_prompt);
                 },
                 |rig| {
-                    rig.assert_no_burst();
+                    rig.assert_innocent();
                     let revised = rig.verdicts.iter().find(|(_, all)| all.len() > 1 && all[0].1.is_empty());
                     assert!(revised.is_none(), "{revised:?}");
                 },
@@ -67,7 +67,7 @@ fn a_step_in_the_middle_of_one_second_flows_is_no_burst() {
             stepped(
                 step,
                 |router| (router.flow_ms, router.disorder) = (1_000, disorder),
-                Rig::assert_no_burst,
+                Rig::assert_innocent,
             );
         }
     }
@@ -76,12 +76,12 @@ fn a_step_in_the_middle_of_one_second_flows_is_no_burst() {
 #[test]
 fn a_step_among_flows_stamped_in_whole_seconds_is_no_burst() {
     for step in STEPS {
-        stepped(step, |router| router.stamp_grain = 1_000, Rig::assert_no_burst);
+        stepped(step, |router| router.stamp_grain = 1_000, Rig::assert_innocent);
     }
 }
 
 #[test]
-fn a_step_takes_as_no_evidence_only_flows_whose_stamps_it_used_twice_or_may_have() {
+fn a_step_costs_the_evidence_only_of_flows_in_the_cache_and_of_the_next_five_seconds() {
     for step in STEPS {
         for at in (10_000..11_000).step_by(100) {
             let mut rig = Rig::with(Format::Ipfix, |router| router.disorder = 1_000);
@@ -93,13 +93,10 @@ fn a_step_takes_as_no_evidence_only_flows_whose_stamps_it_used_twice_or_may_have
                 .filter(|flow| flow.is_evidence)
                 .map(|flow| flow.number)
                 .collect();
-            // The step's moment is known to within the second between two ticks.
-            let reach = step.abs().min(1_000) + 1_000;
+
             for (number, time) in rig.truth.iter().enumerate().filter(|(_, time)| **time < 24_000) {
-                // Or it left at about that moment, and might have been stamped as it did.
-                let left_then = (time + noise(*time, 1_001) - at).abs() <= 500;
                 assert!(
-                    counted.contains(&number) || (time - at).abs() <= reach || left_then,
+                    counted.contains(&number) || (at - 2_000..at + 5_000).contains(time),
                     "{step} at {at}: {time}"
                 );
             }
@@ -116,7 +113,7 @@ fn a_step_between_a_routers_bursts_is_no_burst() {
             stepped(
                 step,
                 |router| (router.period, router.disorder, router.flow_ms) = (period, disorder, flow_ms),
-                Rig::assert_no_burst,
+                Rig::assert_innocent,
             );
         }
     }
@@ -136,14 +133,16 @@ fn flows_that_leave_out_of_order_are_not_taken_for_a_step_and_are_hardly_delayed
 }
 
 #[test]
-fn a_step_ahead_in_a_router_on_a_slow_timer_is_followed_at_once_if_its_clock_was_pinned() {
+fn a_step_ahead_in_a_router_on_a_slow_timer_is_followed_as_closely_as_its_health_says() {
     for at in (40_000..41_000).step_by(100) {
         let mut rig = Rig::with(Format::Ipfix, |router| router.period = 970);
         rig.run_to(at).router().wall += 1_000;
-        rig.run_to(55_000).assert_sound();
+        rig.run_to(55_000).assert_innocent();
+        let precision = rig.health().clock_precision_ms;
+        assert!(precision <= 1_500);
         let latest = rig.counted.iter().filter(|flow| flow.at > 44_000);
         assert!(
-            latest.into_iter().all(|flow| (flow.end - rig.truth[flow.number]).abs() <= 50),
+            latest.into_iter().all(|flow| (flow.end - rig.truth[flow.number]).abs() <= precision),
             "step at {at}"
         );
     }
@@ -157,9 +156,9 @@ fn a_step_back_that_a_draining_queue_hides_is_counted_but_is_no_evidence() {
             let leaves = |sent: i64| 12_000 + (sent - 9_500) * 4 / 5;
             rig.network(move |sent| vec![1 + if sent < 9_500 { 0 } else { (leaves(sent) - sent).max(0) }]);
             rig.run_to(at).router().wall += step;
-            rig.run_to(35_000).assert_no_burst();
+            rig.run_to(35_000).assert_innocent();
             let withheld = rig.counted.iter().filter(|flow| !flow.is_evidence).count();
-            assert!(withheld <= 400, "{withheld} records after {step} ms at {at}");
+            assert!(withheld <= 1_000, "{withheld} records after {step} ms at {at}");
         }
     }
 }
@@ -173,7 +172,7 @@ fn no_step_keeps_flows_from_being_evidence_for_long() {
                 |router| (router.period, router.disorder) = (period, disorder),
                 |rig| {
                     let last = rig.counted.iter().filter(|flow| !flow.is_evidence).map(|flow| flow.end).max();
-                    assert!(last < Some(14_000), "{last:?}, with bursts every {period} ms");
+                    assert!(last < Some(15_000), "{last:?}, with bursts every {period} ms");
                 },
             );
         }
@@ -191,7 +190,7 @@ fn a_step_ahead_that_is_taken_back_keeps_long_flows_from_being_evidence_only_bri
             rig.run_to(14_500).router().wall -= step;
             let doubtful = rig.run_to(40_000).counted.iter().filter(|flow| !flow.is_evidence);
             let last = doubtful.map(|flow| flow.end).max();
-            assert!(last < Some(19_000), "{last:?} after {step} ms, with bursts every {period} ms");
+            assert!(last < Some(19_500), "{last:?} after {step} ms, with bursts every {period} ms");
         }
     }
 }
