@@ -125,3 +125,15 @@ A stamp then has two readings, and for any step longer than the time between tho
 
 That wall clock is read through `rustix`, not the C library. A tool that fakes a process's time does not fake
 the kernel's stamps, and mixing the two would shift every arrival by the faked amount.
+
+## Slewing in place of stepping back
+
+When one collector's true time fell by 40 ms, every replica dropped three seconds of all collectors' evidence, and a burst at
+1.5 times a limit was missed. Any correction backwards of over 20 ms was a step, and nine files had code for steps.
+
+Never running back at all was the first plan. It cannot hold: true time is the median of the controllers' clocks, and after
+they are set back by two hours, a clock that ran a sixteenth slow would name windows wrongly for 32 hours. Running slower
+catches up sooner but squeezes traffic, and a sixteenth already turns 0.9 times a limit into 0.96. So corrections of up to
+300 ms, which that speed absorbs within five seconds, are slewed. A larger one is still a step, but the collector that takes
+it withholds its own evidence for the time that it had already filled. Replicas accept evidence at most 3 s ahead of their
+own time, down from 10 s, and that bounds the wait.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{Epoch, Time};
+use floodwall_model::{Epoch, FURTHEST_AHEAD_MS, Time};
 use floodwall_wire::delta::Gap;
 
 use crate::Flows;
@@ -67,6 +67,8 @@ pub(crate) struct Windows {
     allowance: usize,
     /// Windows up to this one were open, or were skipped, when true time stepped.
     stepped_through: Epoch,
+    /// Traffic up to here was passed on before true time last stepped back.
+    filled_through: Time,
     /// The same for when it was last in doubt.
     pub(crate) doubted_through: Epoch,
 }
@@ -84,6 +86,7 @@ impl Windows {
             reviewed: BTreeSet::new(),
             allowance: 0,
             stepped_through: Epoch::MIN,
+            filled_through: Time(i64::MIN),
             doubted_through: Epoch::MIN,
         }
     }
@@ -96,8 +99,8 @@ impl Windows {
         self.shift
     }
 
-    /// After a short step back, records count into closed windows again and revise them. The aggregators keep
-    /// the two passes apart for detection.
+    /// After a step back, records count into closed windows again and revise them. They are no evidence until they are
+    /// past all that the replicas may hold of this collector, or its traffic would be seen twice over.
     pub(crate) fn handle_time(&mut self, now: Ms, time: Time) {
         let (was, change) = (Time(now + self.shift), time.0 - now - self.shift);
         // Both clocks were rounded to milliseconds.
@@ -109,6 +112,11 @@ impl Windows {
             return;
         }
         self.stepped_through = self.stepped_through.max(time.max(was).epoch() + 1);
+        let filled_through = if change < 0 {
+            was.max(self.filled_through).min(time.plus_ms(FURTHEST_AHEAD_MS))
+        } else {
+            self.filled_through
+        };
         if change < -KEPT {
             let earliest = self.first.min(time.epoch());
             *self = Self { first: earliest, next: time.epoch(), ..Self::new(now, time) };
@@ -117,6 +125,7 @@ impl Windows {
             self.closed.clear();
             self.next = time.epoch() - KEPT_WINDOWS;
         }
+        self.filled_through = filled_through;
     }
 
     /// The oldest open window, in monotonic time.
@@ -262,7 +271,10 @@ impl<F: FnMut(&Flows<'_>)> Outlet<'_, F> {
     /// Returns whether the record is late for a window that closed as complete.
     #[inline(always)]
     pub(crate) fn emit(&mut self, flows: &Flows<'_>) -> bool {
-        (self.count)(flows);
+        (self.count)(&Flows {
+            is_evidence: flows.is_evidence & (flows.start > self.windows.filled_through),
+            ..*flows
+        });
         flows.start.0 < self.windows.next * SECOND && self.windows.reopen(flows.start, flows.end)
     }
 }

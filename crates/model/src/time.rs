@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub const SLICES: usize = 20;
 /// The length of a slice.
 pub const SLICE_MS: i64 = 1000 / SLICES as i64;
+/// Traffic further ahead of a replica's time comes from a collector that has the wrong one, and is no evidence.
+pub const FURTHEST_AHEAD_MS: i64 = 3_000;
 
 /// A window's name: the Unix second, in true time, at which it starts.
 pub type Epoch = i64;

@@ -1,19 +1,23 @@
 //! A node's three clocks: monotonic, the machine's wall clock, and true time.
 //!
 //! True time is kept as an offset from the monotonic clock, so a step of the local wall clock cannot
-//! move it.
+//! move it. Nor does a correction make it run back, which would put two stretches of traffic into one: it runs a
+//! little slow until it is right. Only a change too large for that, as when the controllers' clocks are set, is a step.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_model::{Instant, Time};
 use tokio::time::{Interval, MissedTickBehavior};
 
-/// A correction backwards of up to this much holds true time still until it has caught up. A larger one
-/// is a step.
-const HOLD_US: i64 = 20_000;
+/// While it slews, true time loses one part in this many. Traffic at 0.9 times a limit then reads as 0.96 times.
+const SLEW: i64 = 16;
+/// The largest correction backwards that is slewed, which takes under five seconds.
+const LONGEST_SLEW_US: i64 = 300_000;
+/// How far a record may be placed from its true time.
+const MARGIN_US: i64 = 50_000;
 
 /// The clock seam. All readings are microseconds.
 pub(crate) trait Oscillator: Send + Sync {
@@ -31,25 +35,32 @@ pub struct Clock(Arc<Shared>);
 
 struct Shared {
     oscillator: Arc<dyn Oscillator>,
-    /// True time less monotonic time.
-    offset_us: AtomicI64,
-    /// True time at the last small correction, below which it does not fall.
-    floor_us: AtomicI64,
+    offset: Mutex<Offset>,
     synced: AtomicBool,
     doubtful: AtomicBool,
+}
+
+/// True time less monotonic time.
+#[derive(Clone, Copy)]
+struct Offset {
+    target_us: i64,
+    /// How far above the target it was at the monotonic moment `since`.
+    excess_us: i64,
+    since: i64,
+}
+
+impl Offset {
+    fn excess_at(self, instant: i64) -> i64 {
+        (self.excess_us - instant.saturating_sub(self.since).max(0) / SLEW).max(0)
+    }
 }
 
 impl Clock {
     /// Until it hears from the controllers, true time runs on from the wall clock.
     pub(crate) fn new(oscillator: Arc<dyn Oscillator>) -> Self {
-        let offset_us = AtomicI64::new(oscillator.wall() - oscillator.monotonic());
-        Self(Arc::new(Shared {
-            oscillator,
-            offset_us,
-            floor_us: i64::MIN.into(),
-            synced: false.into(),
-            doubtful: false.into(),
-        }))
+        let (target_us, since) = (oscillator.wall() - oscillator.monotonic(), oscillator.monotonic());
+        let offset = Mutex::new(Offset { target_us, excess_us: 0, since });
+        Self(Arc::new(Shared { oscillator, offset, synced: false.into(), doubtful: false.into() }))
     }
 
     /// Monotonic time, for timers.
@@ -59,13 +70,23 @@ impl Clock {
 
     /// True time.
     pub fn now(&self) -> Time {
-        let micros = self.instant().0.saturating_add(self.offset_us());
-        Time(micros.max(self.0.floor_us.load(Relaxed)).div_euclid(1000))
+        self.time_at(self.instant())
     }
 
     /// True time at a monotonic moment, as far as is known now.
     pub fn time_at(&self, instant: Instant) -> Time {
-        Time(instant.0.saturating_add(self.offset_us()).div_euclid(1000))
+        let offset = self.offset();
+        Time(
+            instant
+                .0
+                .saturating_add(offset.target_us)
+                .saturating_add(offset.excess_at(instant.0))
+                .div_euclid(1000),
+        )
+    }
+
+    fn offset(&self) -> Offset {
+        *self.0.offset.lock().unwrap()
     }
 
     /// Whether [`Self::now`] has been set from the controllers since this process started.
@@ -73,8 +94,13 @@ impl Clock {
         self.0.synced.load(Relaxed)
     }
 
-    /// Whether true time is a guess or was measured only over congested paths, and may be off by over 50 ms.
+    /// Whether true time may be off by over 50 ms: it is a guess, or a correction is still being slewed.
     pub fn is_doubtful(&self) -> bool {
+        self.is_guess() || self.offset().excess_at(self.instant().0) > MARGIN_US
+    }
+
+    /// Whether the estimate rests on too few controllers, or was measured only over congested paths.
+    pub(crate) fn is_guess(&self) -> bool {
         self.0.doubtful.load(Relaxed)
     }
 
@@ -103,20 +129,19 @@ impl Clock {
         self.0.oscillator.wall()
     }
 
+    /// The best estimate of true time less monotonic time, whether or not it has been slewed to yet.
     pub(crate) fn offset_us(&self) -> i64 {
-        self.0.offset_us.load(Relaxed)
+        self.offset().target_us
     }
 
-    /// Sets true time to monotonic time plus `offset_us`.
-    pub(crate) fn correct(&self, offset_us: i64) {
-        let before = self.offset_us();
-        let floor = if before.saturating_sub(offset_us) > HOLD_US {
-            i64::MIN
-        } else {
-            self.instant().0.saturating_add(before).max(self.0.floor_us.load(Relaxed))
-        };
-        self.0.floor_us.store(floor, Relaxed);
-        self.0.offset_us.store(offset_us, Relaxed);
+    /// Brings true time to monotonic time plus `target_us`.
+    pub(crate) fn correct(&self, target_us: i64) {
+        let (mut offset, now) = (self.0.offset.lock().unwrap(), self.instant().0);
+        if target_us != offset.target_us {
+            let excess_us = offset.target_us.saturating_add(offset.excess_at(now)).saturating_sub(target_us);
+            let is_slewed = self.is_synced() && (0..=LONGEST_SLEW_US).contains(&excess_us);
+            *offset = Offset { target_us, excess_us: if is_slewed { excess_us } else { 0 }, since: now };
+        }
         self.0.synced.store(true, Relaxed);
     }
 
@@ -191,6 +216,8 @@ impl Arrivals {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicI64;
+
     use super::*;
 
     #[derive(Default)]
@@ -251,13 +278,27 @@ mod tests {
     }
 
     #[test]
-    fn a_small_correction_backwards_holds_time_still_and_a_large_one_steps() {
-        let (manual, clock) = synced_at(50_000);
-        clock.correct(49_995_000);
-        assert_eq!(clock.now(), Time(50_000));
-        manual.advance_ms(7);
-        assert_eq!(clock.now(), Time(50_002));
-        clock.correct(40_000_000);
-        assert_eq!(clock.now(), Time(40_007));
+    fn a_correction_backwards_is_slewed_within_five_seconds_and_time_never_runs_back() {
+        for (back_ms, is_doubtful) in [(5, false), (40, false), (290, true)] {
+            let (manual, clock) = synced_at(50_000);
+            clock.correct((50_000 - back_ms) * 1000);
+            assert_eq!((clock.now(), clock.is_doubtful()), (Time(50_000), is_doubtful));
+            for round in 0..50 {
+                let before = clock.now();
+                manual.advance_ms(100);
+                clock.correct((50_000 - back_ms) * 1000 - round % 2);
+                assert!((93..=101).contains(&clock.now().ms_since(before)));
+            }
+            assert!((0..=1).contains(&Time(55_000 - back_ms).ms_since(clock.now())) && !clock.is_doubtful());
+        }
+    }
+
+    #[test]
+    fn a_correction_forwards_or_far_back_is_a_step() {
+        let (_, clock) = synced_at(50_000);
+        for true_ms in [50_100, 40_000] {
+            clock.correct(true_ms * 1000);
+            assert_eq!(clock.now(), Time(true_ms));
+        }
     }
 }

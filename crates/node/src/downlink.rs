@@ -220,7 +220,7 @@ impl Downlink {
         }
         let (now, wall) = (clock.instant(), clock.wall_us());
         let true_time = clock.is_synced().then(|| now.0.saturating_add(clock.offset_us()));
-        let is_guess = clock.is_doubtful();
+        let is_guess = clock.is_guess();
         let mut pong = Pong { ping_sent: ping.sent, wall, true_time, is_guess, hearsay: Vec::new() };
         if from.role == Role::Controller {
             pong.hearsay = self.council.hearsay(wall - now.0, now);
@@ -239,7 +239,7 @@ impl Downlink {
     fn note_clocks(&mut self) {
         self.council.past_errors.clone_from(&self.notebook.errors());
         let clock = &self.env.clock;
-        if clock.is_synced() && !clock.is_doubtful() {
+        if clock.is_synced() && !clock.is_guess() {
             for (name, vote) in self.council.votes(clock.wall_offset_us()) {
                 self.notebook.note(name, vote.saturating_sub(clock.offset_us()));
             }

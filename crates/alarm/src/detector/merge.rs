@@ -11,10 +11,8 @@ use super::log::{HORIZON, Piece};
 use super::series::{Age, Amount, Share, Slice};
 use super::track::Test;
 use super::{CollectorId, Detector};
-use crate::SECOND;
 
-/// Traffic further ahead of this replica's time comes from a collector that has the wrong one.
-const AHEAD: Slice = 10 * SECOND;
+const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_model::SLICE_MS) as Slice;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.

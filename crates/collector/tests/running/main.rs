@@ -222,14 +222,14 @@ async fn windows_are_closed_again_after_true_time_steps_back_by_hours() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_step_back_shows_whole_in_two_deltas_though_they_would_have_been_far_apart() {
+async fn a_correction_of_true_time_never_makes_deltas_run_back() {
     let rig = Rig::warm().await;
     let controller = rig.plans.newest().with_role(floodwall_model::Role::Controller).next().unwrap();
     rig.world.step_clock(&controller.name, -200);
     sleep_ms(2000).await;
     let read: Vec<_> = rig.notes(0).distinct().values().map(|delta| delta.read_at).collect();
     let fall_ms = read.windows(2).map(|pair| pair[0].ms_since(pair[1])).max().unwrap();
-    assert!(fall_ms >= 198, "{fall_ms}");
+    assert!(fall_ms < 0, "{fall_ms}");
 }
 
 #[tokio::test(start_paused = true)]

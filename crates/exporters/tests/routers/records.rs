@@ -226,3 +226,14 @@ fn a_record_among_impossible_ones_is_no_evidence_while_a_new_template_may_have_b
         assert_eq!(rig.run_to(8_001).counted.last().unwrap().is_evidence, is_evidence);
     }
 }
+
+#[test]
+fn traffic_that_a_step_back_of_true_time_puts_into_filled_seconds_is_no_evidence() {
+    for (step, doubted_ms) in [(400, 400), (2_000, 2_000), (3_600_000, 3_000)] {
+        let mut rig = Rig::with(Format::NetflowV9, |_| ());
+        rig.run_to(10_000).time_step = -step;
+        let doubted =
+            rig.run_to(20_000).counted.iter().filter(|counted| counted.at > 5_000 && !counted.is_evidence);
+        assert!((doubted_ms..doubted_ms + 50).contains(&(doubted.count() as i64 * 5)), "{step}");
+    }
+}
