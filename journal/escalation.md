@@ -20,7 +20,8 @@ So each edge reports what it can do, the leader commits the union, and rules tak
 ## Up on proof, down on a bound
 
 A blackhole takes the customer off the air, so a step up counts only traffic that the rule matches, or that edges dropped, for three seconds in a row. One or two seconds can be a backlog
-or a late report. A cover is never blackholed by size, since its size adds up its floods and the innocent addresses between them.
+or a late report. A cover is never blackholed by size, since its size adds up its floods and the innocent addresses between them. So a blackholed rule that a
+cover replaces goes back to a filter. Keeping such rules out of covers was not built: it would leave new floods without a rule when the budget is short.
 
 A stronger step often hides its flood, so "smaller now" can mean "working". A step down therefore needs 30 seconds whose upper bound is under 80% of the size, with missing records and silent edges valued
 as for a quiet second. An announced diversion counts as hiding its flood unless the operator says otherwise. If the flood stays hidden, the long hold lifts the filter, and the rule comes back at its first step.

@@ -127,7 +127,7 @@ fn each_hook_hears_every_event_in_order_across_a_leader_kill_whatever_the_others
     let mut cluster = init(Spec::default(), &hooks);
     cluster.start_all();
     let (leader, survivor) = roles(&cluster);
-    let target = |host| json!({"target": format!("198.18.0.{host}")});
+    let target = |host| json!({"target": format!("198.18.0.{host}"), "protocols": ["tcp"]});
 
     let mut ids: Vec<_> = (0..10).map(|host| block(&cluster, survivor, target(host))).collect();
     healthy.events(200, 10);
@@ -142,7 +142,7 @@ fn each_hook_hears_every_event_in_order_across_a_leader_kill_whatever_the_others
     ids.extend((10..40).map(|host| block(&cluster, survivor, target(host))));
     cluster.kill(leader);
     ids.extend((40..50).map(|host| block(&cluster, survivor, target(host))));
-    block(&cluster, survivor, json!({"target": "198.18.0.0", "protocols": ["udp"]}));
+    block(&cluster, survivor, json!({"target": "198.18.0.0", "protocols": ["tcp", "udp"]}));
     withdraw(&cluster, survivor, &ids[0]);
     eventually("the edge to hold every rule while two hooks are stuck", || {
         (cluster.get("enforcer-0", "/api/v1/filters").1["filters"].as_array()?.len() == 49).then_some(())
@@ -156,7 +156,10 @@ fn each_hook_hears_every_event_in_order_across_a_leader_kill_whatever_the_others
     let started = events.iter().filter(|event| event["event"] == "rule.start");
     assert_eq!(started.map(|event| event["rule"]["id"].as_str().unwrap()).collect::<Vec<_>>(), ids);
     let change = &events[events.len() - 2];
-    assert_eq!((&change["event"], &change["rule"]["protocols"]), (&json!("rule.change"), &json!(["udp"])));
+    assert_eq!(
+        (&change["event"], &change["rule"]["protocols"]),
+        (&json!("rule.change"), &json!(["tcp", "udp"]))
+    );
     assert_eq!(firsts(), firsts_before, "the new leader went back to where a failing hook was");
 
     failing.heard.status.store(200, Ordering::SeqCst);
