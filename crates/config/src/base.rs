@@ -1,9 +1,13 @@
 //! Which plan a folder's files were edited from. The cluster takes them only while that plan is in force.
 
+use std::path::PathBuf;
+
+use toml_edit::value;
+
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Config, Error, Source};
 
-pub(crate) const BASE_FILE: &str = "based-on";
+const BASE_FILE: &str = "based-on";
 
 impl Config {
     /// The digest of the last plan that had this folder's files. `None` if only the first plan can have had them.
@@ -16,5 +20,61 @@ impl Config {
 
     pub fn set_base(&self, digest: u64) -> Result<(), Error> {
         replace_file(&self.dir.join(BASE_FILE), &format!("{digest:016x}\n"), PUBLIC)
+    }
+
+    /// Replaces the folder's customer file.
+    pub fn write_customers(&self, text: &str) -> Result<(), Error> {
+        replace_file(&self.customers_path(), text, PUBLIC)
+    }
+
+    /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers, and `old` those
+    /// of the plan that the folder is based on, if they are known.
+    ///
+    /// A file that only this folder has changed stays. One that has changed on both sides is replaced, and the
+    /// folder's own version is kept beside it. Returns the paths of those.
+    pub fn pull(
+        &self,
+        old: Option<[String; 2]>,
+        new: [String; 2],
+        digest: u64,
+    ) -> Result<Vec<PathBuf>, Error> {
+        // Each folder keeps the customer file under a name of its own.
+        let localize = |[config, customers]: [String; 2]| -> Result<_, Error> {
+            let path = self.source.path.clone();
+            let theirs = Self::parse(Source { path, text: config })?;
+            let mut document = theirs.document();
+            if theirs.file.customers != self.file.customers {
+                document["customers"] = value(self.file.customers.to_string_lossy().as_ref());
+            }
+            Ok([document.to_string(), customers])
+        };
+        let (old, new) = (old.map(localize).transpose()?, localize(new)?);
+        let own = [(self.source.path.clone(), self.document().to_string()), {
+            let Source { path, text } = self.customers_source()?;
+            (path, text)
+        }];
+        let mut set_aside = Vec::new();
+        for (index, ((path, own), new)) in own.into_iter().zip(new).enumerate() {
+            let old = old.as_ref().map(|old| &old[index]);
+            if own == new || old == Some(&new) {
+                continue;
+            }
+            if old != Some(&own) {
+                let copies = (1..).map(|number| path.with_added_extension(format!("mine{number}")));
+                let copy =
+                    copies.into_iter().find(|copy| !copy.exists()).expect("there is always another number");
+                std::fs::copy(&path, &copy).map_err(|error| Error::in_file(&copy, error))?;
+                set_aside.push(copy);
+            }
+            replace_file(&path, &new, PUBLIC)?;
+        }
+        self.set_base(digest).map(|()| set_aside)
+    }
+
+    /// This configuration with `alert_only` set, and nothing else changed. Nothing is written.
+    pub fn with_alert_only(&self, alert_only: bool) -> Result<Self, Error> {
+        let mut document = self.document();
+        document["policy"]["alert_only"] = value(alert_only);
+        Self::parse(Source { path: self.source.path.clone(), text: document.to_string() })
     }
 }

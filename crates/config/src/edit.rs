@@ -109,6 +109,9 @@ impl Config {
                 if node.role == Role::Controller {
                     replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text, PUBLIC)?;
                     document["customers"] = value(CUSTOMERS_FILE);
+                    if let Some(digest) = self.base()? {
+                        Self { dir: bundle.clone(), ..self.clone() }.set_base(digest)?;
+                    }
                     let files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
                     self.secrets().copy(files, &Secrets::of(&bundle))?;
                 }
@@ -119,7 +122,7 @@ impl Config {
         Ok(Some(bundles))
     }
 
-    fn document(&self) -> DocumentMut {
+    pub(crate) fn document(&self) -> DocumentMut {
         self.source.text.parse().expect("the text was parsed as TOML when it was loaded")
     }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! floodwall.toml    limits, policy, settings and nodes
 //! customers.csv     a row for each prefix
+//! based-on          the plan that those two were edited from
 //! secrets/          the certificate authority, the nodes' keys and the API tokens
 //! data/NODE/        what a node stores; it can be lost
 //! hosts/HOST/       with several machines: the folder to copy to each
@@ -31,7 +32,10 @@ use std::path::{Path, PathBuf};
 
 use floodwall_model::{Member, Plan, Role};
 
-pub use customers::{as_text_cell, ignored_columns, parse_customers, write_customers};
+pub use customers::{
+    Cells, RowEdits, as_text_cell, edit_rows, ignored_columns, is_setting, parse_customers, rows_of,
+    settings_of, write_customers,
+};
 pub use error::Error;
 pub use file::File;
 pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};
@@ -44,6 +48,8 @@ pub use source::Source;
 
 /// The name of the configuration file in a cluster's folder.
 pub const CONFIG_FILE: &str = "floodwall.toml";
+/// Parsing takes about a hundred times as much memory as the text.
+const LONGEST_CONFIG: usize = 4 << 20;
 /// In a host's bundle, the file that names the host.
 const THIS_HOST: &str = "this-host";
 
@@ -62,6 +68,9 @@ impl Config {
     }
 
     pub fn parse(source: Source) -> Result<Self, Error> {
+        if source.text.len() > LONGEST_CONFIG {
+            return Err(Error::in_file(&source.path, "the file is over 4 MiB long"));
+        }
         let file: File = source.toml()?;
         if *file.version.get_ref() != file::VERSION {
             let cause = format!("this program reads version {} of the configuration", file::VERSION);
@@ -115,7 +124,11 @@ impl Config {
     }
 
     pub fn customers_source(&self) -> Result<Source, Error> {
-        Source::read(&self.dir.join(&self.file.customers))
+        Source::read(&self.customers_path())
+    }
+
+    pub fn customers_path(&self) -> PathBuf {
+        self.dir.join(&self.file.customers)
     }
 
     /// The plan that the files describe. The controllers give it its version and its first window.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Limit, Limits, Protocol};
+use floodwall_model::{BuiltIn, Class, ClassLimit, ClassSet, Level, Limit, Limits, Protocol};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
 
@@ -19,6 +19,12 @@ const LEAST_BPS: u64 = 1000;
 pub(crate) struct LimitName {
     subject: usize,
     unit: Unit,
+}
+
+impl fmt::Display for LimitName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}_{}", SUBJECTS[self.subject], self.unit.name())
+    }
 }
 
 impl LimitName {
@@ -55,9 +61,9 @@ pub(crate) fn read_rate(text: &str, unit: Unit, decimal: char) -> Result<u64, St
     }
 }
 
-/// A value for every named limit.
+/// A value for every named limit, and which of them nobody has set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LimitTable([Limit; SUBJECTS.len()]);
+pub struct LimitTable([Limit; SUBJECTS.len()], BuiltIn);
 
 impl Default for LimitTable {
     fn default() -> Self {
@@ -65,12 +71,15 @@ impl Default for LimitTable {
         limits[0] = Limit { pps: 200_000, bps: 2_000_000_000 };
         limits[1] = Limit { pps: 1_000_000, bps: 10_000_000_000 };
         limits[2] = Limit { pps: 20_000_000, bps: 200_000_000_000 };
-        Self(limits)
+        Self(limits, BuiltIn::ALL)
     }
 }
 
 impl LimitTable {
     pub(crate) fn set(&mut self, name: LimitName, rate: u64) {
+        if let Some(level) = Level::ALL.get(name.subject) {
+            self.1.remove(*level, name.unit);
+        }
         let limit = &mut self.0[name.subject];
         match name.unit {
             Unit::Packets => limit.pps = rate,
@@ -83,7 +92,7 @@ impl LimitTable {
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
             .map(|(index, limit)| ClassLimit { classes: classes(index), limit: *limit })
             .collect();
-        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class, ..Limits::NONE }
+        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class, built_in: self.1 }
     }
 }
 

@@ -4,9 +4,8 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use floodwall_keys::{Authority, Credentials};
 use floodwall_model::Role;
-use floodwall_node::certs::{self, Authority, Credentials};
-use floodwall_node::http::Tokens;
 
 use crate::replace::{PRIVATE, replace_file};
 use crate::{Error, Node};
@@ -39,14 +38,14 @@ impl Secrets {
 
     /// A token that only one enforcer takes. It follows from that node's key, so its own host can tell it.
     pub fn edge_token(&self, enforcer: &Node) -> Result<String, Error> {
-        Ok(certs::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
+        Ok(floodwall_keys::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
     }
 
-    /// What an HTTP server checks tokens against.
-    pub fn tokens(&self) -> Result<Tokens, Error> {
+    /// What an HTTP server checks tokens against: the digests of the operator's and of the read-only one.
+    pub fn token_digests(&self) -> Result<(String, Vec<String>), Error> {
         let digests = self.digests()?;
         let mut digests = digests.lines().map(String::from);
-        Ok(Tokens::from_digests(digests.next().unwrap_or_default(), digests.collect()))
+        Ok((digests.next().unwrap_or_default(), digests.collect()))
     }
 
     /// The certificate that signed every node's.
@@ -74,8 +73,8 @@ impl Secrets {
     /// Replaces both tokens. Only the folder that has the authority's key may.
     pub fn renew_tokens(&self) -> Result<(), Error> {
         self.read(AUTHORITY_KEY)?;
-        self.write(OPERATOR_TOKEN, &certs::new_token())?;
-        self.write(READ_ONLY_TOKEN, &certs::new_token())
+        self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
+        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())
     }
 
     /// Gives each node a new key and certificate.
@@ -120,7 +119,7 @@ impl Secrets {
             return self.read(TOKEN_DIGESTS);
         }
         Ok([self.operator_token()?, self.read_only_token()?]
-            .map(|token| certs::token_digest(&token))
+            .map(|token| floodwall_keys::token_digest(&token))
             .join("\n"))
     }
 

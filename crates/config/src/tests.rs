@@ -46,10 +46,10 @@ fn each_mistake_is_reported_at_its_line() {
     for (right, wrong, lines_up, cause) in [
         ("budget = 3000", "bugdet = 3000", 0, "unknown field `bugdet`"),
         ("budget = 3000", "budget = 0", 0, "nonzero"),
-        ("host_bps = \"2G\"", "host_bps = \"2X\"", 0, "not a rate"),
-        ("host_bps = \"2G\"", "host_bs = \"2G\"", 0, "unknown limit `host_bs`"),
+        ("# host_bps = \"2G\"", "host_bps = \"2X\"", 0, "not a rate"),
+        ("# host_bps = \"2G\"", "host_bs = \"2G\"", 0, "unknown limit `host_bs`"),
         ("never_block = []", "never_block = [\"10.0.0.1/8\"]", 0, "host bits"),
-        ("widest_v4 = 0", "widest_v4 = 33", 0, "prefix length"),
+        ("widest_v4 = 8", "widest_v4 = 33", 0, "prefix length"),
         ("version = 1", "version = 2", 0, "reads version 1"),
         ("name = \"controller-1\"", "name = \"controller-0\"", 1, "another node has this name"),
         ("name = \"controller-1\"", "name = \"../up\"", 1, "lower-case letters"),
@@ -195,4 +195,23 @@ fn secrets_that_root_writes_stay_readable_by_the_clusters_user() {
         ["operator.token", "enforcer-1.key"].map(|name| fs::metadata(path(name)).unwrap().uid()),
         [4321; 2]
     );
+}
+
+#[test]
+fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did() {
+    let (folder, config) = create(&SIZES.on_loopback());
+    let old = [config.source.text.clone(), customers().text];
+    let hooked = format!("{}\n[[hook]]\nname = 'noc'\ncommand = ['true']\n", old[0]);
+    fs::write(&config.source.path, &hooked).unwrap();
+    let config = Config::load(folder.path()).unwrap();
+    let with = |row: &str| [old[0].clone(), format!("{}{row}", old[1])];
+    assert_eq!(config.base().unwrap(), None);
+    assert!(config.pull(Some(old.clone()), with("bolt,10.0.0.0/8"), 7).unwrap().is_empty());
+    assert_eq!(fs::read_to_string(&config.source.path).unwrap(), hooked);
+    assert_eq!((config.plan().unwrap().customers.rows().len(), config.base().unwrap()), (2, Some(7)));
+
+    config.write_customers("my own").unwrap();
+    let set_aside = config.pull(Some(with("bolt,10.0.0.0/8")), with("cirrus,10.0.0.0/8"), 8).unwrap();
+    assert_eq!(fs::read_to_string(&set_aside[0]).unwrap(), "my own");
+    assert!(config.customers_source().unwrap().text.contains("cirrus"));
 }

@@ -43,7 +43,7 @@ pub(crate) fn agent(config: &Config, timeout: Duration) -> Result<Agent> {
     let authority = Certificate::from_pem(config.secrets().authority_pem()?.as_bytes())?;
     let tls = TlsConfig::builder()
         .root_certs(RootCerts::new_with_certs(&[authority]))
-        .unversioned_rustls_crypto_provider(floodwall_node::certs::provider())
+        .unversioned_rustls_crypto_provider(floodwall_keys::provider())
         .build();
     let builder = Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0);
     Ok(builder.http_status_as_error(false).timeout_global(Some(timeout)).build().into())

@@ -69,8 +69,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
             let api = floodwall_api::Api::new(controller, config.clone());
-            let routes =
-                api.router(&config.secrets().tokens()?, &monitor).merge(floodwall_dashboard::router());
+            let routes = api.router(&tokens(config)?, &monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
@@ -78,11 +77,16 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
-            let tokens = config.secrets().tokens()?.with_own(&config.secrets().edge_token(node)?);
+            let tokens = tokens(config)?.with_own(&config.secrets().edge_token(node)?);
             serve_http(tokens.protect(edge.routes())).await?;
             match run.await {}
         }
     }
+}
+
+fn tokens(config: &Config) -> Result<http::Tokens> {
+    let (operator, read_only) = config.secrets().token_digests()?;
+    Ok(http::Tokens::from_digests(operator, read_only))
 }
 
 fn files(config: &Config) -> Result<Files> {

@@ -86,7 +86,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         );
     }
     match (args.csv, args.cluster.json) {
-        (true, _) => output::line(write_customers(&rows, Some(&config.customers_source()?))?.trim_end()),
+        (true, _) => output::line(write_customers(&rows).trim_end()),
         (_, true) => output::json(&json!({ "proposals": proposals, "flooded": flooded })),
         _ => table.print(),
     }

@@ -31,7 +31,7 @@ impl Webhook {
         let roots: Vec<_> = roots.iter().map(|root| Certificate::from_der(root).to_owned()).collect();
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::new_with_certs(&roots))
-            .unversioned_rustls_crypto_provider(floodwall_node::certs::provider())
+            .unversioned_rustls_crypto_provider(floodwall_keys::provider())
             .build();
         let config = (Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0))
             .user_agent(concat!("floodwall/", env!("CARGO_PKG_VERSION")))

@@ -110,8 +110,8 @@ impl Default for Policy {
             trusted: Vec::new(),
             alert_only: false,
             budget: 3000,
-            widest_v4: 0,
-            widest_v6: 0,
+            widest_v4: 8,
+            widest_v6: 20,
             retention_days: 30,
             exporters: routers::Settings::default(),
         }

@@ -8,8 +8,8 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use floodwall_keys::Authority;
 use floodwall_model::{Member, Role};
-use floodwall_node::certs::Authority;
 use floodwall_node::process::{self, Settings};
 use floodwall_node::{Env, Event, Frame};
 use floodwall_testkit::Ports;

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Monitor;
-use crate::certs::{CertError, Credentials, token_digest};
+use floodwall_keys::{CertError, Credentials, token_digest};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that takes longer to send its next request's head is closed.
@@ -177,7 +177,7 @@ mod tests {
     use tokio_rustls::TlsConnector;
 
     use super::*;
-    use crate::certs::Authority;
+    use floodwall_keys::Authority;
 
     #[tokio::test]
     async fn https_is_valid_for_the_node_s_host_and_a_silent_client_holds_up_no_other() {

@@ -4,7 +4,6 @@
 //! randomness. [`process`] makes one from sockets and files, and [`memory`] makes a cluster of them for tests
 //! and simulations. On top of it a controller runs a [`Downlink`], and every other node an [`Uplink`].
 
-pub mod certs;
 mod clock;
 mod disk;
 mod downlink;

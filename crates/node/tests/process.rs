@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::routing::{get, post};
+use floodwall_keys::{Authority, token_digest};
 use floodwall_model::{Member, Role};
-use floodwall_node::certs::{Authority, token_digest};
 use floodwall_node::http::{self, Tokens};
 use floodwall_node::process::{self, Settings, StartError};
 use floodwall_node::{Env, Event, Frame, Monitor};

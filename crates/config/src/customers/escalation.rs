@@ -40,21 +40,18 @@ pub(super) fn read(divert: StepCells, blackhole: StepCells) -> Result<Escalation
     Ok(Escalation { divert, blackhole })
 }
 
-/// Each heading with a row's cell under it. A file in which no row has steps by size needs only `blackhole`.
-pub(super) fn cells(escalation: Escalation, in_full: bool) -> Vec<(String, String)> {
-    let mut cells = Vec::new();
-    for step in [Mitigation::Divert, Mitigation::Blackhole] {
+/// Each heading with a row's cell under it.
+pub(super) fn cells(escalation: Escalation) -> impl Iterator<Item = (String, String)> {
+    [Mitigation::Divert, Mitigation::Blackhole].into_iter().flat_map(move |step| {
         let threshold = escalation.threshold(step);
-        if in_full || step == Mitigation::Blackhole {
-            cells.push((step.to_string(), if threshold == Threshold::Never { "no" } else { "yes" }.into()));
-        }
-        if in_full {
-            let Limit { pps, bps } = threshold.size().unwrap_or(Limit::NONE);
-            let cell = |size| if size == rate::UNLIMITED { String::new() } else { rate::format(size) };
-            cells.extend([(format!("{step}_pps"), cell(pps)), (format!("{step}_bps"), cell(bps))]);
-        }
-    }
-    cells
+        let Limit { pps, bps } = threshold.size().unwrap_or(Limit::NONE);
+        let cell = |size| if size == rate::UNLIMITED { String::new() } else { rate::format(size) };
+        [
+            (step.to_string(), if threshold == Threshold::Never { "no" } else { "yes" }.into()),
+            (format!("{step}_pps"), cell(pps)),
+            (format!("{step}_bps"), cell(bps)),
+        ]
+    })
 }
 
 #[cfg(test)]
@@ -87,7 +84,7 @@ mod tests {
         ] {
             let customers = read_row(cells).unwrap();
             assert_eq!(customers.rows()[0].escalation, Escalation { divert, blackhole }, "{cells}");
-            assert_eq!(read_file(&write_customers(customers.rows(), None).unwrap()).unwrap(), customers);
+            assert_eq!(read_file(&write_customers(customers.rows())).unwrap(), customers);
         }
     }
 

@@ -1,7 +1,10 @@
 //! Finds the header of the customer file, and with it the delimiter.
 
-use csv::{ReaderBuilder, StringRecord};
+use std::ops::Range;
 
+use csv::StringRecord;
+
+use super::records::{Record, records};
 use crate::limits::LimitName;
 use crate::rate::Unit;
 use crate::{Error, Source};
@@ -55,25 +58,47 @@ const SETTING_WORDS: [&str; 12] = [
     "blackhole",
 ];
 
+/// A heading in lower case, with underscores between its words.
+fn plain(heading: &str) -> String {
+    let heading = heading.to_lowercase();
+    heading
+        .split(|c: char| !c.is_alphanumeric())
+        .filter(|word| !word.is_empty())
+        .collect::<Vec<_>>()
+        .join("_")
+}
+
 impl Column {
+    /// The column that is read under this heading, if one is.
+    pub(super) fn known(heading: &str) -> Option<Self> {
+        let name = (!heading.trim().starts_with('#')).then(|| plain(heading))?;
+        let known = NAMED.into_iter().find(|(known, _)| *known == name).map(|(_, column)| column);
+        known.or(LimitName::parse(&name).map(Self::Limit))
+    }
+
+    /// The usual heading of a column that is read.
+    pub(super) fn name(self) -> Option<String> {
+        match self {
+            Self::Limit(name) => Some(name.to_string()),
+            _ => NAMED.into_iter().find(|(_, column)| *column == self).map(|(name, _)| name.into()),
+        }
+    }
+
     /// `None` for a heading that is unknown but looks like a setting's. Ignoring a misspelt limit would
     /// silently give every row the default.
     fn named(heading: &str) -> Option<Self> {
         if heading.trim().starts_with('#') {
             return Some(Self::Remark);
         }
-        let heading = heading.to_lowercase();
-        let words: Vec<_> = heading.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).collect();
-        let name = words.join("_");
-        let known = NAMED.into_iter().find(|(known, _)| *known == name).map(|(_, column)| column);
-        known.or(LimitName::parse(&name).map(Self::Limit)).or_else(|| {
+        Self::known(heading).or_else(|| {
+            let name = plain(heading);
             let misspelt = |known: &str| {
                 name.len() < 2 * known.len() && strsim::osa_distance(known, &name) <= known.len() / 4
             };
             let suspect = NAMED.iter().any(|(known, _)| misspelt(known))
                 || LimitName::all().any(|known| misspelt(&known))
-                || words.iter().any(|word| {
-                    SETTING_WORDS.contains(word) || word.ends_with("pps") || word.ends_with("bps")
+                || name.split('_').any(|word| {
+                    SETTING_WORDS.contains(&word) || word.ends_with("pps") || word.ends_with("bps")
                 });
             (!suspect).then_some(if name.is_empty() { Self::Blank } else { Self::Remark })
         })
@@ -83,44 +108,52 @@ impl Column {
 pub(super) struct Header {
     pub(super) columns: Vec<Column>,
     pub(super) headings: StringRecord,
+    pub(super) span: Range<usize>,
+    pub(super) delimiter: u8,
     /// Spreadsheets separate with semicolons where the comma is the decimal mark.
     pub(super) decimal: char,
 }
 
 impl Header {
-    /// Returns the header, and the records below it with the offset of each.
+    /// Returns the header, and the records below it.
     pub(super) fn find(
         source: &Source,
-    ) -> Result<(Self, impl Iterator<Item = (usize, StringRecord)>), Error> {
+    ) -> Result<(Self, impl Iterator<Item = Result<Record, Error>>), Error> {
+        let mut failure =
+            source.error(0, "no header was found; it must name the columns `customer` and `prefix`");
         for delimiter in DELIMITERS {
-            let mut records = records(&source.text, delimiter);
-            let found = records.by_ref().take(MOST_TITLE_ROWS).find(|(_, record)| {
-                let has = |column| record.iter().any(|cell| Column::named(cell) == Some(column));
+            let mut records = records(source, delimiter);
+            let is_header = |(_, record): &Record| {
+                let has = |column| record.iter().any(|cell| Column::known(cell) == Some(column));
                 has(Column::Customer) && has(Column::Prefix)
-            });
-            if let Some((offset, headings)) = found {
-                let columns = columns(&headings).map_err(|cause| source.error(offset, cause))?;
-                let decimal = if delimiter == b';' { ',' } else { '.' };
-                return Ok((Self { columns, headings, decimal }, records));
+            };
+            match records
+                .by_ref()
+                .take(MOST_TITLE_ROWS)
+                .find(|record| record.as_ref().map_or(true, is_header))
+            {
+                Some(Ok((span, headings))) => {
+                    let columns = columns(&headings).map_err(|cause| source.error(span.start, cause))?;
+                    let decimal = if delimiter == b';' { ',' } else { '.' };
+                    return Ok((Self { columns, headings, span, delimiter, decimal }, records));
+                }
+                Some(Err(error)) => failure = error,
+                None => {}
             }
         }
-        Err(source.error(0, "no header was found; it must name the columns `customer` and `prefix`"))
+        Err(failure)
     }
-}
 
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
-    let reader = ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(text.as_bytes());
-    reader.into_records().map(|record| {
-        let record = record.expect("UTF-8 in memory with any number of fields is always valid CSV");
-        // The reader's position is before the line ends that it skipped to reach the record.
-        let after_previous = record.position().map_or(0, |position| position.byte() as usize);
-        let skipped = text.as_bytes()[after_previous..].iter().take_while(|byte| b"\r\n".contains(byte));
-        (after_previous + skipped.count(), record)
-    })
+    /// The place of the customer's column or of the prefix's.
+    pub(super) fn place(&self, wanted: Column) -> usize {
+        self.columns.iter().position(|column| *column == wanted).expect("every header has both")
+    }
+
+    /// Each column's usual heading, or the file's own for a column that is not read.
+    pub(super) fn names(&self) -> Vec<String> {
+        let columns = self.columns.iter().zip(&self.headings);
+        columns.map(|(column, heading)| column.name().unwrap_or_else(|| heading.trim().into())).collect()
+    }
 }
 
 fn columns(headings: &StringRecord) -> Result<Vec<Column>, String> {

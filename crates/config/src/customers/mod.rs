@@ -1,32 +1,43 @@
 //! The customer file: CSV, as typed or as a spreadsheet saved it.
 
+mod edit;
 mod escalation;
 mod header;
+mod records;
 #[cfg(test)]
 mod tests;
 mod write;
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
-use ipnet::IpNet;
 
+pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
 use self::escalation::StepCells;
 use self::header::{Column, Header};
-pub use self::write::{as_text_cell, write_customers};
+pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, Source, parse_network};
 
 /// Reading stops after this many bad rows.
 const MOST_PROBLEMS: usize = 10;
+const MOST_ROWS: usize = 1_000_000;
 const LONGEST_NAME: usize = 256;
 
 /// Reads a customer file. A limit that is absent or empty takes its value from `defaults`.
 pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Customers, Error> {
     let (header, records) = Header::find(source)?;
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
-    for (offset, record) in records.filter(|(_, record)| !is_filler(record, &header)) {
+    for record in records {
+        let (Range { start: offset, .. }, record) = record?;
+        if is_filler(&record, &header) {
+            continue;
+        }
+        if rows.len() == MOST_ROWS {
+            return Err(source.error(offset, format!("the file has more than {MOST_ROWS} rows")));
+        }
         let row =
             parse_row(&record, &header, *defaults).and_then(|row| match offsets.insert(row.prefix, offset) {
                 Some(first) => Err(format!("{} is already on line {}", row.prefix, source.line(first))),
@@ -57,25 +68,6 @@ pub fn ignored_columns(source: &Source) -> Result<Vec<String>, Error> {
         .map(|(_, heading)| heading.trim().to_owned())
         .filter(|heading| !heading.starts_with('#'))
         .collect())
-}
-
-/// The columns that are not read.
-#[derive(Default)]
-struct Remarks {
-    headings: Vec<String>,
-    by_prefix: HashMap<IpNet, Vec<String>>,
-}
-
-fn remarks(source: &Source) -> Result<Remarks, Error> {
-    let (header, records) = Header::find(source)?;
-    let under = |record: &StringRecord, wanted: Column| -> Vec<String> {
-        let places = header.columns.iter().enumerate().filter(|(_, column)| **column == wanted);
-        places.map(|(place, _)| record.get(place).unwrap_or_default().trim().to_owned()).collect()
-    };
-    let cells = records.filter_map(|(_, record)| {
-        Some((parse_network(under(&record, Column::Prefix).first()?).ok()?, under(&record, Column::Remark)))
-    });
-    Ok(Remarks { headings: under(&header.headings, Column::Remark), by_prefix: cells.collect() })
 }
 
 /// A blank row, a comment, or the header again.

@@ -86,20 +86,38 @@ fn a_written_file_reads_back_the_same_and_holds_no_formula() {
     let text =
         "customer,prefix,syn_pps,action,blackhole\n\"=SUM(1,2)\",10.0.0.0/8,,rate-limit 1M,y\n'q',::1,1500\n";
     let customers = read(text).unwrap();
-    let written = write_customers(customers.rows(), None).unwrap();
+    let written = write_customers(customers.rows());
     assert!(written.contains("\n\"'=SUM(1,2)\","), "{written}");
     assert_eq!(read(written), Ok(customers));
 }
 
 #[test]
-fn a_written_file_keeps_the_old_ones_notes_however_often_it_is_written() {
-    let mut text =
-        "Notes;customer;prefix;# phone\ncall first;b;10.1.0.0/16;+1 555\n;a;10.0.0.0/16\n".to_owned();
-    for _ in 0..2 {
-        let old = Source { path: "old.csv".into(), text };
-        text = write_customers(read(&old.text).unwrap().rows(), Some(&old)).unwrap();
-        let row = text.lines().find(|line| line.starts_with("b,")).unwrap();
-        assert!(text.contains(",Notes,# phone\n") && row.ends_with(",call first,'+1 555"), "{text}");
+fn only_a_limit_that_the_row_or_the_configuration_states_may_block() {
+    let source =
+        Source { path: "customers.csv".into(), text: "customer,prefix,host_pps\na,10.0.0.0/8,5k".into() };
+    let chosen = |defaults: &str| {
+        let customers = parse_customers(&source, &toml::from_str(defaults).unwrap()).unwrap();
+        assert_eq!(read(write_customers(customers.rows())).as_ref(), Ok(&customers));
+        ["10.0.0.1/32", "10.0.0.0/24"].map(|target| customers.rows()[0].chosen_limit(target.parse().unwrap()))
+    };
+    assert_eq!(chosen(""), [Limit { pps: 5000, ..Limit::NONE }, Limit::NONE]);
+    assert_eq!(
+        chosen("host_bps = '2G'\nsubnet_pps = '1M'"),
+        [Limit { pps: 5000, bps: 2_000_000_000 }, Limit { pps: 1_000_000, ..Limit::NONE }]
+    );
+}
+
+#[test]
+fn a_row_too_wide_or_too_long_for_a_spreadsheet_is_refused_at_its_line() {
+    assert!(read(format!("customer,prefix{}\na,10.0.0.0/8", ",".repeat(16_382))).is_ok());
+    for (text, line) in [
+        (format!("customer,prefix{}", ",".repeat(5_000_000)), 1),
+        (format!("{PLAIN}a,10.0.0.0/8{}", ",".repeat(20_000)), 4),
+        (format!("{PLAIN}a,10.0.0.0/8,{}", "\"\n\",".repeat(500_000)), 4),
+        (format!("{PLAIN}\"a{}", "é,10.0.0.0/8\n".repeat(100_000)), 4),
+    ] {
+        let error = read(text).unwrap_err();
+        assert!(error.starts_with(&format!("FILE: line {line}: the row has over")), "{error}");
     }
 }
 
@@ -114,6 +132,6 @@ fn a_row_that_is_commented_out_is_never_in_force() {
     }
     let named = read("customer,prefix\n'#old,10.0.0.0/8\n'# older,11.0.0.0/8\n").unwrap();
     assert_eq!(named.rows().iter().map(|row| &row.customer).collect::<Vec<_>>(), ["#old", "# older"]);
-    assert_eq!(read(write_customers(named.rows(), None).unwrap()), Ok(named));
+    assert_eq!(read(write_customers(named.rows())), Ok(named));
     assert_eq!(read("ticket,customer,prefix\n#12,acme,10.0.0.0/8\n").unwrap().rows().len(), 1);
 }

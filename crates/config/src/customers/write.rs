@@ -1,11 +1,12 @@
 //! Writes a customer file that reads back as the same rows.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
-use floodwall_model::{Action, Escalation, Row};
+use floodwall_model::{Action, Level, Row, Unit};
 
 use super::escalation;
-use crate::{Error, Source, named_limits, rate};
+use crate::{named_limits, rate};
 
 /// What a spreadsheet takes as the start of a formula.
 const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
@@ -24,55 +25,46 @@ fn looks_like_formula(text: &str) -> bool {
     text.trim_start_matches('\'').starts_with(FORMULA_STARTS)
 }
 
-/// The rows as CSV, with every limit that any of them has spelled out, and their notes from the `old` file.
-pub fn write_customers(rows: &[Row], old: Option<&Source>) -> Result<String, Error> {
-    let remarks = old.map(super::remarks).transpose()?.unwrap_or_default();
-    let remark =
-        |cell: Option<&String>| as_text_cell(from_text_cell(cell.map_or("", String::as_str))).into_owned();
-    let mut subjects = Vec::new();
-    for (subject, _) in rows.iter().flat_map(|row| named_limits(&row.limits)) {
-        if !subjects.contains(&subject) {
-            subjects.push(subject);
-        }
-    }
-    let mut headings = vec!["customer".into(), "prefix".into()];
-    headings.extend(subjects.iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")]));
-    headings.extend(["action", "alert_only"].map(String::from));
-    let has_steps =
-        rows.iter().any(|row| !matches!(row.escalation, Escalation::NONE | Escalation::BLACKHOLE));
-    headings.extend(escalation::cells(Escalation::NONE, has_steps).into_iter().map(|(heading, _)| heading));
-    headings.extend(remarks.headings.iter().map(Some).map(remark));
-    let records = rows.iter().map(|row| {
-        let notes = (0..remarks.headings.len())
-            .map(|place| remark(remarks.by_prefix.get(&row.prefix).map(|cells| &cells[place])));
-        let steps = escalation::cells(row.escalation, has_steps).into_iter().map(|(_, cell)| cell);
-        cells(row, &subjects).into_iter().chain(steps).chain(notes).collect()
-    });
-
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    for record in [headings].into_iter().chain(records) {
-        csv.write_record(record).expect("every record has a cell for each heading");
-    }
-    Ok(String::from_utf8(csv.into_inner().expect("a vector has room")).expect("the cells are text"))
+pub(super) fn name_cell(name: &str) -> String {
+    if name.starts_with('#') { format!("'{name}") } else { as_text_cell(name).into() }
 }
 
-fn cells(row: &Row, subjects: &[&str]) -> Vec<String> {
-    let name = if row.customer.starts_with('#') {
-        format!("'{}", row.customer)
-    } else {
-        as_text_cell(&row.customer).into()
-    };
-    let mut cells = vec![name, row.prefix.to_string()];
-    for subject in subjects {
-        let limit = named_limits(&row.limits).find(|(name, _)| name == subject);
-        cells.extend(
-            limit.map_or([rate::UNLIMITED; 2], |(_, limit)| [limit.pps, limit.bps]).map(rate::format),
-        );
+/// Each of a row's settings under its heading, as a cell that reads back the same. A limit that nobody chose is empty.
+pub fn settings_of(row: &Row) -> Vec<(String, String)> {
+    let mut cells = Vec::new();
+    for (index, (subject, limit)) in named_limits(&row.limits).enumerate() {
+        for (unit, rate) in Unit::ALL.into_iter().zip([limit.pps, limit.bps]) {
+            let is_built_in = Level::ALL.get(index).is_some_and(|at| row.limits.built_in.contains(*at, unit));
+            let cell = if is_built_in { String::new() } else { rate::format(rate) };
+            cells.push((format!("{subject}_{}", unit.name()), cell));
+        }
     }
-    cells.push(match row.action {
+    let action = match row.action {
         Action::Drop => "drop".into(),
         Action::RateLimit { bps } => format!("rate-limit {}", rate::format(bps)),
-    });
-    cells.push(if row.alert_only { "yes" } else { "no" }.into());
+    };
+    cells.push(("action".into(), action));
+    cells.push(("alert_only".into(), if row.alert_only { "yes" } else { "no" }.into()));
+    cells.extend(escalation::cells(row.escalation));
     cells
+}
+
+/// The rows as CSV, with every limit that somebody chose spelled out.
+pub fn write_customers(rows: &[Row]) -> String {
+    let mut headings = vec!["customer".to_owned(), "prefix".into()];
+    for (heading, cell) in rows.iter().flat_map(settings_of) {
+        if !cell.is_empty() && !headings.contains(&heading) {
+            headings.push(heading);
+        }
+    }
+    let records = rows.iter().map(|row| {
+        let mut settings = HashMap::<_, _>::from_iter(settings_of(row));
+        let cells = headings[2..].iter().map(|heading| settings.remove(heading).unwrap_or_default());
+        [name_cell(&row.customer), row.prefix.to_string()].into_iter().chain(cells).collect()
+    });
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    for record in [headings.clone()].into_iter().chain(records) {
+        csv.write_record(record).expect("every record has a cell for each heading");
+    }
+    String::from_utf8(csv.into_inner().expect("a vector has room")).expect("the cells are text")
 }

@@ -23,9 +23,9 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::certs::{CertError, Credentials};
 use crate::net::Mesh;
-use crate::{Clock, Disk, Env, Monitor, Peer};
+use crate::{Clock, Disk, Env, Monitor};
+use floodwall_keys::{CertError, Credentials};
 
 /// A controller's rules, log and connections share these. Every other role runs on one thread.
 const CONTROLLER_THREADS: usize = 4;
@@ -69,9 +69,11 @@ pub enum StartError {
 /// Locks the data folder, and starts listening and connecting.
 pub async fn start(settings: Settings) -> Result<Env, StartError> {
     let Settings { me, members, credentials, data_dir, peer_listen } = settings;
-    match credentials.holder()?.filter(|(holder, _)| *holder == Peer::from(&me)) {
+    match credentials.holder()?.filter(|holder| holder.name == me.name && holder.role == me.role) {
         None => return Err(StartError::WrongCertificate { name: me.name, role: me.role }),
-        Some((_, generation)) if generation < me.key_generation => return Err(StartError::Revoked(me.name)),
+        Some(holder) if holder.key_generation < me.key_generation => {
+            return Err(StartError::Revoked(me.name));
+        }
         Some(_) => {}
     }
     let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir.clone()).await?));

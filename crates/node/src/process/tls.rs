@@ -14,8 +14,8 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Peer;
-use crate::certs::{self, CertError, Credentials};
 use crate::net::{Dial, Dialling, Mesh, Verified};
+use floodwall_keys::{CertError, Credentials};
 
 /// The kernel would wait a second before it resent a lost SYN, and then longer each time.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -47,7 +47,8 @@ impl Dial for Dialler {
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a> {
         Box::pin(async move {
             let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-            let name = ServerName::try_from(certs::SERVER_NAME).expect("the server name is a DNS name");
+            let name =
+                ServerName::try_from(floodwall_keys::SERVER_NAME).expect("the server name is a DNS name");
             let stream = self.0.connect(name, tune(tcp)?).await?;
             let (found, key_generation) = identify(stream.get_ref().1)?;
             if found != *peer {
@@ -105,7 +106,9 @@ fn identify(session: &CommonState) -> io::Result<(Peer, u32)> {
         return Err(invalid("it stated no wire version".into()));
     }
     let certificate = session.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(certs::holder).ok_or_else(|| invalid("its certificate names no node".into()))
+    let holder = certificate.and_then(floodwall_keys::holder);
+    let holder = holder.ok_or_else(|| invalid("its certificate names no node".into()))?;
+    Ok((Peer { name: holder.name, role: holder.role }, holder.key_generation))
 }
 
 fn invalid(problem: String) -> io::Error {

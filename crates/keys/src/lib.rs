@@ -6,20 +6,18 @@
 
 use std::sync::Arc;
 
-use floodwall_model::Member;
+use floodwall_model::{Member, NodeName, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, SanType,
 };
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
-
-use crate::Peer;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 /// The server name in every node's certificate. The dialler checks the node's own name after the handshake.
-pub(crate) const SERVER_NAME: &str = "node.floodwall.internal";
+pub const SERVER_NAME: &str = "node.floodwall.internal";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertError {
@@ -96,8 +94,8 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// The node that the certificate names, and the generation of its key.
-    pub(crate) fn holder(&self) -> Result<Option<(Peer, u32)>, CertError> {
+    /// The node that the certificate names.
+    pub fn holder(&self) -> Result<Option<Holder>, CertError> {
         Ok(holder(&self.certificate()?))
     }
 
@@ -109,7 +107,7 @@ impl Credentials {
     }
 
     /// For dialling other nodes.
-    pub(crate) fn peer_client(&self) -> Result<ClientConfig, CertError> {
+    pub fn peer_client(&self) -> Result<ClientConfig, CertError> {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(self.roots()?)
@@ -119,7 +117,7 @@ impl Credentials {
     }
 
     /// For accepting other nodes, which must show a certificate.
-    pub(crate) fn peer_server(&self) -> Result<ServerConfig, CertError> {
+    pub fn peer_server(&self) -> Result<ServerConfig, CertError> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
@@ -130,7 +128,7 @@ impl Credentials {
     }
 
     /// For HTTPS, whose clients show a token instead.
-    pub(crate) fn https_server(&self) -> Result<ServerConfig, CertError> {
+    pub fn https_server(&self) -> Result<ServerConfig, CertError> {
         Ok(ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
@@ -163,18 +161,23 @@ pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-/// The node that a certificate names, and the generation of its key. It does not check the signature.
-pub(crate) fn holder(certificate: &CertificateDer<'_>) -> Option<(Peer, u32)> {
+/// The node that a certificate names.
+pub struct Holder {
+    pub name: NodeName,
+    pub role: Role,
+    pub key_generation: u32,
+}
+
+/// Reads a certificate's names. It does not check the signature.
+pub fn holder(certificate: &CertificateDer<'_>) -> Option<Holder> {
     let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let identity = parsed.valid_uri_names().find_map(|uri| uri.strip_prefix("floodwall://"))?;
-    let (role, name) = identity.split_once('/')?;
-    // Version 0.1.0 stated none.
-    let generation =
-        parsed.valid_uri_names().find_map(|uri| uri.strip_prefix("floodwall-key:")).unwrap_or("0");
-    Some((
-        Peer { name: name.into(), role: serde_json::from_value(role.into()).ok()? },
-        generation.parse().ok()?,
-    ))
+    let after = |start| parsed.valid_uri_names().find_map(|uri| uri.strip_prefix(start));
+    let (role, name) = after("floodwall://")?.split_once('/')?;
+    Some(Holder {
+        name: name.into(),
+        role: serde_json::from_value(role.into()).ok()?,
+        key_generation: after("floodwall-key:")?.parse().ok()?,
+    })
 }
 
 /// A new API token: 256 random bits in hexadecimal.

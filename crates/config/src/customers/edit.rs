@@ -1,0 +1,158 @@
+//! Changes some rows of a customer file, and leaves the rest of its text as the operator wrote it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use csv::{StringRecord, Terminator, WriterBuilder};
+use ipnet::IpNet;
+
+use super::header::{Column, Header};
+use super::write::{as_text_cell, from_text_cell, name_cell};
+use super::{is_filler, parse_name};
+use crate::{Error, Source, parse_network};
+
+/// A row's cells, by heading. Settings go by their usual names, however the file spells them.
+pub type Cells = BTreeMap<String, String>;
+
+/// For each prefix, the cells to write, or `None` to remove its row. A prefix that has no row gets one.
+pub type RowEdits = BTreeMap<IpNet, Option<Cells>>;
+
+/// The cells that are not empty in each of a customer's rows, apart from its name.
+pub fn rows_of(source: &Source, customer: &str) -> Result<Vec<Cells>, Error> {
+    let (header, records) = Header::find(source)?;
+    let (names, place) = (header.names(), header.place(Column::Customer));
+    let mut rows = Vec::new();
+    for record in records {
+        let (_, record) = record?;
+        let name = record.get(place).and_then(|cell| parse_name(cell.trim()).ok());
+        if name.is_some_and(|name| name == customer) && !is_filler(&record, &header) {
+            let cells = names.iter().zip(record.iter().map(str::trim));
+            let cells = cells.filter(|(name, cell)| *name != "customer" && !cell.is_empty());
+            rows.push(cells.map(|(name, cell)| (name.clone(), from_text_cell(cell).into())).collect());
+        }
+    }
+    Ok(rows)
+}
+
+/// Whether a heading is that of a setting, and not of the operator's notes.
+pub fn is_setting(heading: &str) -> bool {
+    Column::known(heading).is_some()
+}
+
+/// The file's text after the edits. It gains a column for each setting that it lacked, and is not validated.
+pub fn edit_rows(source: &Source, mut edits: RowEdits) -> Result<String, Error> {
+    let (header, records) = Header::find(source)?;
+    let mut names = header.names();
+    let cells = edits.values().flatten().flatten();
+    if let Some((name, _)) = cells.clone().find(|(_, cell)| cell.contains(char::is_control)) {
+        return Err(Error::in_file(&source.path, format!("{name:?} holds a control character")));
+    }
+    let used: BTreeSet<_> = cells.filter(|(_, cell)| !cell.is_empty()).map(|(name, _)| name).collect();
+    let added: Vec<_> = used.into_iter().filter(|name| !names.contains(name)).cloned().collect();
+    if let Some(name) =
+        added.iter().find(|name| Column::known(name).and_then(Column::name).as_ref() != Some(name))
+    {
+        return Err(Error::in_file(
+            &source.path,
+            format!("{name:?} is not a setting, or a column of this file"),
+        ));
+    }
+    names.extend(added.iter().cloned());
+
+    let text = &source.text;
+    let line_end = ["\r\n", "\n", "\r"].into_iter().find(|end| text.contains(end)).unwrap_or("\n");
+    let line = |cells: &[String]| {
+        let mut builder = WriterBuilder::new();
+        let builder = builder.delimiter(header.delimiter).terminator(Terminator::CRLF).buffer_capacity(256);
+        let mut csv = builder.from_writer(Vec::new());
+        csv.write_record(cells).expect("a vector has room");
+        let line = String::from_utf8(csv.into_inner().expect("a vector has room")).expect("cells are text");
+        line.trim_end_matches("\r\n").to_owned()
+    };
+    let filled = |old: &StringRecord, new: &Cells| {
+        let cell = |(place, name): (usize, &String)| match new.get(name) {
+            Some(cell) if name == "customer" => name_cell(cell),
+            Some(cell) => as_text_cell(cell).into(),
+            None => old.get(place).unwrap_or_default().into(),
+        };
+        line(&names.iter().enumerate().map(cell).collect::<Vec<_>>())
+    };
+
+    let (mut edited, mut copied) = (String::with_capacity(text.len()), 0);
+    let prefix_place = header.place(Column::Prefix);
+    for record in [Ok((header.span.clone(), header.headings.clone()))].into_iter().chain(records) {
+        let (span, record) = record?;
+        let prefix = record.get(prefix_place).and_then(|cell| parse_network(cell.trim()).ok());
+        let new = match prefix.filter(|_| !is_filler(&record, &header)).and_then(|it| edits.remove(&it)) {
+            Some(cells) => cells.map(|cells| filled(&record, &cells)),
+            None if record == header.headings && !added.is_empty() => {
+                Some(line(&record.iter().map(String::from).chain(added.clone()).collect::<Vec<_>>()))
+            }
+            None => continue,
+        };
+        edited.push_str(&text[copied..span.start]);
+        copied = span.end;
+        match new {
+            Some(new) => edited.push_str(&new),
+            None if text[copied..].starts_with(line_end) => copied += line_end.len(),
+            None => {}
+        }
+    }
+    edited.push_str(&text[copied..]);
+    for (prefix, mut cells) in edits.into_iter().filter_map(|(prefix, cells)| Some((prefix, cells?))) {
+        if !edited.ends_with(['\r', '\n']) {
+            edited.push_str(line_end);
+        }
+        cells.insert("prefix".into(), prefix.to_string());
+        edited.extend([&filled(&StringRecord::new(), &cells), line_end]);
+    }
+    Ok(edited)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SAVED: &str = "January;;\r\nPrefix;Customer;Host PPS;Notes\r\n10.0.0.0/16;acme;300.000;call first\r\n\r\n\
+                         # 10.2.0.0/16;old\r\n10.1.0.0/16;\"bolt\"\r\n10.3.0.0/16;acme";
+
+    fn saved() -> Source {
+        Source { path: "customers.csv".into(), text: SAVED.into() }
+    }
+
+    fn cells(cells: &[(&str, &str)]) -> Cells {
+        cells.iter().map(|(name, cell)| (name.to_string(), cell.to_string())).collect()
+    }
+
+    fn edit(edits: &[(&str, Option<Cells>)]) -> Result<String, Error> {
+        edit_rows(&saved(), edits.iter().map(|(at, new)| (at.parse().unwrap(), new.clone())).collect())
+    }
+
+    #[test]
+    fn an_edit_touches_only_its_rows_and_adds_the_columns_that_it_needs() {
+        let edited = edit(&[
+            ("10.0.0.0/16", Some(cells(&[("host_bps", "5G")]))),
+            ("10.1.0.0/16", None),
+            ("10.2.0.0/16", Some(cells(&[("customer", "=a;b"), ("Notes", "+1 555")]))),
+        ]);
+        assert_eq!(
+            edited.unwrap(),
+            "January;;\r\nPrefix;Customer;Host PPS;Notes;host_bps\r\n10.0.0.0/16;acme;300.000;call first;5G\r\n\r\n\
+             # 10.2.0.0/16;old\r\n10.3.0.0/16;acme\r\n10.2.0.0/16;\"'=a;b\";;'+1 555;\r\n"
+        );
+        assert_eq!(edit(&[]).unwrap(), SAVED);
+    }
+
+    #[test]
+    fn a_misspelt_setting_and_a_line_break_are_refused() {
+        for cell in [("host_ppps", "5"), ("Host PPS", "5"), ("Notes", "a\nb")] {
+            assert!(edit(&[("10.0.0.0/16", Some(cells(&[cell])))]).is_err(), "{cell:?}");
+        }
+    }
+
+    #[test]
+    fn a_customers_rows_are_read_under_the_settings_usual_names() {
+        let first = cells(&[("prefix", "10.0.0.0/16"), ("host_pps", "300.000"), ("Notes", "call first")]);
+        assert_eq!(rows_of(&saved(), "acme").unwrap(), [first, cells(&[("prefix", "10.3.0.0/16")])]);
+        assert!(rows_of(&saved(), "old").unwrap().is_empty());
+    }
+}
