@@ -159,6 +159,10 @@ impl Cluster {
         let mut cluster = Self::open(binary, folder, &folder.join("logs"))?;
         cluster.token = output(&mut cluster.command("token"))?.trim().into();
         cluster.filter_packets()?;
+        // Rows without limits of their own go by the defaults, which block only once they are stated.
+        for key in ["host_pps", "host_bps", "subnet_pps", "subnet_bps", "prefix_pps", "prefix_bps"] {
+            cluster.edit_settings(&format!("# {key} ="), &format!("{key} ="))?;
+        }
         for (old, new) in &plan.settings {
             cluster.edit_settings(old, new)?;
         }

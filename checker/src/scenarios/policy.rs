@@ -44,7 +44,7 @@ fn expect_alert(run: &mut Run, target: IpNet) {
 /// An alert-only row, a row wider than `widest_v4` and a suppressed target only alert. Suppressions end.
 pub(super) fn alerts(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 32.0);
-    plan.settings.push(("widest_v4 = 0", "widest_v4 = 20"));
+    plan.settings.push(("widest_v4 = 8", "widest_v4 = 20"));
     let [watched, wide, lapsing, lifted] =
         ["100.64.0.7", "100.65.0.0/16", "100.66.0.1", "100.66.0.2"].map(net);
     plan.customers.add("watched", net("100.64.0.0/24"), None).alert_only = true;

@@ -15,6 +15,16 @@ pub enum Error {
     /// The request is malformed.
     #[error("{0}")]
     Invalid(String),
+    #[error("{}", floodwall_node::http::NO_TOKEN)]
+    Unauthorized,
+    /// The token's role does not allow it.
+    #[error("{0}")]
+    Forbidden(String),
+    /// It is based on something that has changed since.
+    #[error("{0}")]
+    Conflict(String),
+    #[error("{0}")]
+    TooLarge(String),
     /// It no longer exists, or never did.
     #[error("{0}")]
     NotFound(String),
@@ -34,10 +44,14 @@ impl Error {
 
 impl From<floodwall_controller::Error> for Error {
     fn from(error: floodwall_controller::Error) -> Self {
-        use floodwall_controller::Error::{Refused, Unavailable};
+        use floodwall_controller::Error::{Denied, Refused, Rejected, Unavailable};
+        use floodwall_controller::{Denial, Rejection};
         match error {
             Unavailable(_) => Self::Unavailable(error.to_string()),
             Refused(Refusal::NoSuchRule(_) | Refusal::NotSuppressed(_)) => Self::NotFound(error.to_string()),
+            Rejected(Rejection::Stale(_)) | Denied(Denial::NameTaken(_)) => Self::Conflict(error.to_string()),
+            Denied(Denial::NoSuchToken(_)) => Self::NotFound(error.to_string()),
+            Denied(Denial::Revoked) => Self::Unauthorized,
             _ => Self::Refused(error.to_string()),
         }
     }
@@ -52,6 +66,12 @@ impl From<floodwall_query::Error> for Error {
     }
 }
 
+impl From<floodwall_config::Error> for Error {
+    fn from(error: floodwall_config::Error) -> Self {
+        Self::Refused(error.to_string())
+    }
+}
+
 /// The body of every answer whose status is 400 or above.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
@@ -62,6 +82,10 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self {
             Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => return floodwall_node::http::unauthorized(),
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Refused(_) => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -3,10 +3,14 @@
 //! [`traffic`] answers questions about windows and minutes from the aggregators. [`routes`] holds the
 //! handlers and the JSON that they speak, from which the OpenAPI document is generated.
 
+pub mod advice;
+mod auth;
 mod cache;
 mod error;
+mod memory;
 mod metrics;
 mod offload;
+mod parameters;
 mod recording;
 pub mod report;
 pub mod routes;
@@ -30,9 +34,6 @@ use utoipa_axum::router::OpenApiRouter;
 pub use self::error::{Error, Failure};
 use self::traffic::Traffic;
 
-/// The largest request body, except for a reload: ten thousand IPv6 targets with room to spare.
-const BODY_LIMIT: usize = 1 << 20;
-
 /// What the handlers share.
 #[derive(Clone)]
 pub struct Api {
@@ -42,6 +43,10 @@ pub struct Api {
     /// The files that this controller started from.
     config: Arc<Config>,
     live: Arc<routes::live::Live>,
+    /// For work on whole customer files.
+    plan_lane: memory::Lane,
+    /// For reading every row's saved peaks, which must not keep a reload waiting.
+    history_lane: memory::Lane,
 }
 
 #[derive(OpenApi)]
@@ -62,6 +67,8 @@ impl Api {
             controller,
             config: config.into(),
             live: Arc::default(),
+            plan_lane: memory::Lane::default(),
+            history_lane: memory::Lane::default(),
         }
     }
 
@@ -72,12 +79,19 @@ impl Api {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         document.components.get_or_insert_default().add_security_scheme("token", bearer);
         describe_failures(&mut document);
-        tokens
-            .protect(routes)
+        let document = Arc::new(serde_json::json!(document));
+        // A request meets these layers from the last to the first.
+        routes
+            .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
+            .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
+            .route_layer(middleware::from_fn_with_state(
+                (tokens.clone(), self.controller.clone()),
+                auth::authorize,
+            ))
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))
-            .route("/api/v1/openapi.json", get(Json(Arc::new(document))))
+            .route("/api/v1/openapi.json", get(Json(document)))
             .route("/api/{*unknown}", any(|| async { Error::NotFound("the API has no such path".into()) }))
-            .layer(DefaultBodyLimit::max(BODY_LIMIT))
+            .layer(DefaultBodyLimit::disable())
             .layer(middleware::map_response(error::as_json))
             .with_state(self)
     }
@@ -93,7 +107,7 @@ impl Api {
 fn describe_failures(document: &mut utoipa::openapi::OpenApi) {
     let failure = utoipa::openapi::ResponseBuilder::new()
         .description(
-            "400 malformed, 401 or 403 wrong token, 404 no such thing, 422 refused, 503 no right answer now",
+            "400 malformed, 401 or 403 wrong token, 404 no such thing, 409 out of date, 422 refused, 503 no right answer now",
         )
         .content("application/json", utoipa::openapi::Content::new(Some(Failure::schema())))
         .build();

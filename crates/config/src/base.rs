@@ -1,6 +1,6 @@
 //! Which plan a folder's files were edited from. The cluster takes them only while that plan is in force.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use toml_edit::value;
 
@@ -27,6 +27,11 @@ impl Config {
         replace_file(&self.customers_path(), text, PUBLIC)
     }
 
+    /// Copies the customer file to a new name beside it, and returns that.
+    pub fn set_customers_aside(&self) -> Result<PathBuf, Error> {
+        copy_aside(&self.customers_path())
+    }
+
     /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers, and `old` those
     /// of the plan that the folder is based on, if they are known.
     ///
@@ -38,33 +43,30 @@ impl Config {
         new: [String; 2],
         digest: u64,
     ) -> Result<Vec<PathBuf>, Error> {
-        // Each folder keeps the customer file under a name of its own.
+        // Each folder keeps its own hooks, so that no API token can make a controller run a program. It also keeps
+        // the customer file under a name of its own.
+        let own_hooks = self.document().remove("hook");
         let localize = |[config, customers]: [String; 2]| -> Result<_, Error> {
-            let path = self.source.path.clone();
-            let theirs = Self::parse(Source { path, text: config })?;
+            let theirs = Self::parse(Source { path: self.source.path.clone(), text: config })?;
             let mut document = theirs.document();
             if theirs.file.customers != self.file.customers {
                 document["customers"] = value(self.file.customers.to_string_lossy().as_ref());
             }
+            document.remove("hook");
+            document.extend(own_hooks.clone().map(|hooks| ("hook", hooks)));
             Ok([document.to_string(), customers])
         };
         let (old, new) = (old.map(localize).transpose()?, localize(new)?);
-        let own = [(self.source.path.clone(), self.document().to_string()), {
-            let Source { path, text } = self.customers_source()?;
-            (path, text)
-        }];
+        let own = localize([self.source.text.clone(), self.customers_source()?.text])?;
+        let own = [self.source.path.clone(), self.customers_path()].into_iter().zip(own);
         let mut set_aside = Vec::new();
-        for (index, ((path, own), new)) in own.into_iter().zip(new).enumerate() {
+        for (index, ((path, own), new)) in own.zip(new).enumerate() {
             let old = old.as_ref().map(|old| &old[index]);
             if own == new || old == Some(&new) {
                 continue;
             }
             if old != Some(&own) {
-                let copies = (1..).map(|number| path.with_added_extension(format!("mine{number}")));
-                let copy =
-                    copies.into_iter().find(|copy| !copy.exists()).expect("there is always another number");
-                std::fs::copy(&path, &copy).map_err(|error| Error::in_file(&copy, error))?;
-                set_aside.push(copy);
+                set_aside.push(copy_aside(&path)?);
             }
             replace_file(&path, &new, PUBLIC)?;
         }
@@ -77,4 +79,11 @@ impl Config {
         document["policy"]["alert_only"] = value(alert_only);
         Self::parse(Source { path: self.source.path.clone(), text: document.to_string() })
     }
+}
+
+fn copy_aside(path: &Path) -> Result<PathBuf, Error> {
+    let mut copies = (1..).map(|number| path.with_added_extension(format!("mine{number}")));
+    let copy = copies.find(|copy| !copy.exists()).expect("there is always another number");
+    std::fs::copy(path, &copy).map_err(|error| Error::in_file(&copy, error))?;
+    Ok(copy)
 }

@@ -40,7 +40,7 @@ pub use error::Error;
 pub use file::File;
 pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};
 pub use inventory::{Layout, Machine, Placement, Sizes, place};
-pub use limits::{LimitTable, named_limits};
+pub use limits::{LimitTable, built_in_limits, named_limits};
 pub use network::parse_network;
 pub use node::Node;
 pub use secrets::Secrets;
@@ -138,10 +138,15 @@ impl Config {
 
     /// The same, with the customers of another file.
     pub fn plan_with(&self, customers: &Source) -> Result<Plan, Error> {
+        self.plan_with_at_most(customers, usize::MAX)
+    }
+
+    /// The same, unless the file has more than so many rows.
+    pub fn plan_with_at_most(&self, customers: &Source, rows: usize) -> Result<Plan, Error> {
         Ok(Plan {
             version: 0,
             from: 0,
-            customers: parse_customers(customers, &self.file.limits)?,
+            customers: customers::parse_at_most(customers, &self.file.limits, rows)?,
             shards: self.shards(),
             members: self.members(),
             policy: floodwall_model::Policy {

@@ -109,6 +109,13 @@ pub fn named_limits(limits: &Limits) -> impl Iterator<Item = (&'static str, Limi
     SUBJECTS.into_iter().zip([limits.host, limits.subnet, limits.prefix]).chain(by_class)
 }
 
+/// The names of a row's limits that nobody chose.
+pub fn built_in_limits(limits: &Limits) -> Vec<String> {
+    let names = (0..LEVELS).flat_map(|subject| Unit::ALL.map(|unit| LimitName { subject, unit }));
+    let built_in = names.filter(|name| limits.built_in.contains(Level::ALL[name.subject], name.unit));
+    built_in.map(|name| name.to_string()).collect()
+}
+
 // Written by hand so that a bad key or value is reported at its own line.
 impl<'de> Deserialize<'de> for LimitTable {
     fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -210,6 +210,13 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
     assert_eq!(fs::read_to_string(&config.source.path).unwrap(), hooked);
     assert_eq!((config.plan().unwrap().customers.rows().len(), config.base().unwrap()), (2, Some(7)));
 
+    let theirs =
+        old[0].replace("budget = 3000", "budget = 9") + "[[hook]]\nname = 'x'\ncommand = ['false']\n";
+    assert!(config.pull(Some(old.clone()), [theirs, old[1].clone()], 7).unwrap().is_empty());
+    let config = Config::load(folder.path()).unwrap();
+    assert_eq!(config.file.policy.budget, 9);
+    assert_eq!(config.file.hooks.iter().map(|hook| &hook.name).collect::<Vec<_>>(), ["noc"]);
+
     config.write_customers("my own").unwrap();
     let set_aside = config.pull(Some(with("bolt,10.0.0.0/8")), with("cirrus,10.0.0.0/8"), 8).unwrap();
     assert_eq!(fs::read_to_string(&set_aside[0]).unwrap(), "my own");

@@ -78,9 +78,13 @@ impl Draft {
     /// Encodes the plan, which takes a while for a large one.
     pub(crate) fn new(Files { plan, base, texts }: Files, route: Route) -> Self {
         let plan = Plan { version: 0, from: 0, ..plan };
-        let digest = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
-        Self { plan, digest, base, route, texts }
+        Self { digest: digest(&plan), plan, base, route, texts }
     }
+}
+
+/// Names what a plan says. The plan has no version or first window yet.
+pub fn digest(plan: &Plan) -> u64 {
+    xxh3_64(&postcard::to_stdvec(plan).expect("every plan has a postcard form"))
 }
 
 /// Returns once the controller has caught up and its files have had their say. Says whether they were news.
@@ -128,7 +132,7 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     drop(state.wait_for(|state| state.registry.plans.is_some()).await);
     if !state.borrow().registry.holds(digest) {
         tracing::warn!(
-            "this controller's files differ from the plan in force, which stands; `floodwall plan diff` shows how"
+            "this controller's files differ from the plan in force, which stands; `floodwall plan DIR diff` shows how"
         );
     }
     shared.configured_digest.send_replace(Some(digest));

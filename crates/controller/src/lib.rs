@@ -24,7 +24,7 @@ pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
 pub use access::{Access, Actor, Deed, Denial, Entry, Token};
-pub use files::{Base, Files, PackedTexts};
+pub use files::{Base, Files, PackedTexts, digest};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision, Route};
 pub use tap::Tap;

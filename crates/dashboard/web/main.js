@@ -10,6 +10,7 @@ import { startSearch } from "./ui/search.js";
 import { attackView } from "./views/attack.js";
 import { attacksView } from "./views/attacks.js";
 import { healthView } from "./views/health.js";
+import { settingsView } from "./views/settings.js";
 import { trafficView } from "./views/traffic.js";
 
 /** How often the page checks its data's age, news or no news. */
@@ -21,6 +22,7 @@ const VIEWS = new Map([
   ["attacks", attacksView],
   ["attack", attackView],
   ["health", healthView],
+  ["settings", settingsView],
 ]);
 
 /** @type {View | undefined} */

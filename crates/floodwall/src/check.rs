@@ -3,22 +3,16 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use floodwall_api::advice;
 use floodwall_api::routes::cluster::Exporters;
-use floodwall_config::rate::{self, Unit};
-use floodwall_config::{Config, LimitTable, Node, Source, ignored_columns, named_limits, parse_customers};
-use floodwall_model::{Customers, Limit, Role, Row};
+use floodwall_config::{Config, LimitTable, Node, Source, ignored_columns, parse_customers};
+use floodwall_model::{Customers, Role, Row};
 use serde_json::json;
 
 use crate::client::{Client, Route};
 use crate::output;
 
-/// With fewer sampled packets than this in a second, a crossing needs a second span to confirm it.
-const ENOUGH_SAMPLES: u64 = 50;
-/// A limit in bits is judged by full-size packets, which give the fewest samples.
-const BITS_A_PACKET: u64 = 1500 * 8;
-/// What is assumed where no router's rate is known.
-pub(crate) const USUAL_SAMPLING_RATE: u32 = 1000;
 /// The most warnings printed without `--json`.
 const MOST_SHOWN: usize = 20;
 
@@ -39,7 +33,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let (source, customers, mut warnings) = if args.path.is_file() {
         let source = Source::read(&args.path)?;
         let customers = parse_customers(&source, &LimitTable::default())?;
-        (source, customers, Vec::new())
+        let warnings = Vec::from_iter(advice::unchosen(customers.rows()));
+        (source, customers, warnings)
     } else {
         let config = Config::load(&args.path)?;
         let nodes = config.local_nodes()?;
@@ -55,12 +50,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
             return report(&args, &config.site_risks(), &[]);
         }
         let source = config.customers_source()?;
-        let customers = config.plan_with(&source)?.customers;
+        let plan = config.plan_with(&source)?;
+        if let Some(why) = advice::objection(&config, &plan) {
+            bail!("{}: {why}", config.source().path.display());
+        }
+        let advice = advice::warnings(&config, &plan);
         sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
-        (source, customers, [config.site_risks(), floodwall_hooks::problems(&config)].concat())
+        (source, plan.customers, [config.site_risks(), floodwall_hooks::problems(&config), advice].concat())
     };
     warnings.extend(unread_columns(&source)?);
-    warnings.extend(too_small(&customers, sampling_rate.unwrap_or(USUAL_SAMPLING_RATE)));
+    warnings.extend(slow_limits(&customers, sampling_rate.unwrap_or(advice::USUAL_SAMPLING_RATE)));
     report(&args, &warnings, customers.rows())
 }
 
@@ -81,6 +80,7 @@ fn describe(Row { customer, prefix, limits, action, alert_only, escalation }: &R
         "limits": {
             "host": limits.host, "subnet": limits.subnet, "prefix": limits.prefix, "by_class": limits.by_class,
         },
+        "built_in": floodwall_config::built_in_limits(limits),
         "action": action,
         "alert_only": alert_only,
         "blackhole": escalation.blackhole != floodwall_model::Threshold::Never,
@@ -104,7 +104,7 @@ fn report(args: &Args, warnings: &[String], rows: &[Row]) -> Result<()> {
 }
 
 /// The sparsest sampling among the configured routers and, if the cluster is running, those that it hears.
-pub(crate) fn sparsest_rate(config: &Config) -> Option<u32> {
+fn sparsest_rate(config: &Config) -> Option<u32> {
     let configured =
         config.file.exporters.routers.iter().filter_map(|router| router.sampling_rate).map(u32::from);
     let heard = Client::new(config).and_then(|client| client.get::<Exporters>(Route::new("exporters")));
@@ -112,29 +112,8 @@ pub(crate) fn sparsest_rate(config: &Config) -> Option<u32> {
     configured.chain(heard).max()
 }
 
-/// The smallest limit that sampling resolves well.
-pub(crate) fn least_limit(sampling_rate: u32) -> Limit {
-    let pps = ENOUGH_SAMPLES * u64::from(sampling_rate);
-    Limit { pps, bps: pps * BITS_A_PACKET }
-}
-
-fn too_small(customers: &Customers, sampling_rate: u32) -> impl Iterator<Item = String> {
-    let least = least_limit(sampling_rate);
+fn slow_limits(customers: &Customers, sampling_rate: u32) -> impl Iterator<Item = String> {
     customers.rows().iter().flat_map(move |row| {
-        let units = move |(subject, limit): (&'static str, Limit)| {
-            [(subject, Unit::Packets, limit.pps, least.pps), (subject, Unit::Bits, limit.bps, least.bps)]
-        };
-        let small = named_limits(&row.limits).flat_map(units).filter(|(.., limit, least)| limit < least);
-        small.map(move |(subject, unit, limit, least)| {
-            format!(
-                "{} {}: {subject}_{} = {} is too small for 1:{sampling_rate} sampling: under {ENOUGH_SAMPLES} \
-                 samples a second make blocks slower and less certain; use {} or more",
-                row.customer,
-                row.prefix,
-                unit.name(),
-                rate::format(limit),
-                rate::format(least),
-            )
-        })
+        advice::slow_limits(row, sampling_rate).map(|slow| format!("{} {}: {slow}", row.customer, row.prefix))
     })
 }

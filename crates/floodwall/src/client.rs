@@ -21,6 +21,13 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough to send and agree on a large customer file.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Long enough to read weeks of peaks for every row.
+const PATIENT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A change was refused because the plan that it was based on is no longer in force.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Conflict(String);
 
 /// The arguments of every command that asks a running cluster.
 #[derive(clap::Args)]
@@ -64,7 +71,8 @@ impl Route {
 
     /// Adds a path segment that came from the user.
     pub(crate) fn item(self, name: &str) -> Self {
-        Self(format!("{}/{}", self.0, form_urlencoded::byte_serialize(name.as_bytes()).collect::<String>()))
+        let segment: String = form_urlencoded::byte_serialize(name.as_bytes()).collect();
+        Self(format!("{}/{}", self.0, segment.replace('+', "%20")))
     }
 
     pub(crate) fn with(self, key: &str, value: impl ToString) -> Self {
@@ -84,6 +92,7 @@ pub(crate) struct Client {
     controllers: Vec<Member>,
     /// The controller to try first: the last that answered.
     current: Cell<usize>,
+    is_patient: bool,
 }
 
 impl Client {
@@ -103,7 +112,13 @@ impl Client {
             token,
             controllers,
             current: first.recv().unwrap_or(0).into(),
+            is_patient: false,
         })
+    }
+
+    /// For requests that work through whole customer files or long periods.
+    pub(crate) fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, route: Route) -> Result<T> {
@@ -143,6 +158,7 @@ impl Client {
             let why = serde_json::from_slice(&answer).map_or(status.to_string(), |Failure { error }| error);
             match status {
                 StatusCode::NOT_FOUND => bail!(Exit::NotFound(why)),
+                StatusCode::CONFLICT => bail!(Conflict(why)),
                 _ if status.is_server_error() => excuses.push(format!("\n  {}: {why}", controller.name)),
                 _ => bail!(why),
             }
@@ -162,6 +178,7 @@ impl Client {
                 .header("Authorization", format!("Bearer {}", self.token))
                 .body(body)?;
         let timeout = if method == Method::GET { READ_TIMEOUT } else { WRITE_TIMEOUT };
+        let timeout = if self.is_patient { PATIENT_TIMEOUT } else { timeout };
         let mut response =
             self.agent.run(self.agent.configure_request(request).timeout_global(Some(timeout)).build())?;
         Ok((response.status(), response.body_mut().with_config().read_to_vec()?))

@@ -55,5 +55,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     for risk in config.site_risks() {
         eprintln!("warning: {risk}");
     }
+    if let Some(warning) = floodwall_api::advice::unchosen(config.plan()?.customers.rows()) {
+        eprintln!("warning: {warning}");
+    }
     check::warn_of_unread_columns(&customers)
 }

@@ -1,9 +1,11 @@
 //! The `floodwall` program. Each subcommand has a module of its own.
 
 mod attacks;
+mod audit;
 mod bench;
 mod check;
 mod client;
+mod customer;
 mod decode;
 mod demo;
 mod explain;
@@ -13,6 +15,8 @@ mod load;
 mod narrator;
 mod nodes;
 mod output;
+mod plan;
+mod preview;
 mod reload;
 mod resize;
 mod rules;
@@ -51,8 +55,10 @@ enum Command {
     Run(run::Args),
     /// List the nodes and their addresses
     Nodes(nodes::Args),
-    /// Print the operator's API token
+    /// Print the operator's API token, or add, list and revoke named ones
     Token(token::Args),
+    /// Show what operators have changed
+    Audit(audit::Args),
     /// Show the health of the nodes and routers
     Status(status::Args),
     /// Show the busiest customers, prefixes, hosts or protocols
@@ -65,10 +71,16 @@ enum Command {
     Explain(explain::Args),
     /// Apply the edited customers, limits, policy and nodes to the running cluster
     Reload(reload::Args),
+    /// Read back the plan in force and earlier ones, or turn blocking on and off
+    Plan(plan::Args),
+    /// Show, add, change or remove one customer
+    Customer(customer::Args),
     /// Write a range of saved minutes as CSV or JSON Lines
     Export(export::Args),
-    /// Propose limits from the saved peaks
+    /// Learn limits from the saved traffic
     Suggest(suggest::Args),
+    /// Say what the folder's files would have blocked, and would block now
+    Preview(preview::Args),
     /// Add collectors, enforcers or a shard to the configuration
     Add(resize::Add),
     /// Take collectors or enforcers out of the configuration
@@ -103,6 +115,10 @@ fn main() -> ExitCode {
         Command::Reload(args) => reload::run(args),
         Command::Export(args) => export::run(args),
         Command::Suggest(args) => suggest::run(args),
+        Command::Preview(args) => preview::run(args),
+        Command::Plan(args) => plan::run(args),
+        Command::Customer(args) => customer::run(args),
+        Command::Audit(args) => audit::run(args),
         Command::Add(args) => resize::add(args),
         Command::Retire(args) => resize::retire(args),
         Command::Replace(args) => resize::replace(args),

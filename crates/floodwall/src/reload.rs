@@ -2,42 +2,122 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use floodwall_api::routes::cluster::{Files, Reloaded, Status};
+use anyhow::{Result, anyhow};
+use floodwall_api::routes::cluster::Status;
+use floodwall_api::routes::plans::diff::{Difference, Differences, Setting, Verb};
+use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
 use floodwall_config::Config;
 use floodwall_model::Time;
 use ureq::http::Method;
 
-use crate::client::{Client, Cluster, Route};
+use crate::client::{Client, Cluster, Conflict, Route};
 use crate::{check, output, units};
+
+/// How many differences a reload lists. A dry run lists as many as it is given.
+const MOST_SHOWN: usize = 20;
+const WAYS_OUT: &str = "`floodwall plan DIR diff` shows the differences, `floodwall plan DIR pull` brings the \
+                        folder up to date, and `floodwall reload DIR --force` replaces the plan anyway";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    /// Only show what would change
+    #[arg(long)]
+    dry_run: bool,
+    /// Replace the plan in force even if this folder is not based on it
+    #[arg(long, conflicts_with = "dry_run")]
+    force: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.cluster.dir)?;
+    let client = Client::new(&config)?.patient();
+    if args.dry_run {
+        return dry_run(&args.cluster, &config, &client);
+    }
+    let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
+    let reloaded: Reloaded = client
+        .send(Method::POST, route, &files(&config)?)
+        .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
+    config.set_base(digest(&reloaded.digest)?)?;
+    config.refresh_bundles()?;
+    report(&args.cluster, &client, &reloaded)
+}
+
+pub(crate) fn digest(text: &str) -> Result<u64> {
+    Ok(u64::from_str_radix(text, 16)?)
+}
+
+fn files(config: &Config) -> Result<NewFiles> {
     let customers = config.customers_source()?;
     // The controller checks them too, but its errors could not name these files.
     config.plan_with(&customers)?;
     check::warn_of_unread_columns(&customers)?;
-    let client = Client::new(&config)?;
-    let files = Files { config: config.source().text.clone(), customers: customers.text };
-    let reloaded: Reloaded = client.send(Method::POST, Route::new("reload"), &files)?;
-    config.refresh_bundles()?;
+    Ok(NewFiles {
+        config: Some(config.source().text.clone()),
+        customers: Some(customers.text),
+        alert_only: None,
+        based_on: Some(PlanName::base_of(config)?),
+    })
+}
 
+/// How the folder's files differ from the plan in force.
+pub(crate) fn differences(config: &Config, client: &Client) -> Result<Reloaded> {
+    client.send(Method::POST, Route::new("reload").with("dry_run", true).with("limit", 0), &files(config)?)
+}
+
+pub(crate) fn dry_run(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
+    let tried = differences(config, client)?;
+    if cluster.json {
+        return output::json(&tried);
+    }
+    print_differences(&tried.differences)?;
+    match tried {
+        Reloaded { stale: true, version, .. } => output::line(format!(
+            "This folder is not based on plan {version}, which is in force, so a reload would be refused."
+        )),
+        Reloaded { version, differences, .. } => {
+            output::line(format!("Against plan {version}: {differences}."))
+        }
+    }
+}
+
+/// Waits until a new plan is in effect, and says what it changed.
+pub(crate) fn report(cluster: &Cluster, client: &Client, reloaded: &Reloaded) -> Result<()> {
+    if !cluster.json {
+        print_differences(&reloaded.differences)?;
+    }
     let from = Time::start_of(reloaded.from);
     let wait_ms = from.ms_since(client.get::<Status>(Route::new("status"))?.now);
     std::thread::sleep(Duration::from_millis(wait_ms.try_into().unwrap_or(0)));
     match reloaded {
-        _ if args.cluster.json => output::json(&reloaded),
+        _ if cluster.json => output::json(reloaded),
         Reloaded { changed: true, version, .. } => {
             output::line(format!("Plan {version} is in effect since {}.", units::moment(from)))
         }
         Reloaded { version, .. } => {
             output::line(format!("Nothing changed: the cluster has these files as plan {version}."))
         }
+    }
+}
+
+pub(crate) fn print_differences(all: &Differences) -> Result<()> {
+    for Difference { change, subject, settings } in &all.differences {
+        let settings = settings.iter().filter(|it| *change == Verb::Changed || it.name != "customer");
+        let settings = settings.map(|Setting { name, before, after }| {
+            let [before, after] = [before, after].map(|value| value.as_deref().unwrap_or("unset"));
+            match change {
+                Verb::Added => format!("{name} {after}"),
+                Verb::Removed => format!("{name} {before}"),
+                Verb::Changed => format!("{name} {before} -> {after}"),
+            }
+        });
+        let (mark, settings) = (["+", "-", "~"][*change as usize], settings.collect::<Vec<_>>().join(", "));
+        output::line(format!("{mark} {subject}{}{settings}", if settings.is_empty() { "" } else { ": " }))?;
+    }
+    match all.total() - all.differences.len() {
+        0 => Ok(()),
+        more => output::line(format!("and {more} more")),
     }
 }

@@ -1,15 +1,21 @@
-//! `floodwall token`: prints an API token.
-
-use std::path::PathBuf;
+//! `floodwall token`: prints the tokens of a cluster's folder, and manages the named ones.
 
 use anyhow::{Result, ensure};
+use floodwall_api::routes::access::{Holder, NewToken, Revoked, Tokens};
 use floodwall_config::Config;
-use floodwall_model::Role;
+use floodwall_model::{Privilege, Role};
+use ureq::http::Method;
+
+use crate::client::{Cluster, Route};
+use crate::output::{self, Table};
+use crate::units;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The cluster's folder
-    dir: PathBuf,
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(subcommand)]
+    action: Option<Action>,
     /// Print the token that can look but change nothing
     #[arg(long)]
     read_only: bool,
@@ -21,8 +27,53 @@ pub(crate) struct Args {
     renew: bool,
 }
 
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token for one person or program, and print it this once
+    Add {
+        name: String,
+        /// viewer reads; responder also blocks, withdraws and pauses; admin also changes plans and tokens
+        #[arg(long, value_parser = units::parse_name::<Privilege>)]
+        role: Privilege,
+    },
+    /// The named tokens
+    List,
+    /// Revoke a named token
+    Revoke { name: String },
+}
+
+fn manage(cluster: &Cluster, action: Action) -> Result<()> {
+    let (client, route) = (cluster.connect()?, Route::new("tokens"));
+    match action {
+        Action::Add { name, role } => {
+            let new: NewToken = client.send(Method::POST, route, &Holder { name, role })?;
+            if cluster.json { output::json(&new) } else { output::line(new.token) }
+        }
+        Action::Revoke { name } => {
+            let revoked: Revoked = client.delete(route.item(&name))?;
+            if cluster.json { output::json(&revoked) } else { output::line(format!("Revoked {name}.")) }
+        }
+        Action::List => {
+            let all: Tokens = client.get(route)?;
+            let mut table = Table::new(&["NAME", "ROLE", "CREATED", "BY"]);
+            for it in &all.tokens {
+                table.row(
+                    [&it.name, it.role.name(), &units::moment(it.created_at), &it.created_by]
+                        .map(String::from),
+                );
+            }
+            if cluster.json { output::json(&all) } else { table.print() }
+        }
+    }
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
-    let config = Config::load(&args.dir)?;
+    if let Some(action) = args.action {
+        let is_plain = !(args.read_only || args.renew || args.edge.is_some());
+        ensure!(is_plain, "--read-only, --edge and --renew are for the folder's tokens, not for named ones");
+        return manage(&args.cluster, action);
+    }
+    let config = Config::load(&args.cluster.dir)?;
     let secrets = config.secrets();
     if args.renew {
         secrets.renew_tokens()?;
@@ -40,6 +91,5 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None if args.read_only => secrets.read_only_token()?,
         None => secrets.operator_token()?,
     };
-    println!("{token}");
-    Ok(())
+    if args.cluster.json { output::json(&serde_json::json!({ "token": token })) } else { output::line(token) }
 }

@@ -153,11 +153,12 @@ fn a_reload_is_in_effect_when_it_returns_and_a_bad_file_changes_nothing() {
     assert_eq!(cluster.request("POST", "controller-2", "/api/v1/reload", &Value::Null).0, 422);
     assert_eq!(cluster.get("controller-2", "/api/v1/lookup/198.18.0.1").1["customer"], "acme");
 
-    fs::write(&file, "customer,prefix,host_pps\nZed,198.18.0.0/16,20k\n").unwrap();
-    assert!(cluster.succeed(&["check"]).contains("host_pps = 20k is too small for 1:1000 sampling"));
+    fs::write(&file, "customer,prefix,host_pps\nZed,198.18.0.0/16,2k\n").unwrap();
+    let slow = "host_pps = 2k is worth 2.0 samples a second at 1:1000 sampling, so a flood at twice the limit would take 14";
+    assert!(cluster.succeed(&["check"]).contains(slow));
     assert_eq!(json_of(&cluster, &["reload"])["changed"], true);
     let owner = &json_of(&cluster, &["explain", "198.18.0.1"])["owner"];
-    assert_eq!((&owner["customer"], &owner["limits"]["host_pps"]), (&json!("Zed"), &json!(20_000)));
+    assert_eq!((&owner["customer"], &owner["limits"]["host_pps"]), (&json!("Zed"), &json!(2_000)));
     assert_eq!(json_of(&cluster, &["reload"])["changed"], false);
 }
 

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::Listener;
 use axum::{BoxError, Json, Router};
+use floodwall_model::Privilege;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -28,6 +29,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// More than this wait in the kernel, so HTTP clients cannot use up the descriptors that peers need.
 const MAX_CONNECTIONS: usize = 2048;
+/// What each connection may buffer, and so the longest request head.
+const BUFFER_BYTES: usize = 32 << 10;
+/// A client that takes nothing of its answer for this long is dropped, which frees the answer.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -71,8 +76,9 @@ async fn accept(mut listener: TcpListener, tls: Option<TlsAcceptor>, app: Router
 
 async fn converse(tcp: TcpStream, tls: Option<TlsAcceptor>, app: Router) -> Result<(), BoxError> {
     tcp.set_nodelay(true)?;
+    socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES);
     let service = TowerToHyperService::new(app);
     match tls {
         None => http.serve_connection(TokioIo::new(tcp), service).await?,
@@ -99,74 +105,63 @@ async fn metrics(State(monitor): State<Monitor>) -> impl IntoResponse {
     )
 }
 
-/// What a request's token allows. Protected handlers find it among the request's extensions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    ReadOnly,
-    Operator,
-}
+pub const NO_TOKEN: &str =
+    "send a valid token as `Authorization: Bearer TOKEN`; `floodwall token DIR` prints it";
 
 /// The tokens that a server accepts, held as digests.
 #[derive(Clone)]
-pub struct Tokens(Arc<[(String, Access)]>);
+pub struct Tokens(Arc<[(String, Privilege)]>);
 
 impl Tokens {
-    pub fn new(operator: String, read_only: Vec<String>) -> Self {
-        Self::from_digests(
-            token_digest(&operator),
-            read_only.iter().map(|token| token_digest(token)).collect(),
-        )
-    }
-
-    /// For a host that holds only each token's [`token_digest`].
+    /// From each token's [`token_digest`].
     pub fn from_digests(operator: String, read_only: Vec<String>) -> Self {
-        let read_only = read_only.into_iter().map(|digest| (digest, Access::ReadOnly));
-        Self(read_only.chain([(operator, Access::Operator)]).collect())
+        let read_only = read_only.into_iter().map(|digest| (digest, Privilege::Viewer));
+        Self(read_only.chain([(operator, Privilege::Admin)]).collect())
     }
 
     /// Adds a token that may do everything on this server.
     pub fn with_own(&self, token: &str) -> Self {
-        Self(self.0.iter().cloned().chain([(token_digest(token), Access::Operator)]).collect())
+        Self(self.0.iter().cloned().chain([(token_digest(token), Privilege::Admin)]).collect())
     }
 
-    /// Makes every route of `routes` need a token, and those that change something need the operator's.
+    /// Makes every route of `routes` need a token, and those that change something need the operator's. The routes
+    /// take no query parameters.
     pub fn protect<S: Clone + Send + Sync + 'static>(&self, routes: Router<S>) -> Router<S> {
         routes.route_layer(middleware::from_fn_with_state(self.clone(), authorize))
     }
 
-    fn access(&self, request: &Request) -> Option<Access> {
-        let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let digest = scheme.eq_ignore_ascii_case("bearer").then(|| token_digest(token.trim()))?;
+    /// What a token allows, if it is one of these.
+    pub fn privilege(&self, token: &str) -> Option<Privilege> {
+        let digest = token_digest(token);
         let known = self.0.iter().filter(|(known, _)| known.as_bytes().ct_eq(digest.as_bytes()).into());
-        known.fold(None, |_, (_, access)| Some(*access))
+        known.fold(None, |_, (_, privilege)| Some(*privilege))
     }
 }
 
-async fn authorize(State(tokens): State<Tokens>, mut request: Request, next: Next) -> Response {
-    let refusal = |status: StatusCode, error: &str| (status, Json(serde_json::json!({ "error": error })));
-    match tokens.access(&request) {
-        None => {
-            let error =
-                "send a valid token as `Authorization: Bearer TOKEN`; `floodwall token DIR` prints it";
-            ([(header::WWW_AUTHENTICATE, "Bearer")], refusal(StatusCode::UNAUTHORIZED, error)).into_response()
-        }
-        Some(Access::ReadOnly) if !only_reads(&request) => {
-            refusal(StatusCode::FORBIDDEN, "this token is read-only").into_response()
-        }
-        Some(access) => {
-            request.extensions_mut().insert(access);
-            next.run(request).await
-        }
-    }
+/// The token that a request carries.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-/// Counts are asked for with POST, because the targets do not fit in a URL.
-fn only_reads(request: &Request) -> bool {
-    let route = request.extensions().get::<axum::extract::MatchedPath>();
-    match *request.method() {
-        Method::GET | Method::HEAD => true,
-        Method::POST => route.is_some_and(|route| route.as_str().ends_with("/counts")),
-        _ => false,
+pub fn unauthorized() -> Response {
+    ([(header::WWW_AUTHENTICATE, "Bearer")], refusal(StatusCode::UNAUTHORIZED, NO_TOKEN)).into_response()
+}
+
+fn refusal(status: StatusCode, error: &str) -> Response {
+    (status, Json(serde_json::json!({ "error": error }))).into_response()
+}
+
+async fn authorize(State(tokens): State<Tokens>, request: Request, next: Next) -> Response {
+    match bearer(request.headers()).and_then(|token| tokens.privilege(token)) {
+        None => unauthorized(),
+        Some(Privilege::Viewer) if !request.method().is_safe() => {
+            refusal(StatusCode::FORBIDDEN, "this token is read-only")
+        }
+        Some(_) if request.uri().query().is_some_and(|query| !query.is_empty()) => {
+            refusal(StatusCode::BAD_REQUEST, "unknown parameter; this route takes none")
+        }
+        Some(_) => next.run(request).await,
     }
 }
 

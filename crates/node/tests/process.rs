@@ -158,8 +158,7 @@ async fn health_and_metrics_need_no_token_reads_need_any_and_changes_need_the_op
     let site = Site::new();
     let routes = Router::new()
         .route("/rules", get(async || ()).post(async || ()))
-        .route("/rules/{id}", post(async || ()))
-        .route("/windows/{epoch}/counts", post(async || ()));
+        .route("/rules/{id}", post(async || ()));
     let routes = Tokens::from_digests(token_digest("op"), vec![token_digest("ro")]).protect(routes);
     let (monitor, credentials) = (Monitor::default(), site.settings(EDGE, CONTROLLER).credentials);
     http::serve(site.address(), &credentials, monitor.clone(), routes).await.unwrap();
@@ -175,7 +174,7 @@ async fn health_and_metrics_need_no_token_reads_need_any_and_changes_need_the_op
         ("GET /rules", "Basic op", "401"),
         ("GET /rules", &digest, "401"),
         ("GET /rules", "bearer ro", "200"),
-        ("POST /windows/5/counts", "Bearer ro", "200"),
+        ("GET /rules?customer=acme", "Bearer ro", "400"),
         ("POST /rules/counts", "Bearer ro", "403"),
         ("POST /rules", "Bearer ro", "403"),
         ("POST /rules", "Bearer op", "200"),

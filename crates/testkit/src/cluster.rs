@@ -29,7 +29,8 @@ pub struct Spec {
 
 impl Default for Spec {
     fn default() -> Self {
-        let customers = "customer,prefix\nacme,198.18.0.0/16\nacme,2001:db8:100::/40\nbolt,198.19.0.0/16\n";
+        let customers = "customer,prefix,host_pps,host_bps\nacme,198.18.0.0/16,200k,2G\n\
+                         acme,2001:db8:100::/40,200k,2G\nbolt,198.19.0.0/16,200k,2G\n";
         Self { customers: customers.into(), collectors: 1, shards: 1, enforcers: 1 }
     }
 }

@@ -1,18 +1,15 @@
-//! The cluster's health, and reloading its files. Health needs no leader.
+//! The cluster's health, which needs no leader.
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::State;
-use floodwall_config::{CONFIG_FILE, Config, Source};
-use floodwall_model::{ExporterHealth, Member, NodeName, Plan, Role, ShardId, Time};
+use floodwall_model::{ExporterHealth, Member, NodeName, Role, ShardId, Time};
 use floodwall_node::NodeHealth;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::json;
+use crate::Api;
 use crate::offload::offload;
-use crate::{Api, Error};
 
 /// The cluster as one controller sees it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -138,47 +135,10 @@ pub(super) async fn exporters(State(api): State<Api>) -> Json<Exporters> {
     Json(offload(gather).await)
 }
 
-/// The text of the two files.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Files {
-    pub config: String,
-    pub customers: String,
-}
-
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Reloaded {
-    /// False if the cluster already had this plan.
-    pub changed: bool,
-    pub version: u64,
-    /// The first window counted under it.
-    pub from: i64,
-}
-
-/// Applies new customers, limits, policy and nodes: those in the body, or else this controller's own files.
-/// A bad file changes nothing.
-#[utoipa::path(post, path = "/reload", tag = "cluster", request_body = Option<Files>,
-    responses((status = OK, body = Reloaded)))]
-pub(super) async fn reload(State(api): State<Api>, body: Bytes) -> Result<Json<Reloaded>, Error> {
-    let config = api.config.clone();
-    let plan = offload(move || read_plan(&config, &body)).await?;
-    use floodwall_controller as controller;
-    let deed =
-        controller::Deed::new(&controller::Actor { name: "operator".into(), digest: None }, "reload", "");
-    let files = controller::Files { base: controller::Base::Any, ..plan.into() };
-    let controller::Reloaded { changed, version, from, .. } =
-        api.controller.reload(deed, files, controller::Route::Unchecked).await?;
-    Ok(Json(Reloaded { changed, version, from }))
-}
-
-fn read_plan(own: &Config, body: &Bytes) -> Result<Plan, Error> {
-    let plan = if body.is_empty() {
-        Config::load(own.dir()).and_then(|config| config.plan())
-    } else {
-        let Files { config, customers } = json(body)?;
-        let customers = Source { path: "customers.csv".into(), text: customers };
-        Config::parse(Source { path: CONFIG_FILE.into(), text: config })
-            .and_then(|config| config.plan_with(&customers))
-    };
-    plan.map_err(|error| Error::Refused(error.to_string()))
+/// The sparsest sampling among the routers that are heard or configured.
+pub(crate) async fn sparsest_rate(api: &Api) -> Option<u32> {
+    let plan = api.plan().ok()?;
+    let configured = plan.policy.exporters.routers.iter().filter_map(|router| router.sampling_rate);
+    let Json(heard) = exporters(State(api.clone())).await;
+    heard.exporters.into_iter().flat_map(|it| it.health.sampling_rates).chain(configured.map(u32::from)).max()
 }

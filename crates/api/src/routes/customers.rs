@@ -5,16 +5,22 @@ use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use floodwall_config::{named_limits, parse_network};
+use axum::response::{IntoResponse, Response};
+use floodwall_config::{built_in_limits, named_limits, parse_network};
 use floodwall_model::{NodeName, Plan, Row, ShardId, Threshold};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::cluster::sparsest_rate;
 use super::most;
 use super::rule::{Rate, rate_limit};
+use crate::advice::{SlowLimit, slow_limits};
 use crate::offload::offload;
 use crate::{Api, Error};
+
+/// A search for more rows than this can take as much memory as a plan.
+const SHORT_LIST: usize = 1000;
 
 /// A row of the customer file, with the defaults filled in.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -24,6 +30,8 @@ pub struct Prefix {
     pub prefix: IpNet,
     /// Named as the customer file's columns are. Null is no limit.
     pub limits: BTreeMap<String, Option<u64>>,
+    /// The limits that nobody chose. A flood over one of them raises an alert, and is not blocked.
+    pub built_in: Vec<String>,
     /// Set if its rules limit the rate, and do not drop everything.
     pub rate_limit_bps: Option<u64>,
     pub alert_only: bool,
@@ -51,6 +59,7 @@ impl Prefix {
             customer: row.customer.clone(),
             prefix: row.prefix,
             limits: limits.collect(),
+            built_in: built_in_limits(&row.limits),
             rate_limit_bps: rate_limit(row.action),
             alert_only: row.alert_only || plan.policy.alert_only,
             divert: row.escalation.divert != Threshold::Never,
@@ -70,15 +79,25 @@ pub(super) fn owner(plan: &Plan, address: IpAddr) -> Result<&Row, Error> {
     })
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Owner {
+    #[serde(flatten)]
+    pub row: Prefix,
+    /// Its limits that are worth under 20 samples a second at the sparsest live sampling rate.
+    pub slow_limits: Vec<SlowLimit>,
+}
+
 /// The row that owns an address, its limits, and the replicas that count it.
 #[utoipa::path(get, path = "/lookup/{address}", tag = "customers", params(("address" = String, Path)),
-    responses((status = OK, body = Prefix)))]
+    responses((status = OK, body = Owner)))]
 pub(super) async fn lookup(
     State(api): State<Api>,
     Path(address): Path<IpAddr>,
-) -> Result<Json<Prefix>, Error> {
+) -> Result<Json<Owner>, Error> {
     let plan = api.plan()?;
-    Ok(Json(Prefix::new(owner(&plan, address)?, &plan)))
+    let row = owner(&plan, address)?;
+    let slow = sparsest_rate(&api).await.into_iter().flat_map(|rate| slow_limits(row, rate));
+    Ok(Json(Owner { row: Prefix::new(row, &plan), slow_limits: slow.collect() }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -110,8 +129,8 @@ pub struct Prefixes {
 pub(super) async fn search(
     State(api): State<Api>,
     Query(query): Query<SearchQuery>,
-) -> Result<Json<Prefixes>, Error> {
-    let plan = api.plan()?;
+) -> Result<Response, Error> {
+    let (plan, is_long) = (api.plan()?, most(query.limit) > SHORT_LIST);
     let search = move || {
         let text = query.q.unwrap_or_default().trim().to_lowercase();
         // An address with a length, as an interface has, stands for its network.
@@ -135,7 +154,8 @@ pub(super) async fn search(
         found.sort_by_key(|(rank, _)| *rank);
         let rows: Vec<_> =
             found.iter().take(most(query.limit)).map(|(_, row)| Prefix::new(row, &plan)).collect();
-        Prefixes { more: found.len() > rows.len(), matching: found.len(), network, rows }
+        Ok(Json(Prefixes { more: found.len() > rows.len(), matching: found.len(), network, rows })
+            .into_response())
     };
-    Ok(Json(offload(search).await))
+    if is_long { api.plan_lane.run(offload(search)).await } else { offload(search).await }
 }

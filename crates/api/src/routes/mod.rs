@@ -1,11 +1,14 @@
 //! The handlers, each beside the JSON that it reads and writes.
 
+pub mod access;
 pub mod attacks;
 pub mod cluster;
 pub mod customers;
 pub mod explain;
 pub mod history;
+pub mod limits;
 pub(crate) mod live;
+pub mod plans;
 mod present;
 pub mod problems;
 pub mod review;
@@ -14,7 +17,6 @@ pub mod rules;
 pub mod traffic;
 
 use axum::body::Bytes;
-use axum::extract::DefaultBodyLimit;
 use floodwall_config::parse_network;
 use floodwall_sketch::Scope;
 use ipnet::IpNet;
@@ -24,15 +26,22 @@ use utoipa_axum::routes;
 
 use crate::{Api, Error};
 
-/// A customer file of a million rows fits.
-const RELOAD_BODY_LIMIT: usize = 128 << 20;
 /// How many rows an answer has if the request does not say.
 const DEFAULT_LIMIT: usize = 100;
 
 pub(crate) fn all() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
-        .routes(routes!(cluster::reload))
-        .layer(DefaultBodyLimit::max(RELOAD_BODY_LIMIT))
+        .routes(routes!(plans::reload::reload))
+        .routes(routes!(plans::list))
+        .routes(routes!(plans::show))
+        .routes(routes!(plans::changes))
+        .routes(routes!(plans::customer::show, plans::customer::put, plans::customer::remove))
+        .routes(routes!(limits::suggest::suggest))
+        .routes(routes!(limits::preview::preview))
+        .routes(routes!(access::whoami))
+        .routes(routes!(access::tokens, access::add_token))
+        .routes(routes!(access::revoke_token))
+        .routes(routes!(access::audit))
         .routes(routes!(traffic::window))
         .routes(routes!(traffic::counts))
         .routes(routes!(traffic::minute))

@@ -3,9 +3,10 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use floodwall_controller::{Actor, Deed};
 use floodwall_model::{Action, Class, ClassSet, Protocol, Time};
 use floodwall_rules::{Block, Command, Context, Decider, RuleView, Withdrawal};
 use ipnet::IpNet;
@@ -20,7 +21,6 @@ use crate::{Api, Error};
 /// The longest name or comment, which the controllers' log keeps.
 const LONGEST_REMARK: usize = 500;
 const ALERTS_AT_ONCE: usize = 1000;
-const ANONYMOUS: &str = "operator";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rules {
@@ -221,7 +221,7 @@ pub struct NewRule {
     /// Let this much through at each edge. By default the row's action applies.
     #[schema(value_type = Option<u64>)]
     pub rate_limit_bps: Option<NonZeroU64>,
-    /// Who asks for it.
+    /// On whose behalf. The token's own name is always recorded too.
     pub by: Option<String>,
     #[serde(alias = "reason")]
     pub comment: Option<String>,
@@ -229,7 +229,11 @@ pub struct NewRule {
 
 /// Blocks a target until an operator withdraws the rule. It takes over an automatic rule on the same target.
 #[utoipa::path(post, path = "/rules", tag = "rules", request_body = NewRule, responses((status = OK, body = Rule)))]
-pub(super) async fn block(State(api): State<Api>, body: Bytes) -> Result<Json<Rule>, Error> {
+pub(super) async fn block(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    body: Bytes,
+) -> Result<Json<Rule>, Error> {
     let new: NewRule = json(&body)?;
     let classes = match (new.protocols, new.signatures) {
         (None, None) => ClassSet::ALL,
@@ -239,8 +243,16 @@ pub(super) async fn block(State(api): State<Api>, body: Bytes) -> Result<Json<Ru
         }
     };
     let action = new.rate_limit_bps.map(|bps| Action::RateLimit { bps: bps.get() });
-    let (by, comment) = remarks(new.by, new.comment)?;
-    command(&api, Command::Block(Block { target: network(&new.target)?, classes, action, by, comment })).await
+    let (by, comment) = remarks(&actor, new.by, new.comment)?;
+    let whole = Protocol::ALL.into_iter().filter(|protocol| classes.contains(protocol.plain()));
+    let matched =
+        whole.map(|it| serde_json::json!(it)).chain(classes.signatures().map(|it| serde_json::json!(it)));
+    let matched =
+        matched.map(|name| name.as_str().unwrap_or_default().to_owned()).collect::<Vec<_>>().join(", ");
+    let rate = new.rate_limit_bps.map_or(String::new(), |bps| format!(" over {bps} bit/s"));
+    let deed = deed(&actor, "block", matched + &rate, &by, &comment);
+    command(&api, deed, Command::Block(Block { target: network(&new.target)?, classes, action, by, comment }))
+        .await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -248,7 +260,7 @@ pub(super) async fn block(State(api): State<Api>, body: Bytes) -> Result<Json<Ru
 pub(super) struct WithdrawalQuery {
     /// For how long floods on the target then raise only an alert: 300 by default.
     suppress_seconds: Option<u32>,
-    /// Who asks for it.
+    /// On whose behalf. The token's own name is always recorded too.
     by: Option<String>,
     comment: Option<String>,
 }
@@ -258,13 +270,15 @@ pub(super) struct WithdrawalQuery {
     responses((status = OK, body = Rule)))]
 pub(super) async fn withdraw(
     State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
     Path(id): Path<String>,
     Query(query): Query<WithdrawalQuery>,
 ) -> Result<Json<Rule>, Error> {
     let suppress_seconds = query.suppress_seconds.unwrap_or(Withdrawal::DEFAULT_SUPPRESS_SECONDS);
-    let (by, comment) = remarks(query.by, query.comment)?;
+    let (by, comment) = remarks(&actor, query.by, query.comment)?;
+    let deed = deed(&actor, "withdraw", format!("suppressed for {suppress_seconds} s"), &by, &comment);
     let withdrawal = Withdrawal { id: id.into(), suppress_seconds, by, comment };
-    command(&api, Command::Withdraw(withdrawal)).await
+    command(&api, deed, Command::Withdraw(withdrawal)).await
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -275,9 +289,14 @@ pub struct Pause {
 
 /// Pauses or resumes automatic blocking. While paused, new floods raise alerts, and rules in force stay.
 #[utoipa::path(put, path = "/pause", tag = "rules", request_body = Pause, responses((status = OK, body = Pause)))]
-pub(super) async fn pause(State(api): State<Api>, body: Bytes) -> Result<Json<Pause>, Error> {
+pub(super) async fn pause(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    body: Bytes,
+) -> Result<Json<Pause>, Error> {
     let pause: Pause = json(&body)?;
-    api.controller.command(Command::Pause(pause.paused)).await?;
+    let deed = Deed::new(&actor, if pause.paused { "pause" } else { "resume" }, "automatic blocking");
+    api.controller.command_as(deed, Command::Pause(pause.paused)).await?;
     Ok(Json(pause))
 }
 
@@ -292,23 +311,31 @@ pub(super) struct SuppressionQuery {
     responses((status = OK, body = Suppression)))]
 pub(super) async fn unsuppress(
     State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
     Query(query): Query<SuppressionQuery>,
 ) -> Result<Json<Suppression>, Error> {
     let target = network(&query.target)?;
-    api.controller.command(Command::Unsuppress(target)).await?;
+    api.controller.command_as(Deed::new(&actor, "unsuppress", target), Command::Unsuppress(target)).await?;
     Ok(Json(Suppression { target, until: api.controller.now() }))
 }
 
-async fn command(api: &Api, command: Command) -> Result<Json<Rule>, Error> {
-    let rule = api.controller.command(command).await?;
+async fn command(api: &Api, deed: Deed, command: Command) -> Result<Json<Rule>, Error> {
+    let rule = api.controller.command_as(deed, command).await?;
     let rule =
         rule.ok_or_else(|| Error::Unavailable("the leader did not say what became of the rule".into()))?;
     let moment = api.controller.glance(Moment::new).filter(|_| rule.ending.is_some());
     Ok(Json(moment.map_or_else(|| Rule::recorded(&rule), |moment| moment.ended(&rule, &api.controller))))
 }
 
-fn remarks(by: Option<String>, comment: Option<String>) -> Result<(String, String), Error> {
-    let (by, comment) = (by.unwrap_or(ANONYMOUS.into()), comment.unwrap_or_default());
+/// The audit log goes by the token, and notes any other name beside the comment.
+fn deed(actor: &Actor, action: &str, subject: String, by: &str, comment: &str) -> Deed {
+    let comment = if by == actor.name { comment.into() } else { format!("{comment} ({by})").trim().into() };
+    Deed { comment, ..Deed::new(actor, action, subject) }
+}
+
+/// Who signs a rule or a withdrawal, and their comment.
+fn remarks(actor: &Actor, by: Option<String>, comment: Option<String>) -> Result<(String, String), Error> {
+    let (by, comment) = (by.unwrap_or_default(), comment.unwrap_or_default());
     if [&by, &comment]
         .iter()
         .any(|text| text.chars().count() > LONGEST_REMARK || text.contains(char::is_control))
@@ -317,5 +344,6 @@ fn remarks(by: Option<String>, comment: Option<String>) -> Result<(String, Strin
             "`by` and `comment` are each one line of up to {LONGEST_REMARK} characters"
         )));
     }
-    Ok((by, comment))
+    let is_own = by.is_empty() || by == actor.name;
+    Ok((if is_own { actor.name.clone() } else { format!("{} for {by}", actor.name) }, comment))
 }

@@ -23,11 +23,18 @@ use crate::{Error, LimitTable, Source, parse_network};
 
 /// Reading stops after this many bad rows.
 const MOST_PROBLEMS: usize = 10;
-const MOST_ROWS: usize = 1_000_000;
 const LONGEST_NAME: usize = 256;
 
 /// Reads a customer file. A limit that is absent or empty takes its value from `defaults`.
 pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Customers, Error> {
+    parse_at_most(source, defaults, usize::MAX)
+}
+
+pub(crate) fn parse_at_most(
+    source: &Source,
+    defaults: &LimitTable,
+    most_rows: usize,
+) -> Result<Customers, Error> {
     let (header, records) = Header::find(source)?;
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
     for record in records {
@@ -35,8 +42,8 @@ pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Custome
         if is_filler(&record, &header) {
             continue;
         }
-        if rows.len() == MOST_ROWS {
-            return Err(source.error(offset, format!("the file has more than {MOST_ROWS} rows")));
+        if rows.len() == most_rows {
+            return Err(source.error(offset, format!("a running cluster takes at most {most_rows} rows")));
         }
         let row =
             parse_row(&record, &header, *defaults).and_then(|row| match offsets.insert(row.prefix, offset) {

@@ -7,7 +7,6 @@ import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { matched } from "./rules.js";
 
-const NAME = "floodwall.operator";
 const MOST_SPARED = 5;
 const SUPPRESSIONS = {
   300: "5 minutes",
@@ -20,7 +19,7 @@ const SUPPRESSIONS = {
  * @param {string} title @param {string} verb the confirming button's label
  * @param {Child} content @param {(form: FormData) => Promise<unknown>} act
  */
-function confirm(title, verb, content, act) {
+export function confirm(title, verb, content, act) {
   const [failure, submit] = [h("p.bad", { role: "alert" }), h("button.danger", null, verb)];
   const cancel = h("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const form = /** @type {HTMLFormElement} */ (
@@ -38,7 +37,7 @@ function confirm(title, verb, content, act) {
       const isRefused = error instanceof Refusal && error.status < 500;
       failure.textContent = isRefused
         ? error.message
-        : "The controllers did not confirm it. It may still take effect: check the rules before trying again.";
+        : "The controllers did not confirm it. It may still take effect: check before trying again.";
       submit.toggleAttribute("disabled", false);
     }
   };
@@ -46,23 +45,8 @@ function confirm(title, verb, content, act) {
   dialog.showModal();
 }
 
-function remarkFields() {
-  return [
-    h(
-      "label",
-      null,
-      "Your name",
-      h("input", { name: "by", value: localStorage.getItem(NAME), maxlength: 100 }),
-    ),
-    h("label", null, "Reason", h("input", { name: "comment", maxlength: 500 })),
-  ];
-}
-
-/** @param {FormData} form */
-function remarks(form) {
-  const by = `${form.get("by")}`.trim();
-  localStorage.setItem(NAME, by);
-  return { by: by || undefined, comment: `${form.get("comment")}` };
+function reasonField() {
+  return h("label", null, "Reason", h("input", { name: "comment", maxlength: 500 }));
 }
 
 /** Asks what to block, and then shows whose it is before anything is done. @param {string} network */
@@ -77,13 +61,13 @@ export function askToBlock(network) {
       h("input", { name: "target", value: network, required: true, spellcheck: "false" }),
     ),
     h("fieldset", null, h("legend", null, "Protocols"), PROTOCOLS.map(box)),
-    remarkFields(),
+    reasonField(),
   ];
   confirm("Block by hand", "Review…", content, async (form) => {
     const rule = {
       target: `${form.get("target")}`.trim(),
       protocols: form.getAll("protocol"),
-      ...remarks(form),
+      comment: `${form.get("comment")}`,
     };
     if (rule.protocols.length === 0) throw new Refusal(400, "Choose at least one protocol.");
     /** @type {Review} */
@@ -144,12 +128,12 @@ export async function askToWithdraw(rule) {
     ),
     remaining.map((why) => h("p.warn", null, why)),
     h("label", null, "Do not block it again for", h("select", { name: "seconds" }, spans)),
-    remarkFields(),
+    reasonField(),
   ];
   confirm(`Withdraw the rule on ${target(rule.target)}?`, "Withdraw", content, (form) =>
     call("DELETE", `rules/${encodeURIComponent(rule.id)}`, {
       suppress_seconds: `${form.get("seconds")}`,
-      ...remarks(form),
+      comment: `${form.get("comment")}`,
     }),
   );
 }

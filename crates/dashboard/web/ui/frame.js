@@ -36,7 +36,7 @@ export function drawFrame(title) {
 /** @param {Pulse | undefined} pulse */
 function navigation(pulse) {
   const { path } = current();
-  const section = path.startsWith("attack") ? "attacks" : path === "health" ? path : "";
+  const section = path.startsWith("attack") ? "attacks" : ["health", "settings"].includes(path) ? path : "";
   /** @param {string} to @param {Child[]} label */
   const tab = (to, ...label) => h("a", { href: `#/${to}`, "aria-current": to === section && "page" }, label);
   const { rules = 0, alerts = 0 } = pulse?.tally ?? {};
@@ -51,6 +51,7 @@ function navigation(pulse) {
       alerts > 0 && chip("bad", whole(alerts), "Floods that are not blocked"),
     ),
     tab("health", "Health", troubles > 0 && chip("warn", whole(troubles), "Problems")),
+    tab("settings", "Settings"),
   ];
 }
 

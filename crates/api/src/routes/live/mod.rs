@@ -18,8 +18,8 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use floodwall_model::Privilege;
 use floodwall_model::{Protocol, Time};
-use floodwall_node::http::Access;
 use floodwall_sketch::By;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
@@ -155,7 +155,7 @@ impl LiveQuery {
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 pub(super) async fn watch(
     State(api): State<Api>,
-    Extension(access): Extension<Access>,
+    Extension(privilege): Extension<Privilege>,
     Query(query): Query<LiveQuery>,
 ) -> Result<Response, Error> {
     let topics = query.topics.split(',').map(|name| query.topic(name));
@@ -163,7 +163,8 @@ pub(super) async fn watch(
         api.live.feeds.watch(topic.clone(), |feed| topic.produce(api.clone(), feed)).map(StreamExt::boxed)
     });
     let feeds = stream::select_all(feeds.collect::<Result<Vec<_>, _>>()?);
-    let hello = event("hello", api.controller.now(), Ok(json!({ "operator": access == Access::Operator })));
+    let hello =
+        event("hello", api.controller.now(), Ok(json!({ "operator": privilege >= Privilege::Responder })));
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
         (header::CACHE_CONTROL, "no-store"),

@@ -1,0 +1,179 @@
+//! Bounds the memory that all requests hold together.
+//!
+//! The HTTP server bounds the number of connections, so a small body or answer needs no account. A larger one is
+//! charged to a budget for as long as it is held, and is refused at once if the budget is spent. A body is charged
+//! as it arrives, so a client that promises much and sends little takes nothing from the others. Work that makes
+//! whole plans takes many times the size of its request, and runs one request at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::Response;
+use futures_util::StreamExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::Error;
+
+const MIB: usize = 1 << 20;
+/// A body or an answer up to this size is always taken, so a block can be asked for whatever else goes on.
+const SMALL: usize = 32 << 10;
+/// The largest body: ten thousand IPv6 targets with room to spare.
+const BODY_LIMIT: usize = MIB;
+/// The same for a request that carries a customer file.
+const FILES_LIMIT: usize = 128 * MIB;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a request waits for its turn in a [`Lane`].
+const TURN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Budgets, in bytes.
+#[derive(Clone)]
+pub(crate) struct Budgets {
+    bodies: Arc<Semaphore>,
+    files: Arc<Semaphore>,
+    answers: Arc<Semaphore>,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        let [bodies, files, answers] = [64 * MIB, FILES_LIMIT, 256 * MIB].map(|it| Semaphore::new(it).into());
+        Self { bodies, files, answers }
+    }
+}
+
+/// Bytes that give their share of a budget back when their last copy goes.
+struct Charged<T>(T, Option<OwnedSemaphorePermit>);
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref()
+    }
+}
+
+impl<T> Charged<T> {
+    fn raise_to(&mut self, bytes: usize, budget: &Arc<Semaphore>) -> Result<(), Error> {
+        if bytes > SMALL {
+            let more = bytes - self.1.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+            let more = budget.clone().try_acquire_many_owned(more.try_into().unwrap_or(u32::MAX));
+            let mut more = more.map_err(|_| busy("large requests or answers"))?;
+            self.1.take().into_iter().for_each(|held| more.merge(held));
+            self.1 = Some(more);
+        }
+        Ok(())
+    }
+}
+
+fn busy(with: &str) -> Error {
+    Error::Unavailable(format!("this controller is busy with other {with}; try again, or ask for less"))
+}
+
+pub(crate) async fn bound(
+    State(budgets): State<Budgets>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Result<Response, Error> {
+    let has_files = ["/reload", "/preview"].iter().any(|end| route.as_str().ends_with(end));
+    let (limit, budget) =
+        if has_files { (FILES_LIMIT, &budgets.files) } else { (BODY_LIMIT, &budgets.bodies) };
+    let (head, body) = request.into_parts();
+    // The answer to a change is small or cannot be withheld, since the change is made.
+    let only_reads = head.method == Method::GET || route.as_str().ends_with("/counts");
+    let body = timeout(BODY_TIMEOUT, receive(body, limit, budget)).await;
+    let body =
+        body.map_err(|_| Error::Invalid("the request's body took over a minute to arrive".into()))??;
+
+    let (head, body) = next.run(Request::from_parts(head, body.into())).await.into_parts();
+    let Some(size) = body.size_hint().exact().filter(|size| *size > SMALL as u64) else {
+        return Ok(Response::from_parts(head, body));
+    };
+    let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a body of known size is in memory");
+    let mut answer = Charged(bytes, None);
+    match answer.raise_to(size as usize, &budgets.answers) {
+        Err(error) if only_reads || head.status.is_client_error() => Err(error),
+        _ => Ok(Response::from_parts(head, Bytes::from_owner(answer).into())),
+    }
+}
+
+async fn receive(body: Body, limit: usize, budget: &Arc<Semaphore>) -> Result<Bytes, Error> {
+    let most = body.size_hint().upper().map_or(limit, |promised| promised as usize);
+    let too_large = || Error::TooLarge(format!("the request's body is over {} MiB", limit / MIB));
+    let (mut held, mut chunks) = (Charged(Vec::new(), None), body.into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| Error::Invalid(format!("the request's body: {error}")))?;
+        let length = held.0.len() + chunk.len();
+        if length > limit || most > 2 * limit {
+            return Err(too_large());
+        }
+        if length > held.0.capacity() {
+            let capacity = length.next_power_of_two().min(most).min(limit).max(length);
+            held.raise_to(capacity, budget)?;
+            held.0.reserve_exact(capacity - held.0.len());
+        }
+        held.0.extend_from_slice(&chunk);
+    }
+    Ok(Bytes::from_owner(held))
+}
+
+/// Work of which one piece runs at a time.
+#[derive(Clone)]
+pub(crate) struct Lane(Arc<Semaphore>);
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self(Semaphore::new(1).into())
+    }
+}
+
+impl Lane {
+    /// Runs `work` in its turn. Once begun it runs to its end, since a client that leaves does not stop the threads
+    /// that work for it, and the next turn must not overlap them.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        let turn =
+            timeout(TURN_TIMEOUT, self.0.clone().acquire_owned()).await.map_err(|_| busy("long work"))?;
+        let task = tokio::spawn(async move { (work.await, turn).0 });
+        task.await.expect("the work does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::stream;
+
+    use super::*;
+
+    fn stalling_after(bytes: usize) -> Body {
+        Body::from_stream(stream::iter([Ok::<_, Error>(vec![0; bytes])]).chain(stream::pending()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_share_one_budget_and_keep_no_small_one_out() {
+        let budget = Arc::new(Semaphore::new(2 * MIB));
+        let stalled = [MIB, MIB].map(|bytes| {
+            let budget = budget.clone();
+            tokio::spawn(async move { receive(stalling_after(bytes), BODY_LIMIT, &budget).await })
+        });
+        tokio::task::yield_now().await;
+        let large = || receive(vec![0; SMALL + 1].into(), BODY_LIMIT, &budget);
+        assert!(matches!(large().await, Err(Error::Unavailable(_))));
+        assert!(receive(vec![0; SMALL].into(), BODY_LIMIT, &budget).await.is_ok());
+
+        stalled.iter().for_each(|task| task.abort());
+        tokio::task::yield_now().await;
+        let held = large().await.unwrap();
+        assert_eq!(budget.available_permits(), 2 * MIB - held.len());
+        drop(held);
+        assert_eq!(budget.available_permits(), 2 * MIB);
+        assert!(matches!(
+            receive(stalling_after(MIB + 1), BODY_LIMIT, &budget).await,
+            Err(Error::TooLarge(_))
+        ));
+    }
+}

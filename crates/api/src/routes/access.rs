@@ -1,0 +1,180 @@
+//! Named tokens, and the audit log of what their holders did.
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use floodwall_controller::{Actor, Deed};
+use floodwall_model::{Epoch, Privilege, Time};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{json, most};
+use crate::auth::{FOLDER_NAMES, NAMED_PREFIX};
+use crate::{Api, Error};
+
+const LONGEST_NAME: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Holder {
+    /// Up to 64 letters, digits and `._@-`, starting with a letter or a digit.
+    pub name: String,
+    /// `viewer` reads. `responder` also blocks, withdraws and pauses. `admin` also changes plans and tokens.
+    #[schema(value_type = String)]
+    pub role: Privilege,
+}
+
+/// The name and role of the request's own token.
+#[utoipa::path(get, path = "/whoami", tag = "access", responses((status = OK, body = Holder)))]
+pub(super) async fn whoami(
+    Extension(actor): Extension<Actor>,
+    Extension(role): Extension<Privilege>,
+) -> Json<Holder> {
+    Json(Holder { name: actor.name, role })
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub role: Privilege,
+    #[schema(value_type = i64)]
+    pub created_at: Time,
+    pub created_by: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tokens {
+    pub tokens: Vec<Token>,
+}
+
+/// The named tokens that are in force.
+#[utoipa::path(get, path = "/tokens", tag = "access", responses((status = OK, body = Tokens)))]
+pub(super) async fn tokens(State(api): State<Api>) -> Result<Json<Tokens>, Error> {
+    api.controller.catch_up().await?;
+    let mut tokens: Vec<_> = api.controller.access(|access| access.tokens().cloned().collect());
+    tokens.sort_by(|a, b| a.name.cmp(&b.name));
+    let tokens = tokens.into_iter().map(|token| Token {
+        name: token.name,
+        role: token.privilege,
+        created_at: token.created_at,
+        created_by: token.created_by,
+    });
+    Ok(Json(Tokens { tokens: tokens.collect() }))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub role: Privilege,
+    /// It is shown only this once.
+    pub token: String,
+}
+
+/// Makes a named token, which every controller takes at once.
+#[utoipa::path(post, path = "/tokens", tag = "access", request_body = Holder,
+    responses((status = OK, body = NewToken)))]
+pub(super) async fn add_token(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    body: Bytes,
+) -> Result<Json<NewToken>, Error> {
+    let Holder { name, role } = json(&body)?;
+    let is_plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._@-".contains(c));
+    if !is_plain || name.len() > LONGEST_NAME {
+        let rule = "letters, digits and ._@-, and starts with a letter or a digit";
+        return Err(Error::Invalid(format!("a token's name has up to {LONGEST_NAME} {rule}")));
+    }
+    refuse_folder_name(&name)?;
+    let token = format!("{NAMED_PREFIX}{}", floodwall_keys::new_token());
+    let record = floodwall_controller::Token {
+        name: name.clone(),
+        privilege: role,
+        digest: floodwall_keys::token_digest(&token),
+        created_at: api.controller.now(),
+        created_by: actor.name.clone(),
+    };
+    api.controller
+        .add_token(Deed::new(&actor, "add-token", format!("{name} ({})", role.name())), record)
+        .await?;
+    Ok(Json(NewToken { name, role, token }))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revoked {
+    pub revoked: String,
+}
+
+/// Revokes a named token, and ends the streams that it holds open.
+#[utoipa::path(delete, path = "/tokens/{name}", tag = "access", params(("name" = String, Path)),
+    responses((status = OK, body = Revoked)))]
+pub(super) async fn revoke_token(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    Path(name): Path<String>,
+) -> Result<Json<Revoked>, Error> {
+    refuse_folder_name(&name)?;
+    api.controller.revoke_token(Deed::new(&actor, "revoke-token", &name), name.clone()).await?;
+    Ok(Json(Revoked { revoked: name }))
+}
+
+fn refuse_folder_name(name: &str) -> Result<(), Error> {
+    if FOLDER_NAMES.iter().any(|taken| taken.eq_ignore_ascii_case(name)) {
+        let renew = "`floodwall token DIR --renew` replaces it";
+        return Err(Error::Refused(format!(
+            "{name} is the name of a token in the cluster's folder; {renew}"
+        )));
+    }
+    Ok(())
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct AuditQuery {
+    /// Only what the token with this name did.
+    by: Option<String>,
+    /// Only this action, such as `block`, `withdraw`, `pause` or `reload`.
+    action: Option<String>,
+    /// Only entries whose subject or comment holds this text.
+    q: Option<String>,
+    /// Only entries from this Unix second on.
+    from: Option<Epoch>,
+    /// Only entries before this Unix second.
+    to: Option<Epoch>,
+    /// Only entries with a lower number, for paging.
+    before: Option<u64>,
+    /// The most entries: 100 by default, and 0 for all.
+    limit: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Audit {
+    /// Each has `number`, `at`, `by`, `action`, `subject` and `comment`.
+    #[schema(value_type = Vec<Object>)]
+    pub entries: Vec<std::sync::Arc<floodwall_controller::Entry>>,
+    /// More entries match than the limit let through.
+    pub more: bool,
+}
+
+/// What operators have changed, the latest first.
+#[utoipa::path(get, path = "/audit", tag = "access", params(AuditQuery), responses((status = OK, body = Audit)))]
+pub(super) async fn audit(
+    State(api): State<Api>,
+    Query(query): Query<AuditQuery>,
+) -> Result<Json<Audit>, Error> {
+    api.controller.catch_up().await?;
+    let all: Vec<_> = api.controller.access(|access| access.log().cloned().collect());
+    let mut found = all.into_iter().filter(|entry| {
+        query.by.as_ref().is_none_or(|by| entry.by == *by)
+            && query.action.as_ref().is_none_or(|action| entry.action == *action)
+            && query
+                .q
+                .as_ref()
+                .is_none_or(|text| entry.subject.contains(text) || entry.comment.contains(text))
+            && (query.from.unwrap_or(Epoch::MIN)..query.to.unwrap_or(Epoch::MAX)).contains(&entry.at.epoch())
+            && query.before.is_none_or(|before| entry.number < before)
+    });
+    let entries = found.by_ref().take(most(query.limit)).collect();
+    Ok(Json(Audit { entries, more: found.next().is_some() }))
+}

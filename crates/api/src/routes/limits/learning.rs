@@ -1,0 +1,154 @@
+//! From a row's peaks to its limits.
+//!
+//! A row's sustained traffic is the highest level that it reached in three slices of the period. One brief flood
+//! touches two slices at most, so it teaches nothing, while a nightly backup or an evening peak does. Repeated floods
+//! would reach three, so the slices in which the row had a rule or a brief alert are left out first, unless that is
+//! most of them: then it is how the row lives.
+
+use floodwall_config::rate::UNLIMITED;
+use floodwall_model::{Epoch, Level, Limit, Limits, Unit, Volume};
+
+use super::Peaks;
+
+/// In how many slices traffic must be seen to count as sustained.
+pub(super) const SLICES_TO_SUSTAIN: usize = 3;
+
+/// The highest few values, highest first, of each level's packets and bytes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Highest([[[u64; SLICES_TO_SUSTAIN]; 2]; 3]);
+
+impl Highest {
+    fn add(&mut self, peaks: Peaks) {
+        for (level, peak) in self.0.iter_mut().zip(peaks) {
+            for (held, mut value) in level.iter_mut().zip([peak.packets, peak.bytes]) {
+                held.iter_mut().for_each(|held| (*held, value) = (value.max(*held), value.min(*held)));
+            }
+        }
+    }
+
+    /// The level that was reached in three of so many slices, or in all of them if they are fewer.
+    fn reached(&self, slices: usize) -> Peaks {
+        let rank = slices.clamp(1, SLICES_TO_SUSTAIN) - 1;
+        self.0.map(|[packets, bytes]| Volume { packets: packets[rank], bytes: bytes[rank] })
+    }
+}
+
+/// What one row's saved traffic shows.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    all: Highest,
+    unflooded: Highest,
+    flooded_slices: usize,
+    /// The start of the slice that had the row's most bytes in a second.
+    pub(super) peak_at: Epoch,
+}
+
+impl History {
+    pub(super) fn add(&mut self, start: Epoch, peaks: Peaks, is_flooded: bool) {
+        if peaks[2].bytes > self.peaks()[2].bytes {
+            self.peak_at = start;
+        }
+        self.all.add(peaks);
+        if is_flooded { self.flooded_slices += 1 } else { self.unflooded.add(peaks) }
+    }
+
+    pub(super) fn peaks(&self) -> Peaks {
+        self.all.reached(1)
+    }
+
+    /// `slices` is how many of the period's slices have saved traffic, for any row.
+    pub(super) fn sustained(&self, slices: usize) -> Peaks {
+        if 2 * self.flooded_slices > slices {
+            self.all.reached(slices)
+        } else {
+            self.unflooded.reached(slices - self.flooded_slices)
+        }
+    }
+
+    pub(super) fn had_flood(&self) -> bool {
+        self.flooded_slices > 0
+    }
+}
+
+/// How limits follow from sustained traffic.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Terms {
+    pub(super) headroom: f64,
+    /// No new limit is lower.
+    pub(super) floor: Limit,
+    /// A chosen limit below this is worth too few samples to keep.
+    pub(super) least_worth: Limit,
+    pub(super) may_lower: bool,
+}
+
+impl Terms {
+    pub(super) fn propose(&self, limits: &Limits, level: Level, sustained: Volume) -> Limit {
+        let propose = |unit, of: fn(Limit) -> u64, rate: u64| {
+            let (present, needed) = (of(limits.at(level)), (rate as f64 * self.headroom).ceil() as u64);
+            let learned = round_up(needed.max(of(self.floor)).max(of(self.least_worth)));
+            let is_chosen = !limits.built_in.contains(level, unit);
+            match present {
+                UNLIMITED => present,
+                _ if self.may_lower => learned,
+                _ if is_chosen && present >= needed.max(of(self.least_worth)) => present,
+                _ => learned.max(present),
+            }
+        };
+        Limit {
+            pps: propose(Unit::Packets, |limit| limit.pps, sustained.packets),
+            bps: propose(Unit::Bits, |limit| limit.bps, sustained.bytes.saturating_mul(8)),
+        }
+    }
+}
+
+/// Rounds up to two significant digits.
+fn round_up(rate: u64) -> u64 {
+    let step = 10u64.pow(rate.max(1).ilog10().saturating_sub(1));
+    rate.div_ceil(step).saturating_mul(step)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::BuiltIn;
+
+    use super::*;
+
+    /// Negative packets mark a slice in which the row had a flood.
+    fn sustained(slices: &[i64]) -> u64 {
+        let mut history = History::default();
+        for packets in slices.iter().filter(|packets| **packets != 0) {
+            history.add(0, [Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3], *packets < 0);
+        }
+        history.sustained(slices.len())[0].packets
+    }
+
+    #[test]
+    fn what_comes_back_is_learned_and_floods_are_not() {
+        assert_eq!(sustained(&[5, 60, 60, 4, 5, 6]), 6, "a flood across two slices that raised no alert");
+        assert_eq!(sustained(&[1, 9, 1, 9, 1, 8, 1]), 8, "a nightly peak");
+        assert_eq!(sustained(&[5, -60, 5, -60, 5, -60, 5, -60, 5]), 5, "repeated floods");
+        assert_eq!(sustained(&[-5, -5, -6, -5, 1]), 5, "a row that is always over its limit");
+        assert_eq!(sustained(&[0, 0, 60, 0]), 0, "an idle row");
+        assert_eq!([sustained(&[5]), sustained(&[5, 60])], [5, 5], "too few slices");
+    }
+
+    #[test]
+    fn a_proposal_keeps_to_the_floor_and_the_worth_and_lowers_a_limit_only_if_asked() {
+        let pps = |pps| Limit { pps, ..Limit::NONE };
+        let terms = Terms { headroom: 3.0, floor: pps(100_000), least_worth: pps(20_000), may_lower: false };
+        for (present, built_in, packets, may_lower, proposed) in [
+            (200_000, BuiltIn::ALL, 123_456, false, 380_000),
+            (200_000, BuiltIn::ALL, 0, false, 200_000),
+            (900_000, BuiltIn::NONE, 1000, false, 900_000),
+            (900_000, BuiltIn::NONE, 1000, true, 100_000),
+            (50_000, BuiltIn::NONE, 1000, false, 50_000),
+            (5_000, BuiltIn::NONE, 1000, false, 100_000),
+            (UNLIMITED, BuiltIn::NONE, 1000, true, UNLIMITED),
+        ] {
+            let limits = Limits { host: pps(present), built_in, ..Limits::NONE };
+            let limit =
+                Terms { may_lower, ..terms }.propose(&limits, Level::Host, Volume { packets, bytes: 0 });
+            assert_eq!(limit, pps(proposed), "{present} {packets}");
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! What proposed files would have blocked in the saved period, and what they would block now.
+//!
+//! It goes by whole seconds and by the limits over all protocols, and does not apply the test of chance. So it
+//! names traffic that only just crosses a limit, and knows nothing of limits such as `syn_pps`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use floodwall_model::{Customers, Epoch, Level, Limit, Plan, Row, RowId, Volume};
+use floodwall_rules::policy;
+use floodwall_sketch::{By, Question, Scope};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Peaks, Period, Reader};
+use crate::offload::offload;
+use crate::routes::plans::texts::InForce;
+use crate::routes::{json, most, network};
+use crate::traffic::{self, Breakdown, Report};
+use crate::{Api, Error, schema};
+
+/// The present is this long before the latest second, which may still lack records.
+const SECONDS_AGO: i64 = 3;
+
+/// Files to try. One that is left out is as in the plan in force.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proposed {
+    pub config: Option<String>,
+    pub customers: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(in crate::routes) struct PreviewQuery {
+    /// A Unix second. By default a week before `to`.
+    from: Option<Epoch>,
+    /// By default the present.
+    to: Option<Epoch>,
+    /// The most findings in each list: 100 by default, and 0 for all.
+    limit: Option<usize>,
+}
+
+/// The policy's `alert_only` is taken to be off.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// The start of the first slice with saved traffic. Null if there is none.
+    pub from: Option<Epoch>,
+    pub to: Epoch,
+    /// How many slices of the period have saved traffic, and how long each is.
+    pub slices: usize,
+    pub slice_seconds: i64,
+    /// What the preview cannot tell.
+    pub warnings: Vec<String>,
+    pub past: Findings,
+    pub now: Findings,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Findings {
+    pub blocks: usize,
+    pub alerts: usize,
+    /// The blocks first, and among them those in the most slices. It may be shorter than the counts say.
+    pub findings: Vec<Finding>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub customer: String,
+    /// For the saved period, the row that holds the target.
+    #[schema(value_type = String)]
+    pub target: IpNet,
+    #[schema(value_type = String)]
+    pub level: Level,
+    /// The busiest second.
+    #[schema(value_type = schema::Volume)]
+    pub peak: Volume,
+    #[schema(value_type = Object)]
+    pub limit: Limit,
+    /// Why it would only raise an alert. Null if it would be blocked.
+    pub alert: Option<String>,
+    /// In how many slices it was over the limit, and the starts of the first and the last.
+    pub slices: usize,
+    pub first: Epoch,
+    pub last: Epoch,
+}
+
+impl Finding {
+    /// `target` stands for any of the row's targets at its level.
+    fn judge(row: &Row, level: Level, target: IpNet, peak: Volume, at: Epoch) -> Option<Self> {
+        let (limit, alert) = match (row.chosen_limit(target), row.limit(target)) {
+            (chosen, _) if chosen.load(peak) > 1.0 => {
+                (chosen, row.alert_only.then_some("the row is alert-only"))
+            }
+            (_, limit) if limit.load(peak) > 1.0 => (limit, Some("nobody chose this limit")),
+            _ => return None,
+        };
+        let (customer, alert) = (row.customer.clone(), alert.map(String::from));
+        Some(Self { customer, target, level, peak, limit, alert, slices: 1, first: at, last: at })
+    }
+
+    fn under_policy(mut self, plan: &Plan) -> Self {
+        self.alert =
+            self.alert.or_else(|| policy::permit(plan, self.target).err().map(|why| why.to_string()));
+        self
+    }
+}
+
+impl Findings {
+    fn new(mut findings: Vec<Finding>, most: usize) -> Self {
+        findings.sort_by_key(|it| (it.alert.is_some(), std::cmp::Reverse((it.slices, it.peak.bytes))));
+        let blocks = findings.partition_point(|finding| finding.alert.is_none());
+        let alerts = findings.len() - blocks;
+        findings.truncate(most);
+        Self { blocks, alerts, findings }
+    }
+}
+
+struct Replay {
+    plan: Arc<Plan>,
+    /// By row, level, and whether it is only an alert.
+    found: BTreeMap<(RowId, Level, bool), Finding>,
+}
+
+impl Reader for Replay {
+    fn customers(&self) -> &Customers {
+        &self.plan.customers
+    }
+
+    /// A flood gets the narrowest target that may be blocked.
+    fn handle_peaks(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Peaks) {
+        let row = self.plan.customers.row(id);
+        let over = Level::ALL.into_iter().zip(peaks).filter_map(|(level, peak)| {
+            let mut finding =
+                Finding::judge(row, level, row.target(level, row.prefix.addr()), peak, slice.start)?;
+            finding.target = row.prefix;
+            let is_spared = self.plan.policy.never_block.iter().any(|net| net.contains(&row.prefix));
+            Some(if is_spared || level == Level::Prefix { finding.under_policy(&self.plan) } else { finding })
+        });
+        let Some(new) = over.min_by_key(|finding| finding.alert.is_some()) else { return };
+        let (peak, key) = (new.peak, (id, new.level, new.alert.is_some()));
+        let held = self.found.entry(key).or_insert(Finding { slices: 0, ..new });
+        (held.peak, held.slices, held.last) = (held.peak.zip(peak, u64::max), held.slices + 1, slice.start);
+    }
+}
+
+/// What proposed files would have blocked in the saved period, and what they would block now. Nothing is changed.
+#[utoipa::path(post, path = "/preview", tag = "limits", params(PreviewQuery), request_body = Option<Proposed>,
+    responses((status = OK, body = Preview)))]
+pub(in crate::routes) async fn preview(
+    State(api): State<Api>,
+    Query(query): Query<PreviewQuery>,
+    body: Bytes,
+) -> Result<Json<Preview>, Error> {
+    let (period, most) = (Period::new(&api, query.from, query.to)?, most(query.limit));
+    let lane = api.history_lane.clone();
+    let work = async move {
+        let in_force = InForce::read(&api).await?;
+        let read = offload(move || {
+            let Proposed { config, customers } =
+                if body.is_empty() { Proposed::default() } else { json(&body)? };
+            drop(body);
+            let plan = in_force.with(config, customers)?.plan()?;
+            Ok((blind_spots(&plan, &in_force.plan), Arc::new(plan)))
+        });
+        let (mut warnings, plan) = api.plan_lane.run(read).await?;
+        let now = present(&api, &plan, &mut warnings).await?;
+        let (replay, saved) = period.read(&api, Replay { plan, found: BTreeMap::new() }).await?;
+        warnings.extend(saved.is_empty().then(|| "no traffic is saved in the period".into()));
+        Ok(Preview {
+            from: saved.first().copied(),
+            to: period.epochs.end,
+            slices: saved.len(),
+            slice_seconds: period.slice_seconds,
+            warnings,
+            past: Findings::new(replay.found.into_values().collect(), most),
+            now: Findings::new(now, most),
+        })
+    };
+    lane.run(work).await.map(Json)
+}
+
+fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
+    let rows = || plan.customers.rows().iter();
+    let is_new =
+        |row: &&Row| in_force.customers.inside(row.prefix).next().is_none_or(|old| old.prefix != row.prefix);
+    let counts = [
+        (rows().filter(is_new).count(), "are new, and have no saved traffic to try"),
+        (
+            rows().filter(|row| !row.limits.by_class.is_empty()).count(),
+            "have limits by protocol, which are not tried",
+        ),
+    ];
+    counts
+        .into_iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, what)| format!("{count} row(s) {what}"))
+        .collect()
+}
+
+/// Judges a recent second's hosts, then its subnets and rows, each less what is blocked inside it.
+async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Result<Vec<Finding>, Error> {
+    let epoch = api.traffic.latest_epoch().await? - SECONDS_AGO;
+    let mut found = Vec::<Finding>::new();
+    for (level, by) in Level::ALL.into_iter().zip([By::Host, By::Subnet, By::Prefix]) {
+        let question = Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX });
+        let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
+        let report = Report::of_rows(view, api.traffic.now());
+        if level == Level::Host && !report.missing.is_empty() {
+            warnings.push("the present second lacks some records, so more may be over a limit now".into());
+        }
+        let plan = plan.clone();
+        let judge = move || {
+            let narrower: BTreeMap<_, _> =
+                found.iter().map(|it| (it.target, (it.peak, it.alert.is_none()))).collect();
+            found.extend(report.rows.iter().filter_map(|count| {
+                let target = network(&count.key).ok().filter(|target| !narrower.contains_key(target))?;
+                let row = plan.customers.row(plan.customers.covering(target)?);
+                let inside = narrower.range(target..).take_while(|(inner, _)| target.contains(*inner));
+                let inside = inside
+                    .filter(|(inner, _)| plan.customers.covering(**inner) == plan.customers.covering(target));
+                let less = |blocked_only: bool| {
+                    let gone = inside.clone().filter(|(_, (_, is_blocked))| *is_blocked || !blocked_only);
+                    let own = count
+                        .count()
+                        .volume()
+                        .zip(gone.map(|(_, (peak, _))| *peak).sum(), u64::saturating_sub);
+                    Finding::judge(row, level, target, own, epoch).map(|finding| finding.under_policy(&plan))
+                };
+                less(true).filter(|finding| finding.alert.is_none()).or_else(|| less(false))
+            }));
+            found
+        };
+        found = offload(judge).await;
+    }
+    Ok(found)
+}

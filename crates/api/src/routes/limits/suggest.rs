@@ -1,0 +1,277 @@
+//! Proposes limits for every row, and writes them into the customer file.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use floodwall_config::{Cells, RowEdits, edit_rows, rate};
+use floodwall_model::{Customers, Epoch, Level, Limit, Plan, RowId, Unit, Volume, chance};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::learning::{History, SLICES_TO_SUSTAIN, Terms};
+use super::{DAY, Peaks, Period, Reader};
+use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
+use crate::offload::offload;
+use crate::routes::plans::texts::InForce;
+use crate::routes::rule::{Rule, Source};
+use crate::routes::{cluster, most};
+use crate::{Api, Error, schema};
+
+const USUAL_HEADROOM: f64 = 3.0;
+/// One download on a gigabit line stays well under this.
+const USUAL_FLOOR: Limit = Limit { pps: 200_000, bps: 2_000_000_000 };
+/// From this worth on, a flood at twice the limit is detected within a second.
+const GOOD_WORTH: f64 = 100.0;
+/// An alert or a rule ends this long after its flood.
+const QUIET_SECONDS: i64 = 60;
+/// An alert for a flood that was shorter than this is taken for an attack.
+const BRIEF_SECONDS: i64 = 120;
+
+#[derive(Deserialize, IntoParams)]
+pub(in crate::routes) struct SuggestQuery {
+    /// A Unix second. By default a week before `to`.
+    from: Option<Epoch>,
+    /// By default the present.
+    to: Option<Epoch>,
+    /// How many times its sustained traffic each limit should be: 3 by default.
+    headroom: Option<f64>,
+    /// The least new limit in packets a second: 200k by default.
+    floor_pps: Option<String>,
+    /// The same in bits a second: 2G by default.
+    floor_bps: Option<String>,
+    /// Let a limit fall.
+    #[serde(default)]
+    lower: bool,
+    /// The most proposals and floods to list: 100 by default, and 0 for all.
+    limit: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Suggestions {
+    /// The version of the plan whose rows these are.
+    pub based_on: u64,
+    /// The start of the first slice with saved traffic.
+    pub from: Epoch,
+    pub to: Epoch,
+    /// How many slices of the period have saved traffic, and how long each is.
+    pub slices: usize,
+    pub slice_seconds: i64,
+    pub warnings: Vec<String>,
+    /// How many rows get a new limit, or have a built-in one written out so that it blocks.
+    pub rows_changed: usize,
+    /// The limits whose value changes, the largest rise first.
+    pub proposals: Vec<Proposal>,
+    pub proposals_total: usize,
+    /// The rows whose busiest seconds were not learned from, the largest first.
+    pub left_out: Vec<LeftOut>,
+    pub left_out_total: usize,
+    /// The customer file with the proposed limits.
+    pub customers: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Proposal {
+    pub customer: String,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    #[schema(value_type = String)]
+    pub level: Level,
+    #[schema(value_type = schema::Volume)]
+    pub peak: Volume,
+    #[schema(value_type = schema::Volume)]
+    pub sustained: Volume,
+    #[schema(value_type = Object)]
+    pub limit: Limit,
+    #[schema(value_type = Object)]
+    pub proposed: Limit,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct LeftOut {
+    pub customer: String,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    /// The start of the slice with the row's busiest second.
+    pub at: Epoch,
+    #[schema(value_type = schema::Volume)]
+    pub peak: Volume,
+    #[schema(value_type = schema::Volume)]
+    pub sustained: Volume,
+}
+
+struct Learner {
+    plan: Arc<Plan>,
+    floods: HashMap<RowId, Vec<Range<Epoch>>>,
+    histories: HashMap<RowId, History>,
+}
+
+impl Reader for Learner {
+    fn customers(&self) -> &Customers {
+        &self.plan.customers
+    }
+
+    fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks) {
+        let mut floods = self.floods.get(&row).into_iter().flatten();
+        let is_flooded = floods.any(|flood| flood.start < slice.end && slice.start < flood.end);
+        self.histories.entry(row).or_default().add(slice.start, peaks, is_flooded);
+    }
+}
+
+/// Limits learned from sustained traffic. Nothing is changed.
+#[utoipa::path(get, path = "/suggestions", tag = "limits", params(SuggestQuery),
+    responses((status = OK, body = Suggestions)))]
+pub(in crate::routes) async fn suggest(
+    State(api): State<Api>,
+    Query(query): Query<SuggestQuery>,
+) -> Result<Json<Suggestions>, Error> {
+    let (period, terms) = (Period::new(&api, query.from, query.to)?, terms(&api, &query).await?);
+    let lane = api.history_lane.clone();
+    let work = async move {
+        let now = InForce::read(&api).await?;
+        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan).await?);
+        let (learner, saved) = period.read(&api, Learner { plan, floods, histories: HashMap::new() }).await?;
+        // A new cluster's first quiet hour would otherwise pass for a week.
+        if saved.first().is_none_or(|first| first - period.epochs.start >= DAY) {
+            let why = "no traffic is saved for the first day of the period; give a later --from";
+            return Err(Error::NotFound(why.into()));
+        }
+        offload(move || {
+            let (mut all, edits) = learner.conclude(&period, &saved, terms, most(query.limit));
+            all.customers = edit_rows(&now.with(None, None)?.customers, edits)?;
+            Ok(all)
+        })
+        .await
+    };
+    lane.run(work).await.map(Json)
+}
+
+async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
+    let headroom = query.headroom.unwrap_or(USUAL_HEADROOM);
+    if !(1.25..=1000.0).contains(&headroom) {
+        return Err(Error::Invalid("the headroom is from 1.25 to 1000".into()));
+    }
+    let floor = |text: &Option<String>, unit, usual| match text.as_ref().map(|it| rate::parse(it, unit, '.'))
+    {
+        None => Ok(usual),
+        Some(Ok(rate::UNLIMITED)) => Err(Error::Invalid("a floor is a rate".into())),
+        Some(floor) => floor.map_err(Error::Invalid),
+    };
+    let sampling_rate = cluster::sparsest_rate(api).await.unwrap_or(USUAL_SAMPLING_RATE);
+    let good = limit_worth(GOOD_WORTH, sampling_rate);
+    let floor = Limit {
+        pps: floor(&query.floor_pps, Unit::Packets, USUAL_FLOOR.pps)?.max(good.pps),
+        bps: floor(&query.floor_bps, Unit::Bits, USUAL_FLOOR.bps)?.max(good.bps),
+    };
+    Ok(Terms {
+        headroom,
+        floor,
+        least_worth: limit_worth(chance::ENOUGH_WORTH, sampling_rate),
+        may_lower: query.lower,
+    })
+}
+
+/// When each row had an automatic rule or a brief alert, as far as the controllers remember.
+async fn floods(api: &Api, plan: &Plan) -> Result<HashMap<RowId, Vec<Range<Epoch>>>, Error> {
+    let read = api.controller.read(|_, context| {
+        context.ledger.history().chain(context.ledger.rules()).cloned().collect::<Vec<_>>()
+    });
+    let mut floods = HashMap::<_, Vec<_>>::new();
+    for record in read.await? {
+        let rule = Rule::recorded(&record);
+        let start = rule.detected_at.epoch() - 1;
+        let end = rule.ended_at.map_or(Epoch::MAX, |at| (at.epoch() - QUIET_SECONDS).max(start + 2));
+        let counts =
+            if record.is_alert() { end - start < BRIEF_SECONDS } else { rule.origin != Source::Operator };
+        if let Some(row) = plan.customers.covering(rule.target).filter(|_| counts) {
+            floods.entry(row).or_default().push(start..end);
+        }
+    }
+    Ok(floods)
+}
+
+impl Learner {
+    fn conclude(
+        self,
+        period: &Period,
+        saved: &[Epoch],
+        terms: Terms,
+        most: usize,
+    ) -> (Suggestions, RowEdits) {
+        let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
+        let idle = History::default();
+        for (row, id) in self.plan.customers.rows().iter().zip(0..) {
+            let history = self.histories.get(&id).unwrap_or(&idle);
+            let (peaks, sustained) = (history.peaks(), history.sustained(saved.len()));
+            let (customer, prefix) = (|| row.customer.clone(), row.prefix);
+            let (mut cells, mut exceeds) = (Cells::new(), false);
+            for (level, name) in Level::ALL.into_iter().zip(["host", "subnet", "prefix"]) {
+                let (peak, sustained) = (peaks[level as usize], sustained[level as usize]);
+                let (limit, proposed) = (row.limits.at(level), terms.propose(&row.limits, level, sustained));
+                for (unit, old, new) in
+                    [(Unit::Packets, limit.pps, proposed.pps), (Unit::Bits, limit.bps, proposed.bps)]
+                {
+                    if old != new || row.limits.built_in.contains(level, unit) {
+                        cells.insert(format!("{name}_{}", unit.name()), rate::format(new));
+                    }
+                }
+                exceeds |= proposed.load(peak) > 1.0;
+                if proposed != limit {
+                    proposals.push(Proposal {
+                        customer: customer(),
+                        prefix,
+                        level,
+                        peak,
+                        sustained,
+                        limit,
+                        proposed,
+                    });
+                }
+            }
+            if exceeds || history.had_flood() && peaks[2].bytes > 2 * sustained[2].bytes {
+                let (at, peak, sustained) = (history.peak_at, peaks[2], sustained[2]);
+                left_out.push(LeftOut { customer: customer(), prefix, at, peak, sustained });
+            }
+            if !cells.is_empty() {
+                edits.insert(prefix, Some(cells));
+            }
+        }
+        let rise = |it: &Proposal| {
+            (it.proposed.pps as f64 / it.limit.pps as f64).max(it.proposed.bps as f64 / it.limit.bps as f64)
+        };
+        proposals.sort_by(|a, b| rise(b).total_cmp(&rise(a)));
+        left_out.sort_by_key(|it| std::cmp::Reverse(it.peak.bytes));
+        let (proposals_total, left_out_total) = (proposals.len(), left_out.len());
+        proposals.truncate(most);
+        left_out.truncate(most);
+        let suggestions = Suggestions {
+            based_on: self.plan.version,
+            from: saved[0],
+            to: period.epochs.end,
+            slices: saved.len(),
+            slice_seconds: period.slice_seconds,
+            warnings: warnings(period, saved.len()),
+            rows_changed: edits.len(),
+            proposals,
+            proposals_total,
+            left_out,
+            left_out_total,
+            customers: String::new(),
+        };
+        (suggestions, edits)
+    }
+}
+
+fn warnings(period: &Period, slices: usize) -> Vec<String> {
+    let minutes = slices as i64 * period.slice_seconds / 60;
+    let few = (slices < SLICES_TO_SUSTAIN).then(|| {
+        format!("only {slices} slice(s) of the period have saved traffic, too few to tell a flood from it")
+    });
+    let short = (minutes < DAY / 60).then(|| {
+        format!("about {minutes} minutes of traffic are saved in the period, so a daily peak may be missing")
+    });
+    few.into_iter().chain(short).collect()
+}

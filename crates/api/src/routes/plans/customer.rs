@@ -1,0 +1,164 @@
+//! Reading and changing one customer's rows of the customer file.
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use floodwall_config::{Cells, RowEdits, edit_rows, is_setting, rows_of};
+use floodwall_controller::{Actor, Base, Deed, Rejection, Route};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::{IntoParams, ToSchema};
+
+use super::diff::Differences;
+use super::reload::{Reloaded, commit};
+use super::texts::InForce;
+use crate::offload::offload;
+use crate::routes::{json, most, network};
+use crate::{Api, Error};
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Customer {
+    /// The version of the plan that the rows are from. A change is refused with 409 if another is in force.
+    pub based_on: u64,
+    /// Each row's cells, by heading. `prefix` is required. A setting that is left out is empty.
+    #[schema(value_type = Vec<Object>)]
+    pub rows: Vec<std::collections::BTreeMap<String, Value>>,
+}
+
+fn unknown(name: &str) -> Error {
+    Error::NotFound(format!("no customer is named {name:?}"))
+}
+
+/// A customer's rows as the customer file has them. The answer can be edited and put back.
+#[utoipa::path(get, path = "/customers/{name}", tag = "customers", params(("name" = String, Path)),
+    responses((status = OK, body = Customer)))]
+pub(in crate::routes) async fn show(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+) -> Result<Json<Customer>, Error> {
+    let lane = api.plan_lane.clone();
+    let work = async move {
+        let now = InForce::read(&api).await?;
+        offload(move || {
+            let rows = rows_of(&now.with(None, None)?.customers, &name)?;
+            let rows =
+                rows.into_iter().map(|row| row.into_iter().map(|(name, it)| (name, it.into())).collect());
+            let customer = Customer { based_on: now.plan.version, rows: rows.collect() };
+            if customer.rows.is_empty() { Err(unknown(&name)) } else { Ok(customer) }
+        })
+        .await
+    };
+    lane.run(work).await.map(Json)
+}
+
+/// Adds a customer, or replaces all of its rows.
+#[utoipa::path(put, path = "/customers/{name}", tag = "customers", params(("name" = String, Path)),
+    request_body = Customer, responses((status = OK, body = Reloaded)))]
+pub(in crate::routes) async fn put(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<Reloaded>, Error> {
+    let lane = api.plan_lane.clone();
+    let work = async move {
+        let customer: Customer = json(&body)?;
+        if customer.rows.is_empty() {
+            return Err(Error::Invalid("a customer has at least one row; DELETE removes it".into()));
+        }
+        replace(api, Deed::new(&actor, "set-customer", &name), name, customer).await
+    };
+    lane.run(work).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(in crate::routes) struct RemovalQuery {
+    /// The version of the plan in force. The answer is 409 if it is another.
+    based_on: u64,
+}
+
+/// Removes a customer, and ends its rules.
+#[utoipa::path(delete, path = "/customers/{name}", tag = "customers",
+    params(("name" = String, Path), RemovalQuery), responses((status = OK, body = Reloaded)))]
+pub(in crate::routes) async fn remove(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    Path(name): Path<String>,
+    Query(RemovalQuery { based_on }): Query<RemovalQuery>,
+) -> Result<Json<Reloaded>, Error> {
+    let (deed, customer) =
+        (Deed::new(&actor, "remove-customer", &name), Customer { based_on, rows: Vec::new() });
+    api.plan_lane.clone().run(replace(api, deed, name, customer)).await.map(Json)
+}
+
+async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Result<Reloaded, Error> {
+    let now = InForce::read(&api).await?;
+    let prepare = move || {
+        let mut texts = now.with(None, None)?;
+        let (old, count) = (rows_of(&texts.customers, &name)?, customer.rows.len());
+        if old.is_empty() && count == 0 {
+            return Err(unknown(&name));
+        }
+        texts.customers.text = edit_rows(&texts.customers, edits(&now, &name, old, customer.rows)?)?;
+        let files = texts.into_files(Base::Version(customer.based_on))?;
+        if files.plan.customers.rows().iter().filter(|row| row.customer == name).count() != count {
+            return Err(Error::Refused(format!(
+                "the customer file would not read {name:?} back as it is given"
+            )));
+        }
+        let differences = Differences::between(&now.plan, &files.plan, most(None));
+        // A repeat of a change that has been made succeeds.
+        if differences.total() > 0 && customer.based_on != now.plan.version {
+            return Err(floodwall_controller::Error::from(Rejection::Stale(now.plan.version)).into());
+        }
+        Ok((files, differences))
+    };
+    let (files, differences) = offload(prepare).await?;
+    commit(&api, deed, files, Route::Checked, differences).await
+}
+
+/// Notes that a new row does not mention stay as they are.
+fn edits(
+    now: &InForce,
+    name: &str,
+    old: Vec<Cells>,
+    new: Vec<std::collections::BTreeMap<String, Value>>,
+) -> Result<RowEdits, Error> {
+    let prefix =
+        |cells: &Cells| network(cells.get("prefix").ok_or(Error::Invalid("a row has no `prefix`".into()))?);
+    let mut old: std::collections::BTreeMap<_, _> =
+        old.into_iter().map(|cells| Ok((prefix(&cells)?, cells))).collect::<Result<_, Error>>()?;
+    let mut edits = RowEdits::new();
+    for row in new {
+        let mut cells: Cells = row.into_iter().map(cell).collect::<Result<_, _>>()?;
+        let prefix = prefix(&cells)?;
+        let holder = now.plan.customers.inside(prefix).next().filter(|row| row.prefix == prefix);
+        if let Some(holder) = holder.filter(|row| row.customer != name) {
+            return Err(Error::Refused(format!("{prefix} belongs to {:?}", holder.customer)));
+        }
+        for heading in
+            old.remove(&prefix).unwrap_or_default().into_keys().filter(|heading| is_setting(heading))
+        {
+            cells.entry(heading).or_default();
+        }
+        if cells.insert("customer".into(), name.into()).is_some_and(|other| other != name) {
+            return Err(Error::Invalid("a row names another customer than the path does".into()));
+        }
+        if edits.insert(prefix, Some(cells)).is_some() {
+            return Err(Error::Invalid(format!("{prefix} is given twice")));
+        }
+    }
+    edits.extend(old.into_keys().map(|prefix| (prefix, None)));
+    Ok(edits)
+}
+
+fn cell((heading, value): (String, Value)) -> Result<(String, String), Error> {
+    let text = match value {
+        Value::Null => String::new(),
+        Value::String(text) => text,
+        Value::Bool(_) | Value::Number(_) => value.to_string(),
+        _ => return Err(Error::Invalid(format!("{heading:?} is not text, a number, true or false"))),
+    };
+    Ok((heading, text))
+}

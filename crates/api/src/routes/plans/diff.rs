@@ -1,0 +1,140 @@
+//! How two plans differ, by what they mean and not by how their files are written.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_config::settings_of;
+use floodwall_model::{Plan, Row};
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use utoipa::ToSchema;
+
+/// An answer lists no more than this, whatever the request's limit.
+const MOST_LISTED: usize = 10_000;
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Differences {
+    pub added: usize,
+    pub removed: usize,
+    pub changed: usize,
+    /// The policy, routers and nodes, and then the rows. It may be shorter than the counts say.
+    pub differences: Vec<Difference>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Verb {
+    Added,
+    Removed,
+    Changed,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Difference {
+    pub change: Verb,
+    /// Such as `policy`, `never_block 192.0.2.1/32`, `node collector-2` or `row 198.18.0.0/16 (acme)`.
+    pub subject: String,
+    /// The settings that differ. For a subject that is added or removed, those that it has.
+    pub settings: Vec<Setting>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Setting {
+    pub name: String,
+    /// Null where it is not set.
+    pub before: Option<String>,
+    pub after: Option<String>,
+}
+
+type Settings = BTreeMap<String, String>;
+
+impl Differences {
+    pub(in crate::routes) fn between(old: &Plan, new: &Plan, limit: usize) -> Self {
+        let (mut all, limit) = (Self::default(), limit.min(MOST_LISTED));
+        for pair in subjects(old).into_iter().merge_join_by(subjects(new), |old, new| old.0.cmp(&new.0)) {
+            all.note(pair, limit, |(subject, settings)| (subject, settings));
+        }
+        let (old, new) = (old.customers.rows().iter(), new.customers.rows());
+        for pair in old.merge_join_by(new, |old, new| old.prefix.cmp(&new.prefix)) {
+            all.note(pair, limit, describe);
+        }
+        all
+    }
+
+    pub fn total(&self) -> usize {
+        self.added + self.removed + self.changed
+    }
+
+    fn note<T: PartialEq>(
+        &mut self,
+        pair: EitherOrBoth<T>,
+        limit: usize,
+        describe: fn(T) -> (String, Settings),
+    ) {
+        let (change, count) = match &pair {
+            EitherOrBoth::Both(old, new) if old == new => return,
+            EitherOrBoth::Both(..) => (Verb::Changed, &mut self.changed),
+            EitherOrBoth::Left(_) => (Verb::Removed, &mut self.removed),
+            EitherOrBoth::Right(_) => (Verb::Added, &mut self.added),
+        };
+        *count += 1;
+        if self.differences.len() < limit {
+            let ((old_subject, old), (new_subject, new)) = pair.map_any(describe, describe).or_default();
+            let names: BTreeSet<_> = old.keys().chain(new.keys()).collect();
+            let settings = names.into_iter().filter(|name| old.get(*name) != new.get(*name)).map(|name| {
+                Setting { name: name.clone(), before: old.get(name).cloned(), after: new.get(name).cloned() }
+            });
+            let subject = if change == Verb::Removed { old_subject } else { new_subject };
+            self.differences.push(Difference { change, subject, settings: settings.collect() });
+        }
+    }
+}
+
+impl std::fmt::Display for Differences {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} added, {} removed, {} changed", self.added, self.removed, self.changed)
+    }
+}
+
+fn describe(row: &Row) -> (String, Settings) {
+    let is_set = |(name, cell): &(String, String)| {
+        !(cell.is_empty() || cell == "no" || name == "action" && cell == "drop")
+    };
+    let name = ("customer".into(), row.customer.clone());
+    let settings = settings_of(row).into_iter().filter(is_set).chain([name]);
+    (format!("row {} ({})", row.prefix, row.customer), settings.collect())
+}
+
+/// Everything in a plan but its rows. Each entry of a list is a subject of its own.
+fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
+    fn settings(object: Value) -> Settings {
+        let Value::Object(fields) = object else { return Settings::new() };
+        let text = |value: Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        let set =
+            fields.into_iter().filter(|(_, value)| !value.is_null() && *value != json!([]) && value != "");
+        set.map(|(name, value)| (name, text(value))).collect()
+    }
+
+    let (policy, mut subjects) = (&plan.policy, BTreeMap::new());
+    let lists = [
+        ("never_block", &policy.never_block),
+        ("trusted", &policy.trusted),
+        ("allowed", &policy.exporters.allowed),
+    ];
+    for (key, list) in lists {
+        subjects.extend(list.iter().map(|net| (format!("{key} {net}"), Settings::new())));
+    }
+    let mut rest = settings(json!(policy));
+    rest.retain(|name, _| !["never_block", "trusted", "exporters"].contains(&name.as_str()));
+    subjects.insert("policy".into(), rest);
+    for router in &policy.exporters.routers {
+        subjects.insert(format!("router {}", router.address), settings(json!(router)));
+    }
+    for it in &plan.members {
+        let fields = json!({
+            "role": it.role, "peer": it.peer, "http": it.http, "shard": it.shard, "key_generation": it.key_generation,
+        });
+        subjects.insert(format!("node {}", it.name), settings(fields));
+    }
+    subjects
+}

@@ -1,0 +1,148 @@
+//! Reading back the plan in force and earlier ones, and replacing it.
+
+pub mod customer;
+pub mod diff;
+pub mod reload;
+pub(super) mod texts;
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use floodwall_controller::{Revision, Route};
+use floodwall_model::{Epoch, NodeName, Policy, Privilege, Time};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use self::diff::Differences;
+use self::texts::{InForce, Texts};
+use super::most;
+use crate::offload::offload;
+use crate::{Api, Error};
+
+/// How a folder names the plan that it is based on. It depends only on what the plan says.
+pub(super) fn digest_text(digest: u64) -> String {
+    format!("{digest:016x}")
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Plans {
+    /// The newest plan.
+    pub version: u64,
+    pub digest: String,
+    /// The first window counted under it.
+    pub from: Epoch,
+    pub rows: usize,
+    #[schema(value_type = Object)]
+    pub policy: Policy,
+    /// The controllers that last started with edited files which were not used.
+    #[schema(value_type = Vec<String>)]
+    pub ignored_files: Vec<NodeName>,
+    /// The latest first.
+    pub plans: Vec<PlanRecord>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PlanRecord {
+    pub version: u64,
+    pub digest: String,
+    #[schema(value_type = i64)]
+    pub at: Time,
+    /// The token's name. Empty for the files that the controllers started with.
+    pub by: String,
+    /// `start`, `checked`, `unchecked` or `forced`.
+    #[schema(value_type = String)]
+    pub route: Route,
+    pub rows: usize,
+    /// Its files can still be read.
+    pub kept: bool,
+}
+
+impl From<&Revision> for PlanRecord {
+    fn from(Revision { version, digest, at, by, route, rows, texts }: &Revision) -> Self {
+        let (digest, by, kept) = (digest_text(*digest), by.clone(), texts.is_some());
+        Self { version: *version, digest, at: *at, by, route: *route, rows: *rows, kept }
+    }
+}
+
+/// The newest plan, and the record of those before it.
+#[utoipa::path(get, path = "/plans", tag = "plans", responses((status = OK, body = Plans)))]
+pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
+    api.controller.catch_up().await?;
+    let plans = api.controller.registry(|registry| {
+        let newest = registry.newest()?;
+        Some(Plans {
+            version: newest.version,
+            digest: digest_text(registry.digest()),
+            from: newest.from,
+            rows: newest.customers.rows().len(),
+            policy: newest.policy.clone(),
+            ignored_files: registry.ignored().cloned().collect(),
+            plans: registry.revisions().rev().map(PlanRecord::from).collect(),
+        })
+    });
+    plans.map(Json).ok_or_else(Error::catching_up)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PlanFiles {
+    pub version: u64,
+    pub digest: String,
+    /// `floodwall.toml`. Only an admin gets it, since a hook's address may hold a secret. Null too for a plan of
+    /// version 0.3.0 whose files the cluster has not seen since.
+    pub config: Option<String>,
+    pub customers: String,
+}
+
+/// A plan's files, as they were written.
+#[utoipa::path(get, path = "/plans/{version}", tag = "plans", responses((status = OK, body = PlanFiles)),
+    params(("version" = String, Path, description = "A number, or `current`")))]
+pub(super) async fn show(
+    State(api): State<Api>,
+    Extension(privilege): Extension<Privilege>,
+    Path(version): Path<String>,
+) -> Result<Json<PlanFiles>, Error> {
+    let lane = api.plan_lane.clone();
+    let work = async move {
+        let now = InForce::read(&api).await?;
+        let version = now.number(&version)?;
+        if version == now.plan.version && now.texts.is_none() {
+            let customers =
+                offload(move || floodwall_config::write_customers(now.plan.customers.rows())).await;
+            return Ok(PlanFiles { version, digest: digest_text(now.digest), config: None, customers });
+        }
+        let (digest, packed) = texts::kept(&api, version)?;
+        let [config, customers] = offload(move || packed.unpack()).await;
+        let config = (privilege == Privilege::Admin).then_some(config);
+        Ok(PlanFiles { version, digest: digest_text(digest), config, customers })
+    };
+    lane.run(work).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct ChangesQuery {
+    /// The plan to compare with. By default the one before.
+    since: Option<u64>,
+    /// The most differences: 100 by default, and 0 for as many as an answer holds.
+    limit: Option<usize>,
+}
+
+/// What a plan changed.
+#[utoipa::path(get, path = "/plans/{version}/changes", tag = "plans", responses((status = OK, body = Differences)),
+    params(("version" = String, Path, description = "A number, or `current`"), ChangesQuery))]
+pub(super) async fn changes(
+    State(api): State<Api>,
+    Path(version): Path<String>,
+    Query(query): Query<ChangesQuery>,
+) -> Result<Json<Differences>, Error> {
+    let lane = api.plan_lane.clone();
+    let work = async move {
+        let version = InForce::read(&api).await?.number(&version)?;
+        let (_, old) = texts::kept(&api, query.since.unwrap_or(version.saturating_sub(1)))?;
+        let (_, new) = texts::kept(&api, version)?;
+        offload(move || {
+            let old = Texts::unpack(&old)?.plan()?;
+            Ok(Differences::between(&old, &Texts::unpack(&new)?.plan()?, most(query.limit)))
+        })
+        .await
+    };
+    lane.run(work).await.map(Json)
+}

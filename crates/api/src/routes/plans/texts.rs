@@ -1,0 +1,101 @@
+//! The two files behind a plan: those that the cluster keeps, and those that a request proposes.
+
+use std::sync::Arc;
+
+use floodwall_config::{CONFIG_FILE, Config, Source};
+use floodwall_controller::{Base, Files, PackedTexts, Route};
+use floodwall_model::Plan;
+
+use crate::{Api, Error, advice};
+
+/// A controller with 2 GiB can hold the plans, the log entry and the snapshot that a file of this many rows makes.
+const MOST_ROWS: usize = 500_000;
+
+/// The newest plan.
+pub(in crate::routes) struct InForce {
+    pub(in crate::routes) plan: Arc<Plan>,
+    pub(in crate::routes) digest: u64,
+    pub(in crate::routes) route: Option<Route>,
+    pub(in crate::routes) texts: Option<PackedTexts>,
+}
+
+impl InForce {
+    /// It holds every change that was acknowledged before the call.
+    pub(in crate::routes) async fn read(api: &Api) -> Result<Self, Error> {
+        api.controller.catch_up().await?;
+        let read = api.controller.registry(|registry| {
+            Some(Self {
+                plan: registry.newest()?.clone(),
+                digest: registry.digest(),
+                route: registry.revision().map(|revision| revision.route),
+                texts: registry.revision().and_then(|revision| revision.texts.clone()),
+            })
+        });
+        read.ok_or_else(Error::catching_up)
+    }
+
+    /// Reads a version from a path.
+    pub(super) fn number(&self, text: &str) -> Result<u64, Error> {
+        match text.parse() {
+            Ok(version) => Ok(version),
+            Err(_) if text == "current" => Ok(self.plan.version),
+            Err(_) => Err(Error::Invalid(format!("{text:?} is neither a plan's number nor `current`"))),
+        }
+    }
+
+    /// Its files, with either replaced.
+    pub(in crate::routes) fn with(
+        &self,
+        config: Option<String>,
+        customers: Option<String>,
+    ) -> Result<Texts, Error> {
+        if let (Some(_), Some(_)) = (&config, &customers) {
+            return Texts::parse([config, customers].map(Option::unwrap_or_default));
+        }
+        let unseen = "the cluster has not kept the files of its plan; run `floodwall reload` once";
+        let [old_config, old_customers] = self.texts.as_ref().ok_or(Error::Refused(unseen.into()))?.unpack();
+        Texts::parse([config.unwrap_or(old_config), customers.unwrap_or(old_customers)])
+    }
+}
+
+/// A plan's digest and files.
+pub(super) fn kept(api: &Api, version: u64) -> Result<(u64, PackedTexts), Error> {
+    let kept = api.controller.registry(|registry| {
+        let revision = registry.revisions().find(|revision| revision.version == version)?;
+        Some((revision.digest, revision.texts.clone()?))
+    });
+    kept.ok_or_else(|| Error::NotFound(format!("the files of plan {version} are not kept")))
+}
+
+pub(in crate::routes) struct Texts {
+    pub(in crate::routes) config: Config,
+    pub(in crate::routes) customers: Source,
+}
+
+impl Texts {
+    fn parse([config, customers]: [String; 2]) -> Result<Self, Error> {
+        Ok(Self {
+            config: Config::parse(Source { path: CONFIG_FILE.into(), text: config })?,
+            customers: Source { path: "customers.csv".into(), text: customers },
+        })
+    }
+
+    pub(super) fn unpack(packed: &PackedTexts) -> Result<Self, Error> {
+        Self::parse(packed.unpack())
+    }
+
+    pub(in crate::routes) fn plan(&self) -> Result<Plan, Error> {
+        Ok(self.config.plan_with_at_most(&self.customers, MOST_ROWS)?)
+    }
+
+    /// Checks the files as `floodwall check` does, and packs them.
+    pub(super) fn into_files(self, base: Base) -> Result<Files, Error> {
+        let plan = self.plan()?;
+        advice::objection(&self.config, &plan).map_or(Ok(()), |why| Err(Error::Refused(why)))?;
+        Ok(Files {
+            plan,
+            base,
+            texts: Some(PackedTexts::new(&self.config.source().text, &self.customers.text)),
+        })
+    }
+}

@@ -1,0 +1,137 @@
+// Adding, changing and removing one customer.
+
+import { Refusal, call } from "../../api.js";
+import { h } from "../../dom.js";
+import { link } from "../../route.js";
+import { confirm } from "../../ui/actions.js";
+import { empty, panel, table } from "../../ui/parts.js";
+import { Job, button, callPatiently, entered, when } from "./shared.js";
+
+/**
+ * @import { Tab } from "./shared.js"
+ * @typedef {Record<string, string>} Cells
+ * @typedef {{ based_on: number, rows: Cells[] }} Customer
+ */
+
+const USUAL = [
+  "prefix",
+  "host_pps",
+  "host_bps",
+  "subnet_pps",
+  "subnet_bps",
+  "prefix_pps",
+  "prefix_bps",
+  "alert_only",
+];
+
+/** @type {Tab} */
+export const customerTab = ({ name }) => {
+  const path = `customers/${encodeURIComponent(name ?? "")}`;
+  /** @type {Job<Customer>} */
+  const customer = new Job();
+  let outcome = "";
+
+  async function load() {
+    // Read first, so that a customer whom somebody adds meanwhile is not overwritten.
+    const { version } = await call("GET", "plans");
+    return callPatiently("GET", path).catch((error) => {
+      if (error instanceof Refusal && error.status === 404) return { based_on: version, rows: [] };
+      throw error;
+    });
+  }
+
+  /** @param {Customer} edited */
+  async function save(edited) {
+    const { changed, version } = await (edited.rows.length > 0
+      ? callPatiently("PUT", path, {}, edited)
+      : callPatiently("DELETE", path, { based_on: edited.based_on }));
+    outcome = changed
+      ? `Saved as plan ${version}, which takes effect in a few seconds.`
+      : "No setting changed.";
+    customer.run(load);
+  }
+
+  /** @param {Customer} now @param {Cells} [row] */
+  function askToEdit({ based_on, rows }, row) {
+    const fields = headings(rows).map((heading) =>
+      h(
+        "label",
+        null,
+        heading,
+        h("input", { name: heading, value: row?.[heading], required: heading === "prefix" }),
+      ),
+    );
+    const content = [
+      h("p", null, "An empty limit takes the default. Write rates like 500k or 2.5G."),
+      h(".fields", null, fields),
+    ];
+    confirm(row ? `Change ${row.prefix}` : `Add a row for ${name}`, "Save", content, (form) => {
+      const cells = /** @type {Cells} */ (Object.fromEntries(form));
+      return save({ based_on, rows: [...rows.filter((other) => other !== row), cells] });
+    });
+  }
+
+  /** @param {Customer} now @param {Cells} row */
+  function askToRemove({ based_on, rows }, row) {
+    const effect = h(
+      "p",
+      null,
+      "Its addresses fall to the next wider row, or are no longer counted or protected.",
+    );
+    confirm(`Remove ${row.prefix}?`, "Remove", effect, () =>
+      save({ based_on, rows: rows.filter((other) => other !== row) }),
+    );
+  }
+
+  /** @param {Customer} now @param {boolean} isAdmin */
+  const rows = (now, isAdmin) =>
+    now.rows.length === 0
+      ? empty("No customer has exactly this name. Adding a row makes one.")
+      : table(
+          now.rows,
+          [
+            ...headings(now.rows).map(
+              (heading) => /** @type {[string, (row: Cells) => Child]} */ ([heading, (row) => row[heading]]),
+            ),
+            isAdmin && [
+              "",
+              (row) => [
+                button("Change…", () => askToEdit(now, row)),
+                " ",
+                button("Remove…", () => askToRemove(now, row)),
+              ],
+            ],
+          ],
+          (row) => row.prefix,
+        );
+
+  if (name) customer.run(load);
+  const open = () => location.assign(link("settings", { tab: "customer", name: entered("name").trim() }));
+  return (isAdmin) => {
+    const now = customer.value;
+    const finder = h("input", {
+      name: "name",
+      value: name,
+      placeholder: "A customer's exact name",
+      "aria-label": "Customer",
+    });
+    return [
+      panel(
+        "Customer",
+        null,
+        h(".controls", null, finder, button("Open", open), h("span", { role: "status" }, outcome)),
+      ),
+      name &&
+        panel(
+          name,
+          isAdmin && now && button("Add a row…", () => askToEdit(now)),
+          when(customer, (now) => rows(now, isAdmin)),
+        ),
+    ];
+  };
+};
+
+/** @param {Cells[]} rows */
+function headings(rows) {
+  return [...new Set([...USUAL, ...rows.flatMap(Object.keys)])];
+}

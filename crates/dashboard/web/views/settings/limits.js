@@ -1,0 +1,193 @@
+// Learning limits from saved traffic, trying them against it, and applying them.
+
+import { call } from "../../api.js";
+import { h } from "../../dom.js";
+import { duration, limit, rate, whole } from "../../format.js";
+import { confirm } from "../../ui/actions.js";
+import { chip, cutShort, empty, panel, table } from "../../ui/parts.js";
+import {
+  Job,
+  button,
+  callPatiently,
+  counts,
+  differences,
+  download,
+  entered,
+  moment,
+  when,
+} from "./shared.js";
+
+/** @import { Tab } from "./shared.js" */
+
+const PERIODS = {
+  604800: "The last week",
+  2592000: "The last 30 days",
+  86400: "The last day",
+  3600: "The last hour",
+};
+/** The API's way of saying that there is no limit. */
+const UNLIMITED = 2 ** 63;
+
+/** @type {Tab} */
+export const limitsTab = () => {
+  /** A customer file, the plan that it is based on, and for learned limits how they came about. @type {Job<any>} */
+  const proposal = new Job();
+  /** @type {Job<any>} */
+  const preview = new Job();
+  let outcome = "";
+
+  /** @param {(from: number) => Promise<any>} make */
+  async function propose(make) {
+    const seconds = Number(entered("period"));
+    let from = 0;
+    outcome = "";
+    await proposal.run(async () =>
+      make((from = Math.floor((await call("GET", "status")).now / 1000) - seconds)),
+    );
+    const { customers } = proposal.value ?? {};
+    if (proposal.value) preview.run(() => callPatiently("POST", "preview", { from }, { customers }));
+  }
+
+  function learn() {
+    const terms = { headroom: entered("headroom"), lower: entered("lower") };
+    propose((from) => callPatiently("GET", "suggestions", { from, ...terms }));
+  }
+
+  function chooseFile() {
+    const picker = /** @type {HTMLInputElement} */ (h("input", { type: "file", accept: ".csv,.txt" }));
+    picker.onchange = () =>
+      propose(async () => {
+        const [file] = picker.files ?? [];
+        return { customers: await file.text(), based_on: (await call("GET", "plans")).version };
+      });
+    picker.click();
+  }
+
+  /** @param {{ customers: string, based_on: number }} files */
+  async function askToApply({ customers, based_on }) {
+    const trial = new Job();
+    await trial.run(() =>
+      callPatiently("POST", "reload", { dry_run: "true", limit: 10 }, { customers, based_on }),
+    );
+    outcome = trial.error;
+    if (!trial.value) return;
+    const content = [
+      h("p", null, `It replaces the whole customer file: ${counts(trial.value.diff)}.`),
+      h(".scroll", null, differences(trial.value.diff)),
+    ];
+    confirm("Apply this file?", "Apply", content, async () => {
+      const { version } = await callPatiently("POST", "reload", {}, { customers, based_on });
+      outcome = `Applied as plan ${version}. Blocking is turned on and off under Plan.`;
+    });
+  }
+
+  return (isAdmin) => {
+    const [files, isBusy] = [proposal.value, proposal.isRunning || preview.isRunning];
+    const periods = Object.entries(PERIODS).map(([value, label]) =>
+      h("option", { value, selected: value === "604800" }, label),
+    );
+    const lower = [
+      h("option", { value: "false" }, "Never lower a limit"),
+      h("option", { value: "true" }, "Let limits fall"),
+    ];
+    const controls = h(
+      ".controls",
+      null,
+      h("select", { name: "period", "aria-label": "Period" }, periods),
+      h(
+        "label",
+        null,
+        "Headroom ",
+        h("input", { name: "headroom", type: "number", value: 3, min: 1.25, step: 0.25 }),
+      ),
+      h("select", { name: "lower", "aria-label": "Lowering" }, lower),
+      button("Learn and preview", learn, isBusy),
+      button("Preview the plan in force", () => propose(async () => ({})), isBusy),
+      button("Preview a file…", chooseFile, isBusy),
+    );
+    const actions = files?.customers && [
+      button("Download", () => download("customers.csv", files.customers)),
+      " ",
+      isAdmin && button("Apply…", () => askToApply(files), !preview.value),
+    ];
+    return [
+      panel("Limits", actions, controls, outcome && h("p.empty", { role: "status" }, outcome)),
+      (proposal.isRunning || proposal.error) &&
+        panel(
+          "Proposal",
+          null,
+          when(proposal, () => null),
+        ),
+      files && panel("With blocking on", null, when(preview, previewed)),
+      files?.proposals && learned(files),
+    ];
+  };
+};
+
+/** @param {Volume} second */
+const traffic = (second) => `${rate(second, "packets")} · ${rate(second, "bytes")}`;
+/** @param {{ pps: number, bps: number }} rates */
+const limitOf = ({ pps, bps }) =>
+  limit({ pps: pps < UNLIMITED ? pps : null, bps: bps < UNLIMITED ? bps : null });
+/** @param {string[]} all */
+const warnings = (all) => all.map((warning) => h("p.empty.warn", null, `Note: ${warning}.`));
+
+/** @param {any} all */
+function learned(all) {
+  /** @type {[any[], any[]]} */
+  const [proposals, floods] = [all.proposals, all.left_out];
+  return [
+    panel(
+      "Learned limits",
+      `${whole(all.rows_changed)} rows get new or newly chosen limits, from ${whole(all.slices)} slices of ${duration(all.slice_seconds * 1000)}`,
+      warnings(all.warnings),
+      proposals.length === 0
+        ? empty("No limit changes its value.")
+        : table(proposals, [
+            ["Customer", (row) => row.customer, "name"],
+            ["Row", (row) => row.prefix],
+            ["Level", (row) => row.level],
+            ["Sustained", (row) => traffic(row.sustained), "num"],
+            ["Limit", (row) => limitOf(row.limit), "num"],
+            ["Proposed", (row) => limitOf(row.proposed), "num"],
+          ]),
+      cutShort(proposals.length, all.proposals_total, "The download has them all."),
+    ),
+    floods.length > 0 &&
+      panel(
+        "Floods that were not learned from",
+        null,
+        table(floods, [
+          ["Customer", (row) => row.customer, "name"],
+          ["Row", (row) => row.prefix],
+          ["Around", (row) => moment(row.at * 1000)],
+          ["Peak", (row) => traffic(row.peak), "num"],
+          ["Sustained", (row) => traffic(row.sustained), "num"],
+        ]),
+        cutShort(floods.length, all.left_out_total, "`floodwall suggest` lists them all."),
+      ),
+  ];
+}
+
+/** @param {any} preview */
+function previewed({ past, now, from, slices, warnings: notes }) {
+  /** @param {string} lead @param {{ blocks: number, alerts: number, findings: any[] }} all @param {boolean} isPast */
+  const part = (lead, { blocks, alerts, findings }, isPast) => [
+    empty(h("strong", null, `${lead}: ${whole(blocks)} blocked, and ${whole(alerts)} with only an alert.`)),
+    findings.length > 0 &&
+      table(findings, [
+        ["Customer", (row) => row.customer, "name"],
+        ["Target", (row) => (isPast ? `${row.level} of ${row.target}` : row.target)],
+        ["Peak", (row) => traffic(row.peak), "num"],
+        ["Limit", (row) => limitOf(row.limit), "num"],
+        isPast && ["When", (row) => `in ${row.slices} of ${slices} slices, last ${moment(row.last * 1000)}`],
+        ["Outcome", (row) => (row.alert ? chip("warn", `alert: ${row.alert}`) : chip("bad", "blocked"))],
+      ]),
+    cutShort(findings.length, blocks + alerts, "`floodwall preview` lists them all."),
+  ];
+  return [
+    warnings(notes),
+    part("Now", now, false),
+    from !== null && part(`Since ${moment(from * 1000)}`, past, true),
+  ];
+}

@@ -1,0 +1,101 @@
+// What the tabs of the settings share.
+
+import { describe, send } from "../../api.js";
+import { h } from "../../dom.js";
+import { day, time, whole } from "../../format.js";
+import { chip, cutShort, empty, table } from "../../ui/parts.js";
+
+/**
+ * Opens a tab, and returns what draws it.
+ * @typedef {(query: Record<string, string | undefined>) => (isAdmin: boolean) => Child} Tab
+ * @typedef {{ name: string, before: string | null, after: string | null }} Setting
+ * @typedef {{ change: "added" | "removed" | "changed", subject: string, settings: Setting[] }} Difference
+ * @typedef {{ added: number, removed: number, changed: number, differences: Difference[] }} Differences
+ */
+
+const TONES = /** @type {const} */ ({ added: "good", removed: "bad", changed: "info" });
+
+/** A request that may take minutes. @param {string} method @param {string} path @param {Query} query @param {object} [body] @returns {Promise<any>} */
+export async function callPatiently(method, path, query = {}, body) {
+  return (await send(path, query, { method, body: body && JSON.stringify(body) })).json();
+}
+
+/** Work that the operator starts, and its outcome. @template T */
+export class Job {
+  /** @type {T | undefined} */
+  value;
+  error = "";
+  isRunning = false;
+  #latest = 0;
+
+  /** @param {() => Promise<T>} work */
+  async run(work) {
+    const mine = ++this.#latest;
+    /** @param {T | undefined} value @param {string} error @param {boolean} isRunning */
+    const show = (value, error, isRunning) => {
+      if (mine === this.#latest) Object.assign(this, { value, error, isRunning });
+      dispatchEvent(new Event("news"));
+    };
+    show(undefined, "", true);
+    await work().then(
+      (value) => show(value, "", false),
+      (error) => show(undefined, describe(error), false),
+    );
+  }
+}
+
+/** Draws an answer, or says why there is none. @template T @param {{ value: T | undefined, error: string }} answer @param {(value: T) => Child} draw */
+export function when(answer, draw) {
+  const { value } = answer;
+  if (value !== undefined) return draw(value);
+  return answer.error ? h("p.empty.bad", { role: "alert" }, answer.error) : empty("Loading…");
+}
+
+/** @param {string} label @param {() => void} onclick */
+export function button(label, onclick, isDisabled = false) {
+  return h("button", { type: "button", onclick, disabled: isDisabled }, label);
+}
+
+/** What a field of the page holds now. @param {string} name */
+export function entered(name) {
+  return /** @type {HTMLInputElement} */ (document.querySelector(`.settings [name=${name}]`)).value;
+}
+
+/** @param {number} ms */
+export function moment(ms) {
+  return `${day(ms)} ${time(ms)}`;
+}
+
+/** @param {string} name @param {string} text */
+export function download(name, text) {
+  const href = URL.createObjectURL(new Blob([text], { type: "text/plain" }));
+  h("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+/** @param {Differences} all */
+export function counts({ added, removed, changed }) {
+  return `${whole(added)} added, ${whole(removed)} removed, ${whole(changed)} changed`;
+}
+
+/** @param {Differences} all */
+export function differences({ added, removed, changed, differences }) {
+  /** @param {Difference} difference */
+  const settings = ({ change, settings }) =>
+    settings
+      .map(({ name, before, after }) =>
+        change === "changed"
+          ? `${name} ${before ?? "unset"} → ${after ?? "unset"}`
+          : `${name} ${before ?? after}`,
+      )
+      .join(", ");
+  if (differences.length === 0) return empty("Nothing differs.");
+  return [
+    table(differences, [
+      ["Change", ({ change }) => chip(TONES[change], change)],
+      ["Of", ({ subject }) => subject, "name"],
+      ["Settings", settings, "prose"],
+    ]),
+    cutShort(differences.length, added + removed + changed, "`floodwall plan DIR diff` lists more."),
+  ];
+}

@@ -1,0 +1,100 @@
+//! `floodwall customer`: shows or changes one customer in the plan in force.
+
+use anyhow::{Result, ensure};
+use floodwall_api::routes::plans::Plans;
+use floodwall_api::routes::plans::customer::Customer;
+use floodwall_config::{Config, parse_network};
+use ipnet::IpNet;
+use ureq::http::Method;
+
+use crate::client::{Client, Cluster, Route};
+use crate::output::{self, Exit, Table};
+use crate::plan;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// A customer's rows
+    Show { name: String },
+    /// Add a row, or change some of its cells
+    Set {
+        name: String,
+        #[arg(value_parser = parse_network)]
+        prefix: IpNet,
+        /// Such as host_bps=5G. With nothing after the =, the cell is emptied
+        #[arg(value_name = "COLUMN=VALUE", value_parser = parse_cell)]
+        cells: Vec<(String, String)>,
+    },
+    /// Remove one of a customer's rows, or all of them
+    Remove {
+        name: String,
+        #[arg(value_parser = parse_network)]
+        prefix: Option<IpNet>,
+    },
+}
+
+fn parse_cell(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, cell)| (name.into(), cell.into())).ok_or("write it like host_bps=5G")
+}
+
+pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
+    let config = Config::load(&cluster.dir)?;
+    let client = Client::new(&config)?.patient();
+    let (Action::Show { name } | Action::Set { name, .. } | Action::Remove { name, .. }) = &action;
+    let route = || Route::new("customers").item(name);
+    // Read first, so that a customer whom somebody adds meanwhile is not overwritten.
+    let based_on = client.get::<Plans>(Route::new("plans"))?.version;
+    let mut customer = match client.get(route()) {
+        Err(error)
+            if matches!((&action, error.downcast_ref()), (Action::Set { .. }, Some(Exit::NotFound(_)))) =>
+        {
+            Customer { based_on, rows: Vec::new() }
+        }
+        found => found?,
+    };
+    let place = |customer: &Customer, prefix: IpNet| {
+        customer.rows.iter().position(|row| row["prefix"].as_str().map(parse_network) == Some(Ok(prefix)))
+    };
+    match &action {
+        Action::Show { .. } if cluster.json => return output::json(&customer),
+        Action::Show { .. } => return print(&customer),
+        Action::Set { prefix, cells, .. } => {
+            let mut row = place(&customer, *prefix).map(|at| customer.rows.remove(at)).unwrap_or_default();
+            row.extend(cells.iter().map(|(heading, cell)| (heading.clone(), cell.as_str().into())));
+            row.insert("prefix".into(), prefix.to_string().into());
+            customer.rows.push(row);
+        }
+        Action::Remove { prefix: Some(prefix), .. } => {
+            let removed = place(&customer, *prefix).map(|at| customer.rows.remove(at));
+            ensure!(removed.is_some(), Exit::NotFound(format!("{name:?} has no row for {prefix}")));
+        }
+        Action::Remove { prefix: None, .. } => customer.rows.clear(),
+    }
+    let reloaded = if customer.rows.is_empty() {
+        client.delete(route().with("based_on", customer.based_on))?
+    } else {
+        client.send(Method::PUT, route(), &customer)?
+    };
+    plan::follow(&cluster, &config, &client, &reloaded)
+}
+
+fn print(customer: &Customer) -> Result<()> {
+    let mut headings = vec!["prefix"];
+    for heading in customer.rows.iter().flat_map(|row| row.keys()) {
+        if !headings.contains(&heading.as_str()) {
+            headings.push(heading);
+        }
+    }
+    let mut table = Table::new(&headings);
+    for row in &customer.rows {
+        table.row(headings.iter().map(|it| output::or_dash(row.get(*it).and_then(|cell| cell.as_str()))));
+    }
+    table.print()
+}

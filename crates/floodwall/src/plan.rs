@@ -1,0 +1,155 @@
+//! `floodwall plan`: reads back the plan in force and earlier ones.
+
+use anyhow::{Context, Result};
+use floodwall_api::routes::plans::diff::Differences;
+use floodwall_api::routes::plans::reload::{NewFiles, Reloaded};
+use floodwall_api::routes::plans::{PlanFiles, Plans};
+use floodwall_config::Config;
+use floodwall_model::Time;
+use serde_json::json;
+use ureq::http::Method;
+
+use crate::client::{Client, Cluster, Route};
+use crate::output::{self, Table};
+use crate::{reload, units};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// The plan in force and those before it (the default)
+    List,
+    /// Print a plan's customer file
+    Show {
+        /// Its number [default: the plan in force]
+        version: Option<u64>,
+        /// Print its floodwall.toml instead
+        #[arg(long)]
+        config: bool,
+    },
+    /// What a reload of this folder would change, or what a plan changed
+    Diff {
+        version: Option<u64>,
+        /// The plan to compare that one with [default: the one before]
+        #[arg(long, value_name = "VERSION", requires = "version")]
+        since: Option<u64>,
+    },
+    /// Bring this folder's files up to the plan in force
+    Pull,
+    /// Stop blocking for every customer, and only raise alerts
+    AlertOnly,
+    /// End that, and block floods
+    GoLive,
+}
+
+pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
+    let config = Config::load(&cluster.dir)?;
+    let client = Client::new(&config)?.patient();
+    match action.unwrap_or(Action::List) {
+        Action::List => list(&cluster, &config, &client),
+        Action::Show { version, config: wants_config } => match files(&client, version)? {
+            files if cluster.json => output::json(&files),
+            files if wants_config => output::line(files.config.context(NO_CONFIG)?.trim_end()),
+            files => output::line(files.customers.trim_end()),
+        },
+        Action::Diff { version: None, .. } => reload::dry_run(&cluster, &config, &client),
+        Action::Diff { version: Some(version), since } => {
+            let route = Route::new(format!("plans/{version}/changes")).maybe("since", since).with("limit", 0);
+            let differences: Differences = client.get(route)?;
+            if cluster.json { output::json(&differences) } else { reload::print_differences(&differences) }
+        }
+        Action::Pull => match pull(&config, &client)? {
+            version if cluster.json => output::json(&json!({ "version": version })),
+            version => output::line(format!("{} is now based on plan {version}.", cluster.dir.display())),
+        },
+        Action::AlertOnly => set_alert_only(&cluster, &config, &client, true),
+        Action::GoLive => set_alert_only(&cluster, &config, &client, false),
+    }
+}
+
+const NO_CONFIG: &str = "the cluster gave no floodwall.toml: that takes an admin's token, and a plan from version \
+                         0.3.0 must be reloaded once";
+
+pub(crate) fn files(client: &Client, version: Option<u64>) -> Result<PlanFiles> {
+    client.get(Route::new(format!("plans/{}", version.map_or("current".into(), |it| it.to_string()))))
+}
+
+/// The version of the plan that the folder is based on, if it is on record.
+fn base(config: &Config, plans: &Plans) -> Result<Option<u64>> {
+    let Some(digest) = config.base()? else { return Ok(Some(1)) };
+    let known = plans.plans.iter().map(|plan| (plan.version, &plan.digest));
+    let mut known = [(plans.version, &plans.digest)].into_iter().chain(known);
+    Ok(known.find(|(_, text)| reload::digest(text).ok() == Some(digest)).map(|(version, _)| version))
+}
+
+fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
+    let plans: Plans = client.get(Route::new("plans"))?;
+    if cluster.json {
+        return output::json(&plans);
+    }
+    let mut table = Table::new(&["PLAN", "COMMITTED", "BY", "HOW", "ROWS", "FILES"]);
+    for plan in &plans.plans {
+        let by = output::or_dash(Some(&plan.by).filter(|by| !by.is_empty()));
+        let (at, kept) = (units::moment(plan.at), if plan.kept { "kept" } else { "-" });
+        table.row([
+            plan.version.to_string(),
+            at,
+            by,
+            units::name(plan.route),
+            plan.rows.to_string(),
+            kept.into(),
+        ]);
+    }
+    table.print()?;
+    let mode = if plans.policy.alert_only { "It only raises alerts" } else { "Blocking is on" };
+    let from = units::moment(Time::start_of(plans.from));
+    output::line(format!("Plan {} is in force from {from}. {mode}.", plans.version))?;
+    if base(config, &plans)? != Some(plans.version) {
+        output::line("This folder is not based on it; `floodwall plan DIR pull` brings it up to date.")?;
+    }
+    Ok(())
+}
+
+/// Brings the folder up to the plan in force, and returns that plan's version.
+pub(crate) fn pull(config: &Config, client: &Client) -> Result<u64> {
+    let plans: Plans = client.get(Route::new("plans"))?;
+    let base =
+        base(config, &plans)?.filter(|base| plans.plans.iter().any(|it| it.version == *base && it.kept));
+    let texts = |files: PlanFiles| anyhow::Ok([files.config.context(NO_CONFIG)?, files.customers]);
+    let old = base.map(|version| texts(files(client, Some(version))?)).transpose()?;
+    let new = files(client, None)?;
+    let (version, digest) = (new.version, reload::digest(&new.digest)?);
+    for copy in config.pull(old, texts(new)?, digest)? {
+        eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
+    }
+    Config::load(config.dir())?.refresh_bundles()?;
+    Ok(version)
+}
+
+/// After a change that did not come from the folder's files: has the folder follow it, and reports it.
+pub(crate) fn follow(cluster: &Cluster, config: &Config, client: &Client, reloaded: &Reloaded) -> Result<()> {
+    if let Err(error) = pull(config, client) {
+        eprintln!("warning: the change is made, but this folder could not be brought up to date: {error:#}");
+    }
+    reload::report(cluster, client, reloaded)
+}
+
+fn set_alert_only(cluster: &Cluster, config: &Config, client: &Client, alert_only: bool) -> Result<()> {
+    if !alert_only {
+        // Going live before the new limits are reloaded would block under the old ones.
+        let unsent = reload::differences(config, client)?;
+        anyhow::ensure!(
+            unsent.stale || unsent.differences.total() == 0,
+            "this folder has edits that are not in force ({}); reload them first",
+            unsent.differences
+        );
+    }
+    let files = NewFiles { alert_only: Some(alert_only), ..NewFiles::default() };
+    follow(cluster, config, client, &client.send(Method::POST, Route::new("reload"), &files)?)
+}

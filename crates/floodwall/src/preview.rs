@@ -1,0 +1,74 @@
+//! `floodwall preview`: what the folder's files would have blocked, and what they would block now.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use floodwall_api::routes::limits::preview::{Findings, Preview, Proposed};
+use floodwall_config::{Config, Source};
+use floodwall_model::Time;
+use ureq::http::Method;
+
+use crate::client::{Client, Cluster};
+use crate::output::{self, Table};
+use crate::suggest::{Period, print_part};
+use crate::units;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// Another customer file to try [default: the folder's]
+    #[arg(long, value_name = "FILE")]
+    customers: Option<PathBuf>,
+    #[command(flatten)]
+    period: Period,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let config = Config::load(&args.cluster.dir)?;
+    let customers = Source::read(&args.customers.unwrap_or(config.customers_path()))?;
+    config.plan_with(&customers)?;
+    let files = Proposed { config: Some(config.source().text.clone()), customers: Some(customers.text) };
+    let route = args.period.route("preview", &args.cluster);
+    let preview: Preview = Client::new(&config)?.patient().send(Method::POST, route, &files)?;
+    if args.cluster.json {
+        return output::json(&preview);
+    }
+    preview.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    print(&preview.past, "Over a limit in the saved period", Some(preview.slices))?;
+    print(&preview.now, "Over a limit now", None)?;
+    if let Some(from) = preview.from {
+        let (from, Findings { blocks, alerts, .. }) = (units::moment(Time::start_of(from)), preview.past);
+        output::line(format!(
+            "Since {from}, with blocking on: {blocks} blocked, and {alerts} with only an alert."
+        ))?;
+    }
+    output::line(format!(
+        "Now: {} blocked, and {} with only an alert.",
+        preview.now.blocks, preview.now.alerts
+    ))
+}
+
+fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
+    let mut table = Table::new(&["CUSTOMER", "TARGET", "PEAK", "LIMIT", "WHEN", "OUTCOME"]);
+    for it in &all.findings {
+        let last = units::moment(Time::start_of(it.last));
+        let (target, when) = match slices {
+            Some(slices) => (
+                format!("{} of {}", units::name(it.level), it.target),
+                format!("in {} of {slices} slices, last {last}", it.slices),
+            ),
+            None => (it.target.to_string(), last),
+        };
+        let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
+        table.row([
+            it.customer.clone(),
+            target,
+            units::traffic(it.peak),
+            units::limit(it.limit.into()),
+            when,
+            outcome,
+        ]);
+    }
+    print_part(&table, title, all.findings.len(), all.blocks + all.alerts)
+}
