@@ -151,11 +151,9 @@ impl Sequence {
             return Order::Unknown;
         }
         let (number, step) = self.range(numbers);
-        if number.wrapping_sub(self.next) < LONGEST_LOSS
-            || self.last.is_none_or(|last| self.numbering.may_explain(&last, numbers))
-        {
+        let Some(last) = self.last.filter(|_| number.wrapping_sub(self.next) >= LONGEST_LOSS) else {
             return Order::Next;
-        }
+        };
         let before_first = (1..=BEFORE_FIRST.0).contains(&self.first.0.wrapping_sub(number))
             && arrived - self.first.1 < BEFORE_FIRST.1;
         let straggles = numbers.overtaken && number > FRESH_COUNTER && arrived - self.last_arrived < SECOND;
@@ -163,6 +161,8 @@ impl Sequence {
         let takes_none = step == Some(0) && self.next.wrapping_sub(number) < LONGEST_LOSS;
         if before_first || straggles || takes_none || self.holes.iter().any(|hole| hole.holds(number)) {
             Order::Late
+        } else if self.numbering.may_explain(&last, numbers) {
+            Order::Next
         } else {
             Order::Restart
         }

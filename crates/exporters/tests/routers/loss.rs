@@ -365,3 +365,13 @@ fn two_losses_that_fit_another_numbering_do_not_overturn_the_one_that_has_held()
     rig.run_to(20_000).assert_partial(8..9, "sequence gap");
     rig.assert_complete(10..17);
 }
+
+#[test]
+fn empty_datagrams_that_are_overtaken_are_no_loss() {
+    for format in [Format::NetflowV5, Format::Ipfix] {
+        let mut rig = Rig::with(format, |router| (router.period, router.sampling) = (2, false));
+        rig.network(|sent| vec![1 + noise(sent, 15)]).run_to(8_000).router().sampling = true;
+        rig.run_to(15_000).assert_complete(5..12);
+        assert_eq!(rig.health().counters.lost, 0);
+    }
+}

@@ -95,7 +95,8 @@ fn a_router_that_moves_keeps_its_templates_rates_and_settings_and_is_not_awaited
             rig.run_to(30_000).assert_sound();
             rig.assert_undisturbed(19..27);
             assert_eq!(names(&rig), [source.split(':').next().unwrap()], "{format:?}");
-            assert_eq!(rig.counted.last().unwrap().rate, 7);
+            assert_eq!((rig.counted.last().unwrap().rate, rig.health().counters.unknown_templates), (7, 0));
+            assert!(!rig.reasons(10 + outage / 1000).contains(&"unknown template"), "{format:?} {source}");
             assert!(rig.counted.len() + outage as usize / 5 + 10 >= rig.truth.len(), "{format:?} {source}");
         }
     }
