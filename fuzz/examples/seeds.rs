@@ -2,11 +2,10 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use floodwall_detect::Traffic;
 use floodwall_flow::{Datagram, Decoder};
 use floodwall_fuzz::{START, plans, prefixes};
-use floodwall_model::{Class, Epoch};
-use floodwall_sketch::{Block, Sample, Sketcher};
+use floodwall_model::Class;
+use floodwall_sketch::{Sample, Sketch, Sketcher, Summary};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::dual::{Exports, Parcel, Stretch};
@@ -23,11 +22,9 @@ fn main() {
     let saved = postcard::to_stdvec(&decoder).unwrap();
     write("stored", [saved].into_iter().chain(datagrams.last().cloned()).map(|bytes| (3, bytes)));
 
-    let block = block();
-    let mut traffic = Traffic::new(plans());
-    traffic.merge(&block, 0, START).unwrap();
-    let summary = traffic.snapshot(block.epoch).summary();
-    write("blocks", [(8, block.entries.to_vec()), (11, block.entries.to_vec())]);
+    let sketch = sketch();
+    let summary = Summary::of_sketches(plans().newest(), [&sketch]).encode();
+    write("sketches", [(0, postcard::to_stdvec(&sketch).unwrap())]);
     write("stored", [(0, summary.to_vec())]);
     write("stored", [(2, postcard::to_stdvec(plans().newest()).unwrap())]);
     // Format 1, start 0, ten empty fields, then the summary as a zstd frame of one raw block.
@@ -37,23 +34,24 @@ fn main() {
 
     let beat = Beat {
         caught_up: true,
+        remembers_from: 0,
         complete: Default::default(),
         seconded: Default::default(),
         silent: Vec::new(),
-        windows: vec![(block.epoch, None)],
+        windows: vec![(START.epoch(), None)],
     };
     let copy =
         WindowCopy { complete: true, revised: false, streams: Vec::new(), sources: Default::default() };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
-        Message::Replica(Exchange::Window(block.epoch, Some((copy, summary)))),
-        Message::Delta(delta(block.clone())),
-        Message::Delta(delta(block)),
+        Message::Replica(Exchange::Window(START.epoch(), Some((copy, summary)))),
+        Message::Delta(delta(sketch.clone())),
+        Message::Delta(delta(sketch)),
     ];
     write("messages", (0x80..).zip(messages.map(|message| postcard::to_stdvec(&message).unwrap())));
 }
 
-fn block() -> Block {
+fn sketch() -> Sketch {
     let mut sketcher = Sketcher::new(plans());
     for dst in prefixes().map(|prefix| prefix.broadcast()) {
         let (class, start, end) = (Class::ALL[0], START, START);
@@ -70,27 +68,29 @@ fn block() -> Block {
             rate: 10,
         });
     }
-    sketcher.take(Epoch::MAX).remove(0).1
+    sketcher.take_all().remove(0).1
 }
 
-fn delta(block: Block) -> Delta {
+fn delta(sketch: Sketch) -> Delta {
     let parcel = Parcel {
         source: 1,
         exporter: [127, 0, 0, 1].into(),
         since: START,
         sent: Stretch { from: START, to: START },
         prints: vec![1, 2, 3],
-        blocks: vec![block.clone()],
+        sketches: vec![sketch.clone()],
     };
     Delta {
         incarnation: 1,
         sequence: 0,
         read_at: START,
-        first_window: block.epoch,
+        first_window: START.epoch(),
         seen_through: START,
-        closes: vec![Close { epoch: block.epoch, plan: 1, total: block.total, gaps: Vec::new() }],
-        blocks: vec![block],
+        closes: vec![Close { epoch: START.epoch(), plan: 1, total: sketch.total, gaps: Vec::new() }],
+        sketches: vec![sketch],
         exports: Exports { parcels: vec![parcel], ..Exports::default() },
+        sketched_through: START.epoch(),
+        outlook: Vec::new(),
         sightings: Vec::new(),
     }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use floodwall_exporters::{Exporters, Flows, Settings};
 use floodwall_flow::Decoder;
 use floodwall_fuzz::{START, plans, steps};
-use floodwall_model::{Class, Epoch, Instant};
+use floodwall_model::{Class, Instant};
 use floodwall_sketch::{Sample, Sketcher};
 
 const PAUSES_MS: [i64; 8] = [0, 1, 20, 100, 400, 1_000, 2_500, 20_000];
@@ -46,9 +46,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
     exporters.health();
-    for (_, block) in sketcher.take(Epoch::MAX) {
-        block.decode(|_| ()).expect("a collector makes sound blocks");
-    }
+    assert!(sketcher.take_all().iter().all(|(_, sketch)| sketch.is_sound()));
     let saved = postcard::to_stdvec(exporters.decoder()).unwrap();
     let restored: Decoder = postcard::from_bytes(&saved).expect("what was saved can be read");
     // Those of routers that share a socket, or have been replaced, are not saved.

@@ -3,32 +3,21 @@
 //! A collector's spool holds wire messages, which the `messages` target covers.
 #![no_main]
 
-use floodwall_detect::Traffic;
 use floodwall_flow::{Datagram, Decoder};
-use floodwall_fuzz::{START, plans, prefixes, question, steps};
+use floodwall_fuzz::{prefixes, question, steps};
 use floodwall_model::Plan;
-use floodwall_sketch::{Frozen, Summary};
+use floodwall_sketch::Summary;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut steps = steps(input);
     let Some((kind, stored)) = steps.next() else { return };
     match kind % 4 {
-        0 => summary(stored),
+        0 => Summary::decode(stored).iter().for_each(question),
         1 => floodwall_archive::read_minute(0, stored).iter().for_each(question),
         2 => plan(stored),
         _ => decoder(stored, steps.map(|(_, datagram)| datagram)),
     }
 });
-
-fn summary(stored: &[u8]) {
-    let Ok(summary) = Summary::decode(stored) else { return };
-    question(&summary);
-    let mut traffic = Traffic::new(plans());
-    traffic.restore(START.epoch(), Frozen::new(&summary));
-    for target in prefixes() {
-        traffic.reading(target, START.epoch());
-    }
-}
 
 fn plan(stored: &[u8]) {
     let Ok(plan) = postcard::from_bytes::<Plan>(stored) else { return };

@@ -72,6 +72,8 @@ pub fn question(summary: &Summary) {
     summary.answer(&Question { classes: targets.clone(), ..Question::counts(targets, None) });
     summary.rows().count();
     summary.peaks().count();
-    let minute = Summary::sum([summary.clone(), summary.clone()]).for_archive();
+    let mut minute = summary.clone();
+    minute.add(summary);
+    let minute = minute.for_archive();
     assert_eq!(Summary::decode(&minute.encode()), Ok(minute));
 }

@@ -43,7 +43,7 @@ impl Drafts {
                     ));
                     return None;
                 }
-                if replica.defers_unsettled(now) {
+                if replica.is_behind() {
                     (inquiry.respond)(Reply::Unavailable(DEFERRED.to_owned()));
                     return None;
                 }

@@ -22,6 +22,8 @@ use crate::{Metrics, Now, Output, Replica};
 const DETECT: Duration = Duration::from_millis(30);
 /// How often the slower work is done.
 const TICK: Duration = Duration::from_millis(100);
+/// A replica that has had no moment to spare for this long is behind.
+const BEHIND: Duration = Duration::from_millis(500);
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
 const DRAIN: Duration = Duration::from_millis(5);
 /// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
@@ -49,6 +51,8 @@ struct Driver {
     unpacker: Unpacker,
     /// Each question about a window holds a clone while it is being answered.
     answering: Arc<()>,
+    /// The same for the one job that adds sketches up.
+    summarising: Arc<()>,
     started: Instant,
     metrics: Metrics,
 }
@@ -79,8 +83,9 @@ pub async fn run(env: Env) {
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
         let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
-        let answering = Arc::default();
-        let mut driver = Driver { uplink, replica, archive, drafts, unpacker, answering, started, metrics };
+        let (answering, summarising) = Default::default();
+        let mut driver =
+            Driver { uplink, replica, archive, drafts, unpacker, answering, summarising, started, metrics };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -132,24 +137,23 @@ impl Driver {
 
     async fn run(&mut self) {
         let (mut next_tick, mut wait) = (self.now().instant, Duration::ZERO);
+        let mut idle_at = next_tick;
         loop {
-            let unfinished = self.replica.has_stale();
-            // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
-            let spare = tokio::select! {
+            let busy_for = self.now().instant - idle_at;
+            let is_probing = busy_for >= TICK;
+            self.replica.set_behind(busy_for >= BEHIND);
+            tokio::select! {
                 biased;
                 copies = self.unpacker.next() => {
                     let now = self.now();
                     copies.into_iter().for_each(|copy| self.replica.handle_copy(copy, now));
-                    false
                 }
-                input = self.uplink.next() => {
-                    self.handle(input);
-                    false
-                }
-                () = tokio::task::yield_now(), if unfinished => true,
-                () = tokio::time::sleep(wait) => false,
-            };
-            let is_drained = self.drain(spare);
+                input = self.uplink.next() => self.handle(input),
+                // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
+                () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
+                () = tokio::time::sleep(wait) => {}
+            }
+            let is_drained = self.drain();
             let due = self.replica.detect(self.now());
             self.flush();
             let now = self.now();
@@ -162,21 +166,18 @@ impl Driver {
                 next_tick = now.instant + TICK;
             }
             // The connections share this thread. Until they run, no evidence, answer or keepalive leaves.
-            if !is_drained && !spare {
+            if !is_drained {
                 tokio::task::yield_now().await;
             }
         }
     }
 
-    /// Handles what waits in the inbox and then, with time to `spare`, stale deltas. False if time ran out.
-    fn drain(&mut self, spare: bool) -> bool {
+    /// Handles what waits in the inbox. False if time ran out.
+    fn drain(&mut self) -> bool {
         let deadline = self.now().instant + DRAIN;
         while self.uplink.env.clock.instant() < deadline {
-            match self.uplink.try_next() {
-                Some(input) => self.handle(input),
-                None if spare && self.replica.has_stale() => self.replica.merge_stale(self.now()),
-                None => return true,
-            }
+            let Some(input) = self.uplink.try_next() else { return true };
+            self.handle(input);
         }
         false
     }
@@ -184,11 +185,20 @@ impl Driver {
     fn tick(&mut self) {
         self.replica.handle_tick(self.now());
         self.flush();
+        if Arc::strong_count(&self.summarising) == 1 {
+            let (snapshots, turn) = (self.replica.poll_summaries(self.now()), self.summarising.clone());
+            if !snapshots.is_empty() {
+                drop(self.uplink.env.disk.offload(move || {
+                    snapshots.iter().for_each(|snapshot| _ = snapshot.frozen());
+                    drop(turn);
+                }));
+            }
+        }
         self.archive.set_unsettled(self.replica.unsettled_minutes());
         let health = Health {
             caught_up: self.replica.is_caught_up(),
             uncopied_windows: self.replica.uncopied_windows(),
-            behind: self.replica.is_behind(self.now()),
+            behind: self.replica.is_behind(),
             siblings: self.metrics.siblings.get(),
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
@@ -290,7 +300,6 @@ impl Driver {
                 Output::Sibling(to, exchange) => {
                     net.send(&to, &Message::Replica(exchange));
                 }
-                Output::Summarise(snapshot) => drop(self.uplink.env.disk.offload(move || snapshot.summary())),
                 Output::Rested(minutes) => self.archive.handle_rested(minutes),
                 Output::Minute(draft) => self.archive.handle_draft(draft),
                 Output::Late { minute, collector, resent } => {

@@ -2,7 +2,7 @@
 //!
 //! [`Replica`] makes every decision and does no I/O. [`run`] drives it on a node.
 
-mod backlog;
+mod counts;
 mod drafts;
 mod driver;
 mod dual;

@@ -2,7 +2,7 @@
 //!
 //! Catching up and repair are one mechanism. Each replica lists its windows five times a second. A replica that has
 //! just started copies every window on the first list of each caught-up sibling. Beyond that it copies a window only
-//! if a sibling's has stopped changing and is still the better one.
+//! if a sibling's has settled, has stopped changing and is still the better one.
 //!
 //! Those first lists are minutes of windows, and the link may be slow. So a replica has caught up as soon as no window
 //! rests on one replica alone: each that it still lacks is at rest, and alike, on both siblings. Losing any one replica
@@ -84,11 +84,6 @@ impl Siblings {
 
     pub(crate) fn uncopied(&self) -> &BTreeSet<Epoch> {
         &self.uncopied
-    }
-
-    /// Whether copies may still come that take the place of whatever is here.
-    pub(crate) fn is_copying(&self) -> bool {
-        !self.caught_up || !self.uncopied.is_empty()
     }
 
     /// When any sibling was last heard.
@@ -187,17 +182,12 @@ impl Siblings {
     }
 
     /// The windows to ask for now, and whom to ask. Besides the uncopied ones, a replica that has caught up wants the
-    /// better ones, or with `only_complete` those of them that are complete.
-    pub(crate) fn poll_fetches(
-        &mut self,
-        windows: &Windows,
-        only_complete: bool,
-        now: Now,
-    ) -> Vec<(NodeName, Epoch)> {
+    /// better ones.
+    pub(crate) fn poll_fetches(&mut self, windows: &Windows, now: Now) -> Vec<(NodeName, Epoch)> {
         self.advance(now.instant);
         self.fetching.retain(|_, (_, since)| now.instant - *since < FETCH_TIMEOUT);
         self.tried = self.tried.split_off(&windows.horizon());
-        let better = self.better_elsewhere(windows, only_complete, now).filter(|_| self.caught_up);
+        let better = self.better_elsewhere(windows, now).filter(|_| self.caught_up);
         // First those that catching up waits for. Then the newest, which are the ones that clients ask about.
         let turn = |epoch| (self.caught_up || self.is_on_both(epoch, now.instant), Reverse(epoch));
         let wanted: BTreeSet<_> = self.uncopied.iter().copied().chain(better).map(turn).collect();
@@ -242,20 +232,15 @@ impl Siblings {
         sources.max().filter(|(_, Reverse(owed), _)| *owed < MAX_FETCHES).map(|(.., name)| name.clone())
     }
 
-    fn better_elsewhere(
-        &self,
-        windows: &Windows,
-        only_complete: bool,
-        now: Now,
-    ) -> impl Iterator<Item = Epoch> {
+    fn better_elsewhere(&self, windows: &Windows, now: Now) -> impl Iterator<Item = Epoch> {
         // Only those that `free_source` may choose: a copy from any other would never be good enough.
         let sources = self.live(now.instant).filter(|(_, sibling)| sibling.caught_up);
         let standings = sources.flat_map(|(_, sibling)| &sibling.windows);
         standings.filter_map(move |(epoch, theirs)| {
             let ours = windows.ledgers.get(epoch).map(|window| window.standing());
             let better = *theirs > ours.max(self.tried.get(epoch).copied());
-            let is_safe = !only_complete || theirs.is_some_and(|theirs| theirs.complete);
-            (better && is_safe && windows.has_room_for(*epoch, now)).then_some(*epoch)
+            (theirs.is_some_and(|theirs| theirs.settled) && better && windows.has_room_for(*epoch, now))
+                .then_some(*epoch)
         })
     }
 }

@@ -13,14 +13,13 @@ use rangemap::RangeSet;
 
 use crate::Now;
 
-/// A collector sends at least four deltas a second. After this long without a new one it counts as dead.
+/// A collector sends at least two deltas a second. After this long without a new one it counts as dead.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 /// A delta older than this does not show what its collector is waiting for now.
 const CURRENT: Duration = Duration::from_secs(1);
 /// How long a hole in a stream is expected to be filled by a resend.
 const RESEND_WAIT: Duration = Duration::from_secs(10);
 /// The most ranges that a stream keeps. Beyond it the oldest hole is given up, and its windows stay partial.
-/// Overload opens up to ten holes a second.
 const MAX_RANGES: usize = 1024;
 /// A collector that has seen no nearer to the present than this has a slow exporter.
 const SLOW_EXPORT_MS: i64 = 1500;
@@ -49,6 +48,7 @@ struct Stream {
     closed_through: Epoch,
     read_at: Time,
     seen_through: Time,
+    sketched_through: Epoch,
     /// When its highest sequence number last rose.
     advanced_at: Instant,
     /// `read_at` on the monotonic clock. Long before `advanced_at` if the delta came from a spool.
@@ -116,6 +116,7 @@ impl Streams {
             closed_through: Epoch::MIN,
             read_at: delta.read_at,
             seen_through: delta.seen_through,
+            sketched_through: delta.sketched_through,
             advanced_at: now.instant,
             current_at: now.instant_of(delta.read_at),
             hole_opened_at: None,
@@ -135,13 +136,13 @@ impl Streams {
             stream.current_at = now.instant_of(delta.read_at);
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
-            stream.seen_through = delta.seen_through;
+            (stream.seen_through, stream.sketched_through) = (delta.seen_through, delta.sketched_through);
             // Not a maximum over all deltas: after a step back in time, closes start again lower down.
             let closes = delta.closes.iter().map(|close| close.epoch);
             stream.closed_through = closes.fold(stream.closed_through, Epoch::max).min(delta.read_at.epoch());
         }
-        let blocks = delta.all_blocks().map(|block| block.epoch);
-        stream.newest_window = blocks.fold(stream.newest_window.max(now.time.epoch()), Epoch::max);
+        let windows = delta.all_sketches().map(|sketch| sketch.epochs.end);
+        stream.newest_window = windows.fold(stream.newest_window.max(now.time.epoch()), Epoch::max);
         stream.merged.insert(delta.sequence..after);
         if stream.merged.len() > MAX_RANGES {
             let starts: Vec<u64> = stream.merged.iter().take(2).map(|range| range.start).collect();
@@ -167,6 +168,16 @@ impl Streams {
 
     pub(crate) fn is_silent(&self, id: CollectorId, now: Instant) -> bool {
         self.live(id, now).next().is_none()
+    }
+
+    /// The newest second of which every running collector has sent a sketch, and the newest in which any was reading.
+    pub(crate) fn sketched_through(&self, now: Instant) -> (Option<Epoch>, Option<Epoch>) {
+        let of = |id| self.live(id, now).map(|stream| stream.sketched_through).max();
+        let all = self.collectors.iter().flat_map(|collector| collector.streams.values());
+        (
+            (0..self.collectors.len() as CollectorId).filter_map(of).min(),
+            all.map(|it| it.read_at.epoch()).max(),
+        )
     }
 
     /// Whether a collector has read well past a window, and has exporters too slow to have reported on it.
@@ -196,26 +207,26 @@ impl Streams {
     }
 
     /// An acknowledgement for each stream that has sent anything since the last call. It leaves out the runs
-    /// that have not changed: overload makes hundreds, and those between deltas that are lost stay for good.
+    /// that have not changed, since those between deltas that are lost stay for good.
     pub(crate) fn take_acks(
         &mut self,
         mut shared: BTreeMap<CollectorId, Vec<Source>>,
-        helping: impl Fn(&NodeName) -> usize,
+        credit_bytes: usize,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
-            let (shared, helping_bytes) = (shared.remove(&id).unwrap_or_default(), helping(name));
+            let shared = shared.remove(&id).unwrap_or_default();
             let due = streams.iter_mut().filter(|(_, stream)| !stream.unanswered.is_empty());
             due.map(move |(&incarnation, stream)| {
                 let unanswered = std::mem::take(&mut stream.unanswered);
                 let merged =
                     unanswered.iter().filter_map(|run| stream.merged.get(&run.start).cloned()).collect();
-                (name.clone(), Ack { incarnation, merged, shared: shared.clone(), helping_bytes })
+                (name.clone(), Ack { incarnation, merged, shared: shared.clone(), credit_bytes })
             })
         })
     }
 
     /// Forgets the dead streams that are in no window from `horizon` on. If one of their deltas comes again,
-    /// its blocks are too old to be merged.
+    /// its sketches are too old to be merged.
     pub(crate) fn forget_before(&mut self, horizon: Epoch, now: Instant) {
         for collector in &mut self.collectors {
             collector.streams.retain(|_, stream| stream.newest_window >= horizon || stream.is_live(now));

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 
 use floodwall_model::{Epoch, Volume};
-use floodwall_wire::delta::{Detail, Gap};
+use floodwall_wire::delta::Detail;
+use floodwall_wire::gap::Gap;
 use floodwall_wire::replica::{FloodShares, Share};
 use ipnet::IpNet;
 

@@ -5,16 +5,19 @@
 //! delta, a lost spool and a replica that was not there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Instant, Missing, MissingKind, ShardId};
-use floodwall_sketch::Block;
-use floodwall_wire::delta::{Close, Gap, Incarnation};
+use floodwall_sketch::Sketch;
+use floodwall_wire::delta::{Close, Incarnation};
 use floodwall_wire::dual::Source;
+use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Contribution, Standing};
 use rangemap::RangeSet;
 
+use crate::counts::{Counts, Delivered};
 use crate::dual::Arbiter;
 use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
 
@@ -65,10 +68,12 @@ impl Lack {
             reason: reason.to_owned(),
         };
         match self {
-            Self::Gap(_, Gap { exporter: Some(address), reason, .. }) => {
-                Missing { kind: MissingKind::Exporter, name: address.to_string(), reason: reason.clone() }
-            }
-            Self::Gap(id, gap) => collector(id, &gap.reason),
+            Self::Gap(_, Gap { exporter: Some(address), reason, .. }) => Missing {
+                kind: MissingKind::Exporter,
+                name: address.to_string(),
+                reason: reason.text().into(),
+            },
+            Self::Gap(id, gap) => collector(id, gap.reason.text()),
             Self::Unclosed(id, Unclosed::Waiting | Unclosed::Behind) => {
                 collector(id, "has not closed it yet")
             }
@@ -94,14 +99,25 @@ pub(crate) struct Circumstances<'a> {
     pub(crate) attentive: bool,
 }
 
-/// Where a window's counts are.
-pub(crate) enum Counts {
-    /// They are what detection sees.
-    Live,
-    /// Apart from that, since detection has seen more, or must see less.
-    Apart,
-    /// Apart, and begun from a sibling's, in which these deltas were already.
-    Copied(BTreeMap<StreamId, RangeSet<u64>>),
+/// What a sibling's window held when it took the place of this replica's.
+#[derive(Default)]
+pub(crate) struct Copied {
+    pub(crate) deltas: BTreeMap<StreamId, RangeSet<u64>>,
+    /// Whose copy of each source it had counted.
+    pub(crate) sources: BTreeSet<(Source, CollectorId)>,
+}
+
+impl Copied {
+    /// The sibling may also have counted another collector's copy of the same records. A window that goes without
+    /// a sketch for that reason falls short, and is copied again.
+    fn may_hold(&self, Delivered { stream, sequence, sources, .. }: &Delivered) -> bool {
+        let has_other_copy = |source: &Source| {
+            let counted = self.sources.range((*source, 0)..=(*source, CollectorId::MAX));
+            counted.into_iter().any(|(_, other)| *other != stream.0)
+        };
+        let has_delta = |sequence| self.deltas.get(stream).is_some_and(|deltas| deltas.contains(&sequence));
+        sequence.is_none_or(has_delta) || sources.iter().any(has_other_copy)
+    }
 }
 
 pub(crate) struct Window {
@@ -109,11 +125,10 @@ pub(crate) struct Window {
     pub(crate) ends_at: Instant,
     pub(crate) contributions: BTreeMap<StreamId, Contribution>,
     pub(crate) counts: Counts,
-    /// The sibling's was complete, so some replica has judged all those deltas together.
-    pub(crate) copied_whole: bool,
-    /// Whose copy of each source a sibling had counted, if the counts began as its.
-    pub(crate) copied_sources: BTreeSet<(Source, CollectorId)>,
+    pub(crate) copied: Option<Copied>,
     pub(crate) total: Count,
+    /// What each stream has known to be missing before its close, and in which delta it said so.
+    outlook: BTreeMap<StreamId, (u64, Vec<Gap>)>,
     pub(crate) status: Status,
     pub(crate) revised: bool,
     pub(crate) backing: Backing,
@@ -133,10 +148,10 @@ impl Window {
         Self {
             ends_at,
             contributions: BTreeMap::new(),
-            counts: Counts::Live,
-            copied_whole: false,
-            copied_sources: BTreeSet::new(),
+            counts: Counts::default(),
+            copied: None,
             total: Count::ZERO,
+            outlook: BTreeMap::new(),
             status: Status::Open,
             revised: false,
             backing: Backing::Unknown,
@@ -158,42 +173,37 @@ impl Window {
         self.backing = self.backing.max(backing);
     }
 
-    pub(crate) fn has_copied(&self, stream: StreamId, sequence: u64) -> bool {
-        self.copied(stream).is_some_and(|included| included.contains(&sequence))
-    }
-
-    /// A stream's deltas that came with a sibling's counts.
-    pub(crate) fn copied(&self, stream: StreamId) -> Option<&RangeSet<u64>> {
-        if let Counts::Copied(included) = &self.counts { included.get(&stream) } else { None }
-    }
-
-    /// Whether a sibling's counts came with a source from a collector other than this one.
-    pub(crate) fn has_other_copy(&self, source: Source, id: CollectorId) -> bool {
-        self.copied_sources.range((source, 0)..=(source, CollectorId::MAX)).any(|(_, other)| *other != id)
-    }
-
-    /// The lowest and the highest version of the plans under which its blocks were counted.
+    /// The lowest and the highest version of the plans under which its sketches were counted.
     pub(crate) fn plans(&self) -> Option<(u64, u64)> {
         let each = self.contributions.values().filter_map(|contribution| contribution.plans);
         each.reduce(|(lowest, highest), (low, high)| (lowest.min(low), highest.max(high)))
     }
 
-    pub(crate) fn add_block(&mut self, stream: StreamId, block: &Block, now: Instant) {
-        let contribution = self.contributions.entry(stream).or_default();
-        let (lowest, highest) = contribution.plans.unwrap_or((block.plan, block.plan));
-        contribution.plans = Some((lowest.min(block.plan), highest.max(block.plan)));
-        contribution.merged += block.total;
-        self.total += block.total;
-        self.revised |= self.status == Status::Complete && block.total != Count::ZERO;
+    /// Enters a sketch in the ledger and, unless it is a stray, in the counts.
+    pub(crate) fn add(&mut self, delivered: &Arc<Delivered>, is_stray: bool, now: Instant) {
+        if self.copied.as_ref().is_some_and(|copied| copied.may_hold(delivered)) {
+            return;
+        }
+        let Sketch { plan, total, .. } = delivered.sketch;
+        let contribution = self.contributions.entry(delivered.stream).or_default();
+        if is_stray {
+            contribution.left_out += total;
+            contribution.strayed = true;
+        } else {
+            let (lowest, highest) = contribution.plans.unwrap_or((plan, plan));
+            contribution.plans = Some((lowest.min(plan), highest.max(plan)));
+            contribution.merged += total;
+            self.total += total;
+            self.counts.push(delivered.clone());
+        }
+        self.revised |= self.status == Status::Complete && total != Count::ZERO;
         self.touch(now);
     }
 
-    pub(crate) fn add_stray(&mut self, stream: StreamId, block: &Block, now: Instant) {
-        let contribution = self.contributions.entry(stream).or_default();
-        contribution.left_out += block.total;
-        contribution.strayed = true;
-        self.revised |= self.status == Status::Complete;
-        self.touch(now);
+    pub(crate) fn set_outlook(&mut self, stream: StreamId, sequence: u64, gaps: &[Gap]) {
+        if self.outlook.get(&stream).is_none_or(|(held, _)| *held < sequence) {
+            self.outlook.insert(stream, (sequence, gaps.to_vec()));
+        }
     }
 
     pub(crate) fn add_close(&mut self, stream: StreamId, sequence: u64, close: Close, now: Instant) {
@@ -215,6 +225,7 @@ impl Window {
             accounted: self.accounted,
             packets: self.total.packets,
             records: self.total.records,
+            settled: !self.is_pending(),
         }
     }
 
@@ -235,13 +246,6 @@ impl Window {
         self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
     }
 
-    /// Whether a collector that runs has sent, or will send, more for it than is here.
-    pub(crate) fn lacks_deltas(&self) -> bool {
-        self.lacks
-            .iter()
-            .any(|lack| matches!(lack, Lack::Short(_) | Lack::Unclosed(_, Unclosed::Lost | Unclosed::Behind)))
-    }
-
     /// Whether a collector's own word shows that no replica can have had all of it.
     pub(crate) fn was_never_complete(&self) -> bool {
         self.lacks
@@ -249,11 +253,18 @@ impl Window {
             .any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)) || lack.is_certain())
     }
 
-    /// The lacks that are worth telling: an open window is expected to lack the closes of running collectors.
-    pub(crate) fn shown_lacks(&self, shown: Status) -> Vec<&Lack> {
+    /// The lacks that are worth telling. An open window is expected to lack the closes of running collectors, but it
+    /// has their word on what is missing so far.
+    pub(crate) fn shown_lacks(&self, shown: Status) -> Vec<Lack> {
         let expected = |lack: &Lack| shown == Status::Open && (lack.is_awaited() || *lack == Lack::Alone);
         let unseconded = shown == Status::Partial && self.lacks.is_empty();
-        self.lacks.iter().filter(|lack| !expected(lack)).chain(unseconded.then_some(&Lack::Alone)).collect()
+        let is_closed = |stream| self.contributions.get(stream).is_some_and(|held| held.close.is_some());
+        let unclosed =
+            self.outlook.iter().filter(|(stream, _)| self.status != Status::Complete && !is_closed(*stream));
+        let so_far =
+            unclosed.flat_map(|(stream, (_, gaps))| gaps.iter().map(|gap| Lack::Gap(stream.0, gap.clone())));
+        let lacks = self.lacks.iter().filter(|lack| !expected(lack)).cloned();
+        lacks.chain(so_far).chain(unseconded.then_some(Lack::Alone)).collect()
     }
 
     /// Brings `status` and `lacks` up to date. Status only ever moves from open to partial to complete.
@@ -317,13 +328,12 @@ impl Window {
         lacks: &mut Vec<Lack>,
     ) -> bool {
         // A sibling may have counted the copy that this replica leaves out.
-        let own_choice = !matches!(self.counts, Counts::Copied(_));
+        let own_choice = self.copied.is_none();
         let (mut closed, mut short, mut other_plan) = (false, false, false);
         for (_, contribution) in self.contributions.range((id, 0)..=(id, Incarnation::MAX)) {
             other_plan |= contribution.plans.is_some_and(|plans| plans != (around.plan, around.plan));
             lacks.extend(contribution.doubted.iter().map(|exporter| {
-                let reason = "handed over between two collectors".to_owned();
-                Lack::Gap(id, Gap { exporter: Some(*exporter), reason, part: 1.0 })
+                Lack::Gap(id, Gap { exporter: Some(*exporter), reason: Reason::HandedOver, part: 1.0 })
             }));
             if let Some((_, close)) = &contribution.close {
                 closed = true;

@@ -102,16 +102,16 @@ impl Sums {
 #[cfg(test)]
 mod tests {
     use floodwall_model::Class;
-    use floodwall_sketch::{Cell, Frozen, Kind, Line, Tally};
+    use floodwall_sketch::{Cell, Frozen, Line};
 
     use super::*;
 
     fn second(epoch: Epoch, version: u64, packets: u64) -> Second {
         let subnet = "10.0.0.0/24".parse().unwrap();
         let (mut cell, total) = (Cell::new("acme".into(), subnet, subnet), Count { packets, ..Count::ZERO });
-        let tally = Tally { count: total, ..Tally::default() };
-        cell.lines.push(Line { host: None, kind: Kind::new(Class::Udp, false), tally });
-        let counts = Snapshot::ready(Frozen::new(&Summary::new(1, Count::ZERO, vec![cell])));
+        let count = total;
+        cell.lines.push(Line { host: None, class: Class::Udp, count });
+        let counts = Snapshot::ready(Frozen::new(&Summary::new(1, vec![cell])));
         Second { epoch, version, total, at_rest: epoch < 58, counts }
     }
 

@@ -20,12 +20,10 @@ const UNCONTESTED: Duration = Duration::from_millis(1_500);
 /// A longer time between two acknowledgements is an outage, after which a replica may not have heard the other
 /// collector yet.
 const OUTAGE: Duration = Duration::from_secs(1);
-/// The common sketch holds back no more windows than this.
-const MOST_HELD: Epoch = 4;
 /// A source that has brought no record for this long starts afresh.
 const IDLE: Duration = Duration::from_secs(30);
 
-/// The number of a source that is kept apart. It lasts until the end of the tick.
+/// The number of a source that is kept apart. It lasts until the next delta.
 pub(crate) type Place = u32;
 
 struct Tracked {
@@ -35,7 +33,12 @@ struct Tracked {
     contested_at: Instant,
     active_at: Instant,
     folded: bool,
-    /// What this tick has brought.
+    /// When the folded datagrams were sent whose records the common sketcher may still hold: a stretch for each
+    /// time that it has been folded.
+    held: Vec<Stretch>,
+    /// Whether its next folded datagrams go on from the last of those.
+    goes_on: bool,
+    /// What it has brought since the last delta.
     sent: Option<Stretch>,
     prints: Vec<u32>,
 }
@@ -53,22 +56,13 @@ pub(crate) struct Apart {
     index: BTreeMap<Source, usize>,
     /// The place of the source whose records are coming, if it is kept apart.
     current: Option<usize>,
-    /// What has been folded and may still be held back, by the newest window that it can be in.
-    unreleased: BTreeMap<Epoch, Folded>,
     acknowledged_at: Instant,
     now: Instant,
 }
 
 impl Apart {
     pub(crate) fn new(now: Instant) -> Self {
-        Self {
-            sources: Vec::new(),
-            index: BTreeMap::new(),
-            current: None,
-            unreleased: BTreeMap::new(),
-            acknowledged_at: now,
-            now,
-        }
+        Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
     }
 
     /// Notes some records, and says where they go if their source is kept apart. Otherwise they belong in the common
@@ -90,6 +84,8 @@ impl Apart {
                 contested_at: self.now,
                 active_at: self.now,
                 folded: false,
+                held: Vec::new(),
+                goes_on: false,
                 sent: None,
                 prints: Vec::new(),
             };
@@ -115,48 +111,52 @@ impl Apart {
         }
     }
 
-    /// Ends a tick. Each parcel comes without its blocks.
+    /// Call it for each delta, before the common sketcher is asked for its sketches. Each parcel comes without its own.
     ///
-    /// Returns all that the common sketch's blocks may hold. That reaches back past this tick, since the sketch
-    /// holds light traffic until its window is released.
+    /// Returns all that the common sketches may hold. That reaches back past the last delta, as far as the sketcher's
+    /// `oldest_held` window.
     pub(crate) fn poll(
         &mut self,
         now: Instant,
-        released_through: Epoch,
+        oldest_held: Option<Epoch>,
         mut send: impl FnMut(Place, Parcel),
-    ) -> Option<Folded> {
+    ) -> Vec<Folded> {
         self.now = now;
         // An exporter's sources are folded together. A replica that sees one of them must know of the others,
         // to tell whether a gap was in a copy that it leaves out.
         let all = self.sources.iter().map(|(_, tracked)| tracked);
         let contested = all.filter(|tracked| self.acknowledged_at - tracked.contested_at < UNCONTESTED);
         let contested: BTreeSet<IpAddr> = contested.map(|tracked| tracked.exporter).collect();
+        // A record is sent after its window has begun, give or take an error in its router's clock.
+        let held_from = oldest_held.map_or(Time(i64::MAX), |epoch| Time::start_of(epoch - 1));
+        let mut folded = Vec::new();
         for (place, (source, tracked)) in (0..).zip(&mut self.sources) {
+            tracked.held.retain(|sent| sent.to >= held_from);
+            tracked.held.iter_mut().for_each(|sent| sent.from = sent.from.max(held_from));
             if let Some(sent) = tracked.sent.take() {
                 tracked.active_at = now;
                 if tracked.folded {
-                    let window = sent.to.epoch().min(released_through.saturating_add(MOST_HELD));
-                    let all = self.unreleased.entry(window).or_insert(Folded { sources: [].into(), sent });
-                    all.sources.insert(*source);
-                    all.sent = all.sent.cover(sent);
+                    let earlier = tracked.held.pop_if(|_| tracked.goes_on);
+                    tracked.held.push(earlier.map_or(sent, |earlier| earlier.cover(sent)));
+                    tracked.goes_on = true;
                 } else {
                     let (exporter, since, prints) =
                         (tracked.exporter, tracked.since, std::mem::take(&mut tracked.prints));
                     let parcel =
-                        Parcel { source: *source, exporter, since, sent, prints, blocks: Vec::new() };
+                        Parcel { source: *source, exporter, since, sent, prints, sketches: Vec::new() };
                     send(place, parcel);
                 }
             }
             tracked.folded = !contested.contains(&tracked.exporter);
+            tracked.goes_on &= tracked.folded;
+            folded.extend(tracked.held.iter().map(|sent| Folded { source: *source, sent: *sent }));
         }
-        if self.sources.iter().any(|(_, tracked)| now - tracked.active_at >= IDLE) {
-            self.sources.retain(|(_, tracked)| now - tracked.active_at < IDLE);
+        let is_idle = |tracked: &Tracked| now - tracked.active_at >= IDLE && tracked.held.is_empty();
+        if self.sources.iter().any(|(_, tracked)| is_idle(tracked)) {
+            self.sources.retain(|(_, tracked)| !is_idle(tracked));
             self.index =
                 self.sources.iter().enumerate().map(|(place, (source, _))| (*source, place)).collect();
         }
-        let mut each = self.unreleased.values();
-        let folded = each.next().cloned().map(|first| each.fold(first, Folded::join));
-        self.unreleased.retain(|window, _| *window > released_through);
         folded
     }
 }
@@ -213,13 +213,13 @@ mod tests {
             }
             apart.handle_ack(&[10], now);
             in_parcels.clear();
-            apart.poll(now, Epoch::MAX, |_, parcel| in_parcels.push(parcel.source));
+            apart.poll(now, None, |_, parcel| in_parcels.push(parcel.source));
         }
         assert_eq!(in_parcels, [10, 11]);
     }
 
     /// A tick in which a replica, which has no other copy, acknowledges. One source may have sent.
-    fn tick(apart: &mut Apart, ms: i64, sends: bool) -> Option<Folded> {
+    fn tick(apart: &mut Apart, ms: i64, sends: bool) -> Vec<Folded> {
         let (now, sent) = (Instant(ms * 1000), Time(ms));
         if sends {
             apart.begin(
@@ -228,25 +228,25 @@ mod tests {
             );
         }
         apart.handle_ack(&[], now);
-        apart.poll(now, sent.epoch() - 1, |_, _| {})
+        apart.poll(now, Some(sent.epoch() - 1), |_, _| {})
     }
 
     #[test]
-    fn folded_records_are_named_in_every_delta_up_to_the_one_that_releases_their_window() {
+    fn folded_records_are_named_in_every_delta_for_as_long_as_the_sketcher_may_hold_them() {
         let mut apart = Apart::new(Instant(0));
         (0..=5_200).step_by(100).for_each(|ms| drop(tick(&mut apart, ms, true)));
-        let held = Folded { sources: [7].into(), sent: Stretch { from: Time(5_000), to: Time(5_200) } };
-        for ms in (5_300..=6_000).step_by(100) {
-            assert_eq!(tick(&mut apart, ms, false).as_ref(), Some(&held), "{ms}");
+        for ms in (5_300..8_000).step_by(100) {
+            let sent = Stretch { from: Time::start_of(ms / 1000 - 2), to: Time(5_200) };
+            assert_eq!(tick(&mut apart, ms, false), [Folded { source: 7, sent }], "{ms}");
         }
-        assert_eq!(tick(&mut apart, 6_100, false), None);
+        assert_eq!(tick(&mut apart, 8_000, false), []);
     }
 
     #[test]
     fn time_without_acknowledgements_does_not_count_towards_folding() {
         let mut apart = Apart::new(Instant(0));
         tick(&mut apart, 0, true);
-        let first_folded = (9_000..).step_by(100).find(|ms| tick(&mut apart, *ms, true).is_some());
+        let first_folded = (9_000..).step_by(100).find(|ms| !tick(&mut apart, *ms, true).is_empty());
         assert_eq!(first_folded, Some(10_600));
     }
 }

@@ -12,7 +12,6 @@ use crate::collector::{Collector, Moment};
 use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
-use crate::workers::Workers;
 
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
 pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
@@ -31,9 +30,7 @@ const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
 const RESEND_BACKLOG_BYTES: usize = 512 << 10;
 
 /// Runs a collector until the future is dropped. `socket` must already be listening.
-///
-/// A heavy load is counted on up to `cores` cores. With one, no thread is started, as a simulation needs.
-pub async fn run(env: Env, socket: impl Socket, cores: usize) {
+pub async fn run(env: Env, socket: impl Socket) {
     let listening_since = env.clock.instant();
     let mut uplink = Uplink::start(env).await;
     let now = moment(&uplink.env.clock);
@@ -43,8 +40,7 @@ pub async fn run(env: Env, socket: impl Socket, cores: usize) {
     outbox.set_plans(uplink.plans());
     let (saver, learned) = Saver::start(uplink.env.disk.clone(), &mut outbox, now).await;
     let incarnation = uplink.env.rng.random();
-    let crew = Workers::worth_hiring(cores);
-    let collector = Collector::new(uplink.plans().clone(), learned, incarnation, since, crew);
+    let collector = Collector::new(uplink.plans().clone(), learned, incarnation, since);
     let metrics = Metrics::register(uplink.env.monitor.clone());
     uplink.env.monitor.set_ready(true);
 
@@ -55,7 +51,6 @@ pub async fn run(env: Env, socket: impl Socket, cores: usize) {
         uplink,
         socket,
         collector,
-        workers: Workers::new(),
         outbox,
         saver,
         metrics,
@@ -73,7 +68,6 @@ struct Driver<S> {
     uplink: Uplink,
     socket: S,
     collector: Collector,
-    workers: Workers,
     outbox: Outbox,
     saver: Saver,
     metrics: Metrics,
@@ -95,17 +89,15 @@ impl<S: Socket> Driver<S> {
             let patience = if emptied { Duration::ZERO } else { self.between_ticks / 2 };
             if now.instant >= self.next_tick + patience {
                 self.next_tick = tick_after(now, self.between_ticks, self.phase);
-                self.tick(now);
+                self.tick(now).await;
             }
             self.send_alarms();
-            self.serve_workers();
             self.send_deltas(now.instant);
             self.wait(&clock, emptied).await;
         }
     }
 
-    /// Handles the cluster's messages and the disk's answers until it is time to read again, or a worker
-    /// has what a tick waits for.
+    /// Handles the cluster's messages and the disk's answers until it is time to read again.
     async fn wait(&mut self, clock: &Clock, emptied: bool) {
         let (socket, next_tick) = (&mut self.socket, self.next_tick);
         let mut time_to_read = std::pin::pin!(async {
@@ -146,19 +138,7 @@ impl<S: Socket> Driver<S> {
                     self.saver.handle_failure(&mut self.outbox, clock.instant());
                 },
                 () = &mut time_to_read => return,
-                report = self.workers.report(), if self.collector.awaits_reports() => {
-                    return self.collector.handle_report(report);
-                }
             }
-        }
-    }
-
-    fn serve_workers(&mut self) {
-        while let Some(order) = self.collector.poll_order() {
-            self.workers.handle_order(order);
-        }
-        while let Some(report) = self.workers.try_report() {
-            self.collector.handle_report(report);
         }
     }
 
@@ -179,7 +159,6 @@ impl<S: Socket> Driver<S> {
                     self.metrics.handle_refusal(refusal, datagram.source, now.instant);
                 }
             });
-            self.serve_workers();
             if !more || clock.instant() - now.instant >= LONGEST_READ {
                 break !more;
             }
@@ -192,12 +171,16 @@ impl<S: Socket> Driver<S> {
         emptied
     }
 
-    fn tick(&mut self, now: Moment) {
+    async fn tick(&mut self, now: Moment) {
         if self.targets_due.take_if(|due| *due <= now.instant).is_some() {
             let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
             self.collector.set_targets(filters.map(|filter| filter.target));
         }
         self.collector.handle_tick();
+        self.send_alarms();
+        // The connections share this thread, and write the alarms meanwhile.
+        tokio::task::yield_now().await;
+        self.collector.count();
 
         let net = &self.uplink.env.net;
         self.outbox.enforce_bounds(now.instant);
@@ -208,7 +191,6 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
-            self.metrics.workers.set(self.collector.workers() as i64);
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }
     }
@@ -225,7 +207,7 @@ impl<S: Socket> Driver<S> {
             let frame = Frame::new(&Message::Delta(delta));
             // A replica that is down gets it when it is up again.
             for replica in self.outbox.replicas(shard) {
-                self.uplink.env.net.send_frame(replica, &frame);
+                self.uplink.env.net.send_bulk(replica, &frame);
             }
             self.metrics.deltas.inc();
             self.metrics.delta_bytes.inc_by(frame.0.len() as u64);

@@ -1,21 +1,22 @@
-//! The collector: routers' datagrams in, sketch deltas out to every replica of every shard.
+//! The collector: routers' datagrams in, alarms and deltas out to every replica of every shard.
 //!
 //! ```text
-//! socket -> exporters (decode, correct time) -> dealer -> counters -> streams (deltas) -> outbox -> aggregators
-//!                                           \-> sightings ---------/                  \-> store (disk)
+//! socket -> exporters (decode, correct time) -> forwarder (alarms, each tick) ----------------> aggregators
+//!                                           \-> counting (sketches, each second) -> outbox --/
+//!                                           \-> sightings -------/                       \-> store (disk)
 //! ```
 //!
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O. It all
-//! runs on one thread until the load is heavy. Then `ahead` receives on a second, and `workers` count on more.
+//! runs on one thread until the load is heavy. Then `ahead` receives on a second.
 
 mod ahead;
 mod apart;
 mod collector;
-mod counter;
-mod dealer;
+mod counting;
 mod driver;
 pub mod memory;
 mod metrics;
+mod old_spool;
 mod outbox;
 mod saver;
 mod sightings;
@@ -25,7 +26,6 @@ mod streams;
 mod tallies;
 mod trusted;
 mod udp;
-mod workers;
 
 pub use driver::run;
 pub use socket::{Queue, Received, Socket};

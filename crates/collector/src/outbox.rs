@@ -1,8 +1,8 @@
 //! Deltas that some replica has not acknowledged.
 //!
 //! A fresh delta goes to all its replicas at once, whatever they are still owed. What a replica missed
-//! follows in the bulk lane when it is back, so a backlog never delays detection. The replica sets the pace:
-//! each acknowledgement says how large a helping of resends it has room for.
+//! follows when it is back. The replica sets the pace:
+//! each acknowledgement says how many bytes of resends it has room for.
 //!
 //! Memory holds every owed delta, within a bound. The disk is only for surviving a crash of this process,
 //! so it gets a delta only if a majority of its replicas still lack it after a second. A healthy cluster,
@@ -27,7 +27,7 @@ const SPOOL_AFTER: Duration = Duration::from_secs(1);
 /// A replica that answers, yet has not taken a delta for this long, is sent it again.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 /// How much is resent to a replica before its first acknowledgement. Every collector may connect at once.
-const FIRST_HELPING_BYTES: usize = 16 << 10;
+const FIRST_CREDIT_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeltaId {
@@ -61,7 +61,7 @@ pub(crate) struct Outbox {
     shards: BTreeMap<NodeName, ShardId>,
     streams: BTreeMap<(ShardId, Incarnation), Stream>,
     /// How many more bytes each replica may be resent.
-    helpings: BTreeMap<NodeName, usize>,
+    credits: BTreeMap<NodeName, usize>,
     ledger: Ledger,
 }
 
@@ -104,7 +104,7 @@ impl Outbox {
         let members =
             self.replicas.iter().flat_map(|(shard, names)| names.iter().map(|name| (name.clone(), *shard)));
         self.shards = members.collect();
-        self.helpings.retain(|name, _| self.shards.contains_key(name));
+        self.credits.retain(|name, _| self.shards.contains_key(name));
         for (&key, stream) in &mut self.streams {
             stream
                 .debts
@@ -147,14 +147,14 @@ impl Outbox {
 
     /// A replica has connected. Whatever was on its way before is lost.
     pub(crate) fn handle_up(&mut self, replica: &str) {
-        self.helpings.insert(replica.into(), FIRST_HELPING_BYTES);
+        self.credits.insert(replica.into(), FIRST_CREDIT_BYTES);
         for debt in self.streams.values_mut().filter_map(|stream| stream.debts.get_mut(replica)) {
             debt.to_resend = debt.owed.clone();
         }
     }
 
     pub(crate) fn handle_ack(&mut self, replica: &str, ack: &Ack, now: Instant) {
-        self.helpings.insert(replica.into(), ack.helping_bytes);
+        self.credits.insert(replica.into(), ack.credit_bytes);
         let Some(&shard) = self.shards.get(replica) else { return };
         // An earlier incarnation's stream is never acknowledged if the replica has dropped all of it.
         for (&key, stream) in self.streams.range_mut((shard, Incarnation::MIN)..=(shard, Incarnation::MAX)) {
@@ -167,7 +167,7 @@ impl Outbox {
             }
             let oldest = debt.owed.first().and_then(|range| stream.kept.get(&range.start));
             let last_sent = oldest.map(|kept| kept.made.max(debt.resent_at.unwrap_or(kept.made)));
-            if ack.helping_bytes > 0
+            if ack.credit_bytes > 0
                 && debt.to_resend.is_empty()
                 && last_sent.is_some_and(|sent| now - sent >= RESEND_AFTER)
             {
@@ -180,18 +180,18 @@ impl Outbox {
     }
 
     /// Offers each replica's missed deltas to `send`, oldest first, until it returns false for that replica
-    /// or the helping is used up.
+    /// or the credit is used up.
     pub(crate) fn poll_resends(&mut self, now: Instant, mut send: impl FnMut(&str, &Frame) -> bool) {
         for stream in self.streams.values_mut() {
             for (name, debt) in &mut stream.debts {
-                let Some(helping) = self.helpings.get_mut(name) else { continue };
-                while *helping > 0
+                let Some(credit) = self.credits.get_mut(name) else { continue };
+                while *credit > 0
                     && let Some(sequence) = debt.to_resend.first().map(|range| range.start)
                     && send(name, &stream.kept[&sequence].frame)
                 {
                     debt.to_resend.remove(only(sequence));
-                    *helping =
-                        helping.saturating_sub(stream.kept[&sequence].frame.0.len() + DELTA_OVERHEAD_BYTES);
+                    *credit =
+                        credit.saturating_sub(stream.kept[&sequence].frame.0.len() + DELTA_OVERHEAD_BYTES);
                     debt.resent_at = Some(now);
                     self.ledger.stats.resent += 1;
                 }
@@ -294,7 +294,7 @@ mod tests {
     use super::*;
 
     const REPLICAS: [&str; 3] = ["a", "b", "c"];
-    const HELPING_BYTES: usize = 1 << 20;
+    const CREDIT_BYTES: usize = 1 << 20;
 
     fn outbox() -> Outbox {
         let mut outbox = Outbox::default();
@@ -321,7 +321,7 @@ mod tests {
     fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
         outbox.handle_ack(
             replica,
-            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), helping_bytes: HELPING_BYTES },
+            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), credit_bytes: CREDIT_BYTES },
             now,
         );
     }
@@ -358,20 +358,20 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_is_behind_is_resent_nothing_and_then_one_helping_for_each_acknowledgement() {
+    fn a_replica_that_is_behind_is_resent_nothing_and_then_one_credit_for_each_acknowledgement() {
         let mut outbox = outbox();
-        (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, HELPING_BYTES / 2, at(0)));
+        (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, CREDIT_BYTES / 2, at(0)));
         let behind = Ack {
             incarnation: 0,
             merged: RangeSet::from_iter([only(5)]),
             shared: Vec::new(),
-            helping_bytes: 0,
+            credit_bytes: 0,
         };
         outbox.handle_ack("a", &behind, at(10));
         assert!(resent(&mut outbox, at(10)).is_empty());
-        for helping in [[0, 1], [2, 3]] {
+        for credit in [[0, 1], [2, 3]] {
             ack(&mut outbox, "a", 0, 5..6, at(11));
-            assert_eq!(resent(&mut outbox, at(11)), helping);
+            assert_eq!(resent(&mut outbox, at(11)), credit);
             assert!(resent(&mut outbox, at(11)).is_empty());
         }
     }

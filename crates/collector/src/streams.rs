@@ -1,20 +1,18 @@
 //! This incarnation's stream of deltas to each shard, and the closing of windows in them.
 //!
-//! A close states the sum of the blocks that its stream has carried for the window, so a replica can tell
-//! by itself whether it has them all. A block that follows a close therefore brings a new close with it.
+//! A close states the sum of the sketches that its stream has carried for the window, so a replica can tell
+//! by itself whether it has them all. A sketch that follows a close therefore brings a new close with it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, Plans, ShardId, Time};
-use floodwall_sketch::Block;
-use floodwall_wire::delta::{Close, Delta, Gap, Incarnation, Sighting};
+use floodwall_exporters::Verdict;
+use floodwall_model::{Count, Epoch, Plans, ShardId, Time};
+use floodwall_sketch::Sketch;
+use floodwall_wire::delta::{Close, Delta, Incarnation, Sighting};
 use floodwall_wire::dual::{Exports, Folded, Parcel};
+use floodwall_wire::gap::Gap;
 
-/// The longest that a shard goes without a delta. Its detection waits on every collector's progress.
-/// It is a little under the 100 ms that it comes to, so that a tick which is early does not miss it.
-const HEARTBEAT: Duration = Duration::from_millis(90);
-/// How many closed windows' totals are kept. A block for an older window goes without a new close.
+/// How many closed windows' totals are kept. A sketch for an older window goes without a new close.
 const CLOSED_WINDOWS_KEPT: Epoch = 600;
 
 pub(crate) struct Streams {
@@ -23,6 +21,8 @@ pub(crate) struct Streams {
     oldest: Epoch,
     first_window: Epoch,
     windows: BTreeMap<Epoch, Window>,
+    /// The open windows whose gaps have changed since the last delta.
+    outlook: Vec<(Epoch, Vec<Gap>)>,
     shards: BTreeMap<ShardId, Stream>,
 }
 
@@ -30,29 +30,27 @@ struct Window {
     /// The plan that was in hand when counting began: its version and its number of shards.
     plan: (u64, ShardId),
     totals: BTreeMap<ShardId, Count>,
-    /// `None` until it is closed.
-    gaps: Option<Vec<Gap>>,
+    /// Until it is closed, those that are known so far.
+    gaps: Vec<Gap>,
+    is_closed: bool,
 }
 
 /// What waits for a shard's next delta.
 #[derive(Default)]
 struct Stream {
     sequence: u64,
-    sent_at: Option<Instant>,
-    blocks: Vec<Block>,
+    sketches: Vec<Sketch>,
     exports: Exports,
     closes: BTreeSet<Epoch>,
     sightings: Vec<Sighting>,
 }
 
-/// How far the collector has got.
+/// How far the collector has got. See [`Delta`].
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
-    pub(crate) now: Instant,
     pub(crate) read_at: Time,
     pub(crate) seen_through: Time,
-    /// True time steps back just before or after this, so every shard gets a delta, even an empty one.
-    pub(crate) is_at_step: bool,
+    pub(crate) sketched_through: Epoch,
 }
 
 impl Streams {
@@ -62,66 +60,70 @@ impl Streams {
             oldest: first_window,
             first_window,
             windows: BTreeMap::new(),
+            outlook: Vec::new(),
             shards: BTreeMap::new(),
         }
     }
 
-    /// Notes that records for a window are now being counted, or ignored, under the plan in hand.
-    pub(crate) fn begin(&mut self, epoch: Epoch, plans: &Plans) {
-        self.window(epoch, plans);
+    /// Begins the deltas that are made in the second `now`.
+    pub(crate) fn begin(&mut self, now: Epoch, first_window: Epoch, plans: &Plans) {
+        self.first_window = first_window;
+        // After a long step back in true time, windows are closed again from here.
+        if now + 1 < self.oldest {
+            self.oldest = now;
+            self.windows.split_off(&(now + CLOSED_WINDOWS_KEPT));
+        }
         for shard in 0..plans.newest().shards {
             self.shards.entry(shard).or_default();
         }
+        self.window(now, plans);
     }
 
-    /// After a long step back in true time, windows must be closed again from `now`, and not from the hour
-    /// that the collector had reached.
-    pub(crate) fn follow_step_back(&mut self, now: Epoch, first_window: Epoch) {
-        self.first_window = first_window;
-        if now + 1 < self.oldest {
-            self.oldest = now;
-            let abandoned = now + CLOSED_WINDOWS_KEPT;
-            self.windows.split_off(&abandoned);
-            self.shards.values_mut().for_each(|stream| drop(stream.closes.split_off(&abandoned)));
+    /// Takes what is known to be missing from the newest open windows.
+    pub(crate) fn set_outlook(&mut self, outlook: Vec<Verdict>) {
+        let reasons = |gaps: &[Gap]| gaps.iter().map(|gap| (gap.exporter, gap.reason)).collect::<Vec<_>>();
+        for Verdict { epoch, gaps } in outlook {
+            if let Some(window) = self.windows.get_mut(&epoch).filter(|window| !window.is_closed)
+                && reasons(&window.gaps) != reasons(&gaps)
+            {
+                window.gaps.clone_from(&gaps);
+                self.outlook.push((epoch, gaps));
+            }
         }
     }
 
-    pub(crate) fn add_block(&mut self, shard: ShardId, block: Block, plans: &Plans) {
-        self.account(shard, &block, plans).blocks.push(block);
+    pub(crate) fn add_sketch(&mut self, shard: ShardId, sketch: Sketch, plans: &Plans) {
+        self.account(shard, &sketch, plans);
+        self.shards.entry(shard).or_default().sketches.push(sketch);
     }
 
-    /// Every shard gets the parcel, blocks or none: its fingerprints speak for all of its records.
-    pub(crate) fn add_parcel(&mut self, parcel: &Parcel, blocks: Vec<(ShardId, Block)>, plans: &Plans) {
-        let mut by_shard: BTreeMap<ShardId, Vec<Block>> = BTreeMap::new();
-        for (shard, block) in blocks {
-            self.account(shard, &block, plans);
-            by_shard.entry(shard).or_default().push(block);
+    /// Every shard gets the parcel, sketches or none: its fingerprints speak for all of its records.
+    pub(crate) fn add_parcel(&mut self, parcel: &Parcel, sketches: Vec<(ShardId, Sketch)>, plans: &Plans) {
+        let mut by_shard: BTreeMap<ShardId, Vec<Sketch>> = BTreeMap::new();
+        for (shard, sketch) in sketches {
+            self.account(shard, &sketch, plans);
+            by_shard.entry(shard).or_default().push(sketch);
         }
         for (shard, stream) in &mut self.shards {
-            stream
-                .exports
-                .parcels
-                .push(Parcel { blocks: by_shard.remove(shard).unwrap_or_default(), ..parcel.clone() });
+            let sketches = by_shard.remove(shard).unwrap_or_default();
+            stream.exports.parcels.push(Parcel { sketches, ..parcel.clone() });
         }
     }
 
-    pub(crate) fn add_folded(&mut self, folded: &Folded) {
-        for stream in self.shards.values_mut() {
-            let earlier = stream.exports.folded.take();
-            stream.exports.folded =
-                Some(earlier.map_or_else(|| folded.clone(), |earlier| earlier.join(folded)));
-        }
+    pub(crate) fn set_folded(&mut self, folded: &[Folded]) {
+        self.shards.values_mut().for_each(|stream| stream.exports.folded = folded.to_vec());
     }
 
-    /// Adds a block to its window's total, and returns the stream that is to carry it.
-    fn account(&mut self, shard: ShardId, block: &Block, plans: &Plans) -> &mut Stream {
-        let closed = self.window(block.epoch, plans).filter(|_| !block.is_echo()).is_some_and(|window| {
-            *window.totals.entry(shard).or_default() += block.total;
-            window.gaps.is_some()
-        });
-        let stream = self.shards.entry(shard).or_default();
-        stream.closes.extend(closed.then_some(block.epoch));
-        stream
+    /// Adds a sketch to its windows' totals.
+    fn account(&mut self, shard: ShardId, sketch: &Sketch, plans: &Plans) {
+        self.shards.entry(shard).or_default();
+        for epoch in sketch.epochs.start.max(self.oldest)..sketch.epochs.end {
+            let Some(window) = self.window(epoch, plans) else { continue };
+            *window.totals.entry(shard).or_default() += sketch.total;
+            if window.is_closed {
+                self.shards.entry(shard).or_default().closes.insert(epoch);
+            }
+        }
     }
 
     pub(crate) fn add_sighting(&mut self, shard: ShardId, sighting: Sighting) {
@@ -131,58 +133,53 @@ impl Streams {
     /// Closes a window on every shard, or closes it again with other gaps.
     pub(crate) fn close(&mut self, epoch: Epoch, gaps: Vec<Gap>, plans: &Plans) {
         let Some(window) = self.window(epoch, plans) else { return };
-        window.gaps = Some(gaps);
+        (window.gaps, window.is_closed) = (gaps, true);
         for shard in 0..window.plan.1.max(plans.at(epoch).shards) {
             self.shards.entry(shard).or_default().closes.insert(epoch);
         }
     }
 
-    /// A delta for each shard that has something waiting, or is due a heartbeat.
-    pub(crate) fn poll_deltas(&mut self, progress: Progress, mut send: impl FnMut(ShardId, Delta)) {
-        let mut newest_close = Epoch::MIN;
-        for (&shard, stream) in &mut self.shards {
-            let empty = stream.blocks.is_empty()
-                && stream.exports.parcels.is_empty()
-                && stream.closes.is_empty()
-                && stream.sightings.is_empty();
-            if empty
-                && !progress.is_at_step
-                && stream.sent_at.is_some_and(|sent_at| progress.now - sent_at < HEARTBEAT)
-            {
-                continue;
-            }
-            newest_close = newest_close.max(stream.closes.last().copied().unwrap_or(Epoch::MIN));
+    /// A delta for each shard.
+    pub(crate) fn take_deltas(&mut self, progress: Progress) -> Vec<(ShardId, Delta)> {
+        let newest_close = self.shards.values().filter_map(|stream| stream.closes.last().copied()).max();
+        let deltas = self.shards.iter_mut().map(|(&shard, stream)| {
             let close = |epoch| {
                 let window = &self.windows[&epoch];
                 let total = window.totals.get(&shard).copied().unwrap_or_default();
-                Close { epoch, plan: window.plan.0, total, gaps: window.gaps.clone().unwrap_or_default() }
+                Close { epoch, plan: window.plan.0, total, gaps: window.gaps.clone() }
             };
+            stream.sequence += 1;
             let delta = Delta {
                 incarnation: self.incarnation,
-                sequence: stream.sequence,
+                sequence: stream.sequence - 1,
                 read_at: progress.read_at,
                 first_window: self.first_window,
                 seen_through: progress.seen_through,
-                blocks: std::mem::take(&mut stream.blocks),
+                sketched_through: progress.sketched_through,
+                sketches: std::mem::take(&mut stream.sketches),
                 exports: std::mem::take(&mut stream.exports),
+                outlook: self.outlook.clone(),
                 closes: std::mem::take(&mut stream.closes).into_iter().map(close).collect(),
                 sightings: std::mem::take(&mut stream.sightings),
             };
-            (stream.sequence, stream.sent_at) = (stream.sequence + 1, Some(progress.now));
-            send(shard, delta);
-        }
-        let oldest = newest_close.saturating_sub(CLOSED_WINDOWS_KEPT);
-        if oldest > self.oldest {
+            (shard, delta)
+        });
+        let deltas = deltas.collect();
+        self.outlook.clear();
+        if let Some(oldest) =
+            newest_close.map(|epoch| epoch - CLOSED_WINDOWS_KEPT).filter(|it| *it > self.oldest)
+        {
             self.oldest = oldest;
             self.windows = self.windows.split_off(&oldest);
         }
+        deltas
     }
 
     fn window(&mut self, epoch: Epoch, plans: &Plans) -> Option<&mut Window> {
         (epoch >= self.oldest).then(|| {
             self.windows.entry(epoch).or_insert_with(|| {
-                let plan = plans.at(epoch);
-                Window { plan: (plan.version, plan.shards), totals: BTreeMap::new(), gaps: None }
+                let (plan, totals) = (plans.at(epoch), BTreeMap::new());
+                Window { plan: (plan.version, plan.shards), totals, gaps: Vec::new(), is_closed: false }
             })
         })
     }

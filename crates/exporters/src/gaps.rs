@@ -1,75 +1,14 @@
-//! The reasons for which a window is partial, and a record of when they applied.
+//! What windows lack, and a record of when each reason applied.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use floodwall_wire::delta::Gap;
+use floodwall_wire::gap::Gap;
+pub(crate) use floodwall_wire::gap::Reason;
 
 use crate::span::{Ms, SECOND, Span};
 
 const MAX_MARKS: usize = 512;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reason {
-    WarmingUp,
-    Silent,
-    Absent,
-    Delayed,
-    TooSlow,
-    SequenceGap,
-    NoSequence,
-    Restart,
-    ClockStep,
-    Stall,
-    UnknownTemplate,
-    UnknownRate,
-    RateChange,
-    AmbiguousRate,
-    Unusable,
-    Impossible,
-    AgentDrops,
-    SocketDrop,
-    TooManyExporters,
-    TimeStep,
-    TimeDoubt,
-}
-
-impl Reason {
-    const fn text(self) -> &'static str {
-        match self {
-            Self::WarmingUp => "warming up: its clock is still being measured",
-            Self::Silent => "silent",
-            Self::Delayed => "delayed: its export has not moved past this window",
-            Self::TooSlow => "it may hold flows for longer than a window waits",
-            Self::SequenceGap => Gap::SEQUENCE,
-            Self::NoSequence => "its sequence numbers follow no known rule, so loss cannot be ruled out",
-            Self::Absent => "silent since its collector restarted",
-            Self::Restart => "restarted",
-            Self::ClockStep => "its clock stepped",
-            Self::Stall => "stalled: the samples that it sent afterwards are spread over the stall",
-            Self::UnknownTemplate => "unknown template",
-            Self::UnknownRate => "unknown sampling rate",
-            Self::RateChange => "its sampling rate changed, and some flows may be scaled by the other one",
-            Self::Unusable => {
-                "records that are malformed, or lack a destination or a counter that can be read"
-            }
-            Self::Impossible => "records that no network can carry",
-            Self::AmbiguousRate => "its sampling rate can be read in two ways, and the lower is applied",
-            Self::AgentDrops => "the sFlow agent dropped samples",
-            Self::SocketDrop => "socket drop",
-            Self::TooManyExporters => "too many exporters",
-            Self::TimeStep => "true time stepped",
-            Self::TimeDoubt => {
-                "true time is uncertain: too few controllers agree, or their paths are congested"
-            }
-        }
-    }
-
-    /// Whether the mere arrival of more datagrams can end it.
-    const fn passes(self) -> bool {
-        matches!(self, Self::Silent | Self::Delayed)
-    }
-}
 
 /// What one window lacks from one source: each reason, with the part of a second that it may have cost.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -96,12 +35,13 @@ impl Lack {
         self.0.retain(|(own, _)| *own != reason);
     }
 
+    /// Whether the mere arrival of more datagrams can end a part of it.
     pub(crate) fn may_pass(&self) -> bool {
-        self.0.iter().any(|(reason, _)| reason.passes())
+        self.0.iter().any(|(reason, _)| matches!(reason, Reason::Silent | Reason::Delayed))
     }
 
     pub(crate) fn gaps(&self, exporter: Option<IpAddr>) -> impl Iterator<Item = Gap> {
-        self.0.iter().map(move |&(reason, part)| Gap { exporter, reason: reason.text().to_owned(), part })
+        self.0.iter().map(move |&(reason, part)| Gap { exporter, reason, part })
     }
 }
 

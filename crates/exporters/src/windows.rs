@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::{Epoch, FURTHEST_AHEAD_MS, Time};
-use floodwall_wire::delta::Gap;
+use floodwall_wire::gap::Gap;
 
 use crate::Flows;
 use crate::gaps::{Lack, Reason};

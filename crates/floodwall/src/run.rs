@@ -49,8 +49,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let socket = floodwall_collector::UdpSocket::bind(address, &env.clock)
                 .with_context(|| format!("cannot receive flows on {address}"))?;
             serve_http(axum::Router::new()).await?;
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            floodwall_collector::run(env, socket, cores).await;
+            floodwall_collector::run(env, socket).await;
             Ok(())
         }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_config::{LimitTable, Source, parse_customers};
 use floodwall_model::{Class, Count, Epoch, Member, Missing, MissingKind, Plan, Plans, Policy, Role, Time};
-use floodwall_sketch::{Breakdown, By, Cell, Kind, Line, Question, Scope, Summary, Tally};
+use floodwall_sketch::{Breakdown, By, Cell, Line, Question, Scope, Summary};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Saving, Standing, Status};
 use floodwall_wire::routing::{Routing, Versions};
 use tokio::time::{Instant, sleep};
@@ -119,8 +119,8 @@ fn down() -> Reply {
 fn part(shard: u8, status: Status, packets: u64) -> Part {
     let subnet = format!("10.0.{shard}.0/24").parse().unwrap();
     let mut cell = Cell::new(format!("c{shard}").into(), subnet, subnet);
-    let tally = Tally { count: Count { records: 1, packets, bytes: 0 }, ..Tally::default() };
-    cell.lines.push(Line { host: None, kind: Kind::new(Class::Udp, false), tally });
+    let count = Count { records: 1, packets, bytes: 0 };
+    cell.lines.push(Line { host: None, class: Class::Udp, count });
     let lack = Missing { kind: MissingKind::Collector, name: "collector-0".into(), reason: "down".into() };
     Part {
         status,
@@ -130,7 +130,7 @@ fn part(shard: u8, status: Status, packets: u64) -> Part {
         superseded: false,
         shards: 2,
         routing: Routing::default(),
-        findings: Summary::new(1, Count::ZERO, vec![cell]).find(&by_customer(), None).into(),
+        findings: Summary::new(1, vec![cell]).find(&by_customer(), None).into(),
     }
 }
 

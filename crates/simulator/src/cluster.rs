@@ -193,7 +193,7 @@ async fn serve(env: Env, files: Files, port: Arc<OnceLock<Port>>) -> Result<(), 
         Role::Collector => {
             let socket = MemorySocket::new(env.clock.clone(), SOCKET_BYTES);
             port.get_or_init(|| Port::Flows(socket.clone()));
-            floodwall_collector::run(env, socket, 1).await;
+            floodwall_collector::run(env, socket).await;
         }
         Role::Aggregator => floodwall_aggregator::run(env).await,
         Role::Controller => {

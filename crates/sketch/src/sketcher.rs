@@ -1,213 +1,255 @@
-//! Turns a collector's samples into blocks.
+//! Logs a collector's samples, and decides when each second's are sketched.
 //!
-//! Adding a sample only appends it. At each tick the samples are sorted by address, which sums each host's
-//! and makes the gaps between addresses short. There is no table of hosts to miss the cache on, or for a spray to fill.
+//! A second is sketched soon after its end, for the dashboards, and once more when it is closed, with what came
+//! late and the long flows that passed through it. The fewer sketches it takes, the shorter they are together.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::ops::Range;
 
-use floodwall_model::{Count, Epoch, Plan, Plans, ShardId};
+use floodwall_model::{Count, Epoch, Plans, ShardId, Time};
 
-use crate::block::BlockWriter;
-use crate::hold::Hold;
-use crate::lanes::{Lane, Lanes, Sums};
-use crate::piece::Amounts;
-use crate::routes::{NO_SHARD, Routes};
-use crate::{Block, Entry, Sample};
+use crate::encoder::Encoder;
+use crate::flows::{Flows, RUNS};
+use crate::log::Log;
+use crate::{Sample, Sketch};
 
-/// The most pieces kept unsorted. A longer tick is encoded in several batches.
-const BATCH: usize = 1 << 15;
-/// The most windows with traffic held back. Others' is listed at once.
-const HELD_WINDOWS: usize = 4;
+/// The most pieces that are logged in all, and the most memory that long flows wait in.
+const MOST_PIECES: usize = 5 << 18;
+const MOST_FLOW_BYTES: usize = 48 << 20;
+/// Late records wait so many seconds for more of the same window, unless it is closed first.
+const LATE_WAIT: u64 = 4;
+/// So few late records are not worth keeping back.
+const FEW_PIECES: usize = 256;
+/// So many seconds of a flow, from its end, can still be on a dashboard. The part before waits for its windows to be
+/// closed, which slow exporters put off for up to half an hour.
+const SHOWN: Epoch = 128;
+/// The shown part waits until its first window is closed or this old.
+const FLOW_WAIT: Epoch = 64;
+/// Flows whose lengths add up to no more than this are not worth keeping back.
+const FEW_FLOW_SECONDS: usize = 1 << 14;
+/// No window is kept this long, so the part of a flow before that is left out.
+const LONGEST_FLOW: Epoch = 3600;
+/// A flow that waits for a second this far ahead is from before a step back of true time.
+const AHEAD: Epoch = 16;
 
-/// A collector's sketches of the windows in progress.
+/// A collector's traffic that it has yet to send.
 pub struct Sketcher {
     plans: Plans,
-    exact: bool,
-    /// By plan. They take up to 50 bytes a prefix, so a collector's sketchers share them.
-    routes: Arc<Mutex<BTreeMap<u64, Arc<Routes>>>>,
-    lanes: Lanes,
-    held: BTreeMap<Epoch, Held>,
-    released_through: Epoch,
-    /// The memory of the last hold.
-    spare: Lane,
-    sums: Sums,
-    /// The shard and the range of each entry being written.
-    found: Vec<(ShardId, u32)>,
-    writers: Vec<BlockWriter>,
-    ready: Vec<(ShardId, Block)>,
+    /// The second of the last sample, which is nearly always that of the next. It is not among `seconds`.
+    current: (Epoch, Second),
+    seconds: BTreeMap<Epoch, Second>,
+    pieces: usize,
+    shown: Flows,
+    earlier: Flows,
+    /// The part of the error bound that a window's sketches so far have left for its later ones.
+    unspent: BTreeMap<Epoch, Count>,
+    ended: Epoch,
+    /// How many times `ended` has changed.
+    round: u64,
+    encoder: Encoder,
+    /// The memory of the largest log that has been sketched.
+    spare: Log,
+    ready: Vec<(ShardId, Sketch)>,
 }
 
-/// What is kept back from one window, and under which plan.
-struct Held {
-    plan: u64,
-    routes: Arc<Routes>,
-    hold: Hold,
-}
-
-/// Writes the [echoes](Block::ECHO) of the first second after a shard is added. Traffic that is held back has none.
-struct Echo {
-    old_routes: Arc<Routes>,
-    found: Vec<(ShardId, u32)>,
-    writers: Vec<BlockWriter>,
-}
-
-impl Echo {
-    fn new(old_routes: Arc<Routes>, old_shards: ShardId) -> Self {
-        Self {
-            old_routes,
-            found: Vec::new(),
-            writers: (0..old_shards).map(|_| BlockWriter::default()).collect(),
-        }
-    }
-
-    /// Takes entries, and where each goes now.
-    fn add(&mut self, entries: &[Entry], places: &[(ShardId, u32)]) {
-        self.old_routes.find(entries, |entry| entry.address, &mut self.found);
-        for (entry, ((was, _), (is, _))) in entries.iter().zip(self.found.iter().zip(places)) {
-            if was != is && ![was, is].contains(&&NO_SHARD) {
-                self.writers[usize::from(*was)].push(entry);
-            }
-        }
-    }
+#[derive(Default)]
+struct Second {
+    log: Log,
+    /// The round in which its first piece came.
+    since: u64,
 }
 
 impl Sketcher {
-    /// A sketcher that may use this collector's whole share of the error bound, so there is one a collector.
     pub fn new(plans: Plans) -> Self {
         Self {
             plans,
-            exact: false,
-            routes: Arc::default(),
-            lanes: Lanes::default(),
-            held: BTreeMap::new(),
-            released_through: Epoch::MIN,
-            spare: Lane::default(),
-            sums: Sums::default(),
-            found: Vec::new(),
-            writers: Vec::new(),
+            current: (Epoch::MIN, Second::default()),
+            seconds: BTreeMap::new(),
+            pieces: 0,
+            shown: Flows::default(),
+            earlier: Flows::default(),
+            unspent: BTreeMap::new(),
+            ended: Epoch::MIN,
+            round: 0,
+            encoder: Encoder::default(),
+            spare: Log::default(),
             ready: Vec::new(),
         }
     }
 
-    /// A sketcher that lists everything at once. A collector may have any number of these.
-    pub fn exact(plans: Plans) -> Self {
-        Self { exact: true, ..Self::new(plans) }
-    }
-
-    /// Uses the tables that another sketcher of the same collector builds from its plans.
-    pub fn beside(self, other: &Self) -> Self {
-        Self { routes: other.routes.clone(), ..self }
-    }
-
     pub fn set_plans(&mut self, plans: Plans) {
-        self.routes.lock().unwrap().retain(|version, _| plans.iter().any(|plan| plan.version == *version));
         self.plans = plans;
     }
 
     /// Counts a sample, unless it is for no customer.
     #[inline(always)]
     pub fn add(&mut self, sample: &Sample) {
-        self.lanes.add(sample);
-        if self.lanes.len() >= BATCH {
-            self.encode_batch();
+        let epoch = sample.end.epoch();
+        if sample.start >= Time::start_of(epoch) {
+            self.log(epoch).add_sample(sample);
+        } else {
+            self.spread(sample);
+        }
+        self.pieces += 1;
+        if self.pieces > MOST_PIECES {
+            self.make_room();
         }
     }
 
-    /// The blocks to send now. From here on, nothing is held back from windows up to `release_through`.
-    pub fn take(&mut self, release_through: Epoch) -> Vec<(ShardId, Block)> {
-        self.encode_batch();
-        self.released_through = release_through;
-        while let Some(oldest) = self.held.first_entry().filter(|oldest| *oldest.key() <= release_through) {
-            let (epoch, mut held) = oldest.remove_entry();
-            self.release(epoch, &mut held);
-            self.spare = held.hold.into_lane();
+    #[inline(always)]
+    fn log(&mut self, epoch: Epoch) -> &mut Log {
+        if self.current.0 != epoch {
+            self.turn_to(epoch);
         }
+        &mut self.current.1.log
+    }
+
+    #[inline(never)]
+    fn turn_to(&mut self, epoch: Epoch) {
+        let next = self.seconds.remove(&epoch).unwrap_or_else(|| {
+            // The present second is the one that will be large.
+            let log = if epoch > self.ended { std::mem::take(&mut self.spare) } else { Log::default() };
+            Second { log, since: self.round }
+        });
+        let (was, second) = std::mem::replace(&mut self.current, (epoch, next));
+        if second.log.len() > 0 {
+            self.seconds.insert(was, second);
+        }
+    }
+
+    /// The shares add up exactly, and the last second's holds the record.
+    #[inline(never)]
+    fn spread(&mut self, sample: &Sample) {
+        let (&Sample { dst, class, .. }, last) = (sample, sample.end.epoch());
+        let before_last = sample.before(Time::start_of(last));
+        self.log(last).add(dst, class, sample.count().zip(before_last, u64::wrapping_sub));
+        if sample.start.epoch() + 1 == last {
+            self.pieces += 1;
+            return match self.seconds.get_mut(&(last - 1)) {
+                Some(second) => &mut second.log,
+                None => self.log(last - 1),
+            }
+            .add(dst, class, before_last);
+        }
+        if self.plans.iter().all(|plan| plan.customers.owner(dst).is_none()) {
+            return;
+        }
+        let [start, shown_from] =
+            [LONGEST_FLOW, SHOWN].map(|back| sample.start.max(Time::start_of(last - back)));
+        let before_shown = sample.before(shown_from);
+        self.shown.add(
+            dst,
+            class,
+            shown_from,
+            last,
+            before_last.zip(before_shown, u64::wrapping_sub).volume(),
+        );
+        if start < shown_from {
+            let volume = before_shown.zip(sample.before(start), u64::wrapping_sub).volume();
+            self.earlier.add(dst, class, start, shown_from.epoch(), volume);
+        }
+    }
+
+    #[cold]
+    fn make_room(&mut self) {
+        self.turn_to(Epoch::MIN);
+        self.pieces = self.seconds.values().map(|second| second.log.len()).sum();
+        while self.pieces > MOST_PIECES / 2
+            && let Some((&epoch, _)) = self.seconds.first_key_value()
+        {
+            self.sketch_second(epoch, false);
+        }
+    }
+
+    /// The oldest window of which anything has yet to be sketched.
+    pub fn oldest_held(&self) -> Option<Epoch> {
+        let current = Some(self.current.0).filter(|_| self.current.1.log.len() > 0);
+        let logged = self.seconds.keys().next().copied();
+        [current, logged, self.shown.oldest(), self.earlier.oldest()].into_iter().flatten().min()
+    }
+
+    /// The sketches to send now. They hold all that is here of the windows through `closed`. When `ended` moves on,
+    /// they hold the records of that second too.
+    pub fn take(&mut self, ended: Epoch, closed: Epoch) -> Vec<(ShardId, Sketch)> {
+        self.turn_to(Epoch::MIN);
+        let before = std::mem::replace(&mut self.ended, ended);
+        let is_new_round = before != ended;
+        self.round += u64::from(is_new_round);
+        let has_stepped =
+            |flows: &Flows| flows.newest().is_some_and(|newest| newest > ended.saturating_add(AHEAD));
+        let are_few = self.shown.seconds() <= FEW_FLOW_SECONDS;
+        let flows_through = match is_new_round {
+            false => [closed; 2],
+            true if has_stepped(&self.shown) || has_stepped(&self.earlier) => [Epoch::MAX; 2],
+            true if are_few => [Epoch::MAX, closed],
+            true => [closed.max(ended.saturating_sub(FLOW_WAIT)), closed],
+        };
+        self.take_flows(flows_through);
+        let is_due = |(epoch, second): &(&Epoch, &Second)| {
+            let is_ripe =
+                **epoch > before || second.log.len() <= FEW_PIECES || second.since + LATE_WAIT <= self.round;
+            let is_ahead = **epoch > ended && second.since + LATE_WAIT > self.round;
+            **epoch <= closed || (is_new_round && is_ripe && !is_ahead)
+        };
+        for epoch in self.seconds.iter().filter(is_due).map(|(epoch, _)| *epoch).collect::<Vec<_>>() {
+            self.sketch_second(epoch, epoch <= closed);
+        }
+        self.unspent.retain(|epoch, _| *epoch > closed && epoch.abs_diff(ended) < SHOWN as u64);
         std::mem::take(&mut self.ready)
     }
 
-    fn encode_batch(&mut self) {
-        while let Some(epoch) = self.lanes.oldest_window() {
-            self.encode_window(epoch);
-        }
-        // Agents that adapt their rates use up the slots, and held pieces name those.
-        let has_slot = self.lanes.amounts.has_free_slot();
-        let mut all = std::mem::take(&mut self.held);
-        for (epoch, held) in all.iter_mut().filter(|(_, held)| !has_slot || held.hold.is_full()) {
-            self.release(*epoch, held);
-        }
-        self.held = all;
-        if !has_slot {
-            self.lanes.amounts = Amounts::default();
-        }
+    /// Sketches all that is here.
+    pub fn take_all(&mut self) -> Vec<(ShardId, Sketch)> {
+        self.take(self.ended, Epoch::MAX)
     }
 
-    fn routes_of(&self, plan: &Arc<Plan>) -> Arc<Routes> {
-        self.routes.lock().unwrap().entry(plan.version).or_insert_with(|| Arc::new(Routes::of(plan))).clone()
-    }
-
-    /// Encodes the oldest window of the lanes, less what may wait.
-    fn encode_window(&mut self, epoch: Epoch) {
-        let (before, plan) = (self.plans.at(epoch.saturating_sub(1)), self.plans.at(epoch));
-        let mut echo =
-            (before.shards != plan.shards).then(|| Echo::new(self.routes_of(before), before.shards));
-        let routes = &self.routes_of(plan);
-        self.writers.resize_with(self.writers.len().max(plan.shards.into()), BlockWriter::default);
-        let may_hold =
-            !self.exact && self.lanes.amounts.lowest_rate().is_some_and(|rate| routes.may_hold(rate));
-        if may_hold && epoch > self.released_through && self.held.len() < HELD_WINDOWS {
-            self.held.entry(epoch).or_insert_with(|| Held {
-                plan: plan.version,
-                routes: routes.clone(),
-                hold: Hold::new(std::mem::take(&mut self.spare)),
-            });
-        }
-        let mut hold =
-            self.held.get_mut(&epoch).filter(|held| held.plan == plan.version).map(|held| &mut held.hold);
-        self.lanes.pop_window(|slices, lane, amounts| {
-            if let Some(hold) = &mut hold {
-                hold.sift(lane, amounts, routes);
+    /// Takes the runs that start up to these windows: of the shown parts, and of the earlier ones. More go if they
+    /// take too much memory, the oldest first.
+    fn take_flows(&mut self, through: [Epoch; 2]) {
+        loop {
+            let is_full = self.shown.bytes() + self.earlier.bytes() > MOST_FLOW_BYTES;
+            let due = [&self.shown, &self.earlier]
+                .into_iter()
+                .zip(through)
+                .filter_map(|(flows, through)| flows.oldest().filter(|oldest| is_full || *oldest <= through));
+            let Some(epoch) = due.min() else { return };
+            let mut runs: [Log; RUNS] = Default::default();
+            let mut second = self.seconds.remove(&epoch).unwrap_or_default();
+            self.pieces = self.pieces.saturating_sub(second.log.len());
+            std::mem::swap(&mut runs[0], &mut second.log);
+            self.shown.take_runs(epoch, runs.each_mut());
+            self.earlier.take_runs(epoch, runs.each_mut());
+            std::mem::swap(&mut runs[0], &mut second.log);
+            self.pieces += second.log.len();
+            // Flows take no more of this second, so its log need not wait for them.
+            self.seconds.extend((second.log.len() > 0).then_some((epoch, Second { since: 0, ..second })));
+            for (power, log) in runs.iter_mut().enumerate().filter(|(_, log)| log.len() > 0) {
+                self.sketch_run(epoch..epoch + (1 << power), log);
             }
-            self.sums.drain(lane, amounts, slices, |entries| {
-                routes.find(entries, |entry| entry.address, &mut self.found);
-                for (entry, (shard, _)) in
-                    entries.iter().zip(&self.found).filter(|(_, (shard, _))| *shard != NO_SHARD)
-                {
-                    self.writers[usize::from(*shard)].push(entry);
-                }
-                if let Some(echo) = &mut echo {
-                    echo.add(entries, &self.found);
-                }
-            });
-        });
-        let sent = finish(&mut self.writers, epoch, plan.version, Count::ZERO, &mut self.ready);
-        hold.into_iter().for_each(|hold| hold.sent += sent);
-        if let Some(echo) = &mut echo {
-            finish(&mut echo.writers, epoch, Block::ECHO, Count::ZERO, &mut self.ready);
         }
     }
 
-    fn release(&mut self, epoch: Epoch, Held { plan, routes, hold }: &mut Held) {
-        let floor = hold.release(&mut self.sums, &self.lanes.amounts, routes, |shard, entry| {
-            self.writers[usize::from(shard)].push(entry)
-        });
-        hold.sent += finish(&mut self.writers, epoch, *plan, floor, &mut self.ready);
+    fn sketch_run(&mut self, Range { mut start, end }: Range<Epoch>, log: &mut Log) {
+        while start < end {
+            let next_plan = self.plans.iter().map(|plan| plan.from).find(|from| *from > start);
+            let epochs = start..next_plan.map_or(end, |from| from.min(end));
+            start = epochs.end;
+            let plan = self.plans.at(epochs.start);
+            self.encoder.encode(log, (epochs, plan), (Count::ZERO, |all| all), &mut self.ready);
+        }
     }
-}
 
-/// Ends each shard's block, and returns their total. One with unlisted traffic raises its shard's floor.
-fn finish(
-    writers: &mut [BlockWriter],
-    epoch: Epoch,
-    plan: u64,
-    floor: Count,
-    ready: &mut Vec<(ShardId, Block)>,
-) -> Count {
-    let mut total = Count::ZERO;
-    for (shard, writer) in (0..).zip(writers).filter(|(_, writer)| !writer.is_empty()) {
-        let block = writer.finish(epoch, plan, if writer.needs_floor { floor } else { Count::ZERO });
-        total += block.total;
-        ready.push((shard, block));
+    /// A sketch that may be followed by others leaves them half of the allowance, as they will be small.
+    fn sketch_second(&mut self, epoch: Epoch, is_last: bool) {
+        let Some(Second { mut log, .. }) = self.seconds.remove(&epoch) else { return };
+        let spend: fn(u64) -> u64 = if is_last { |all| all } else { |all| all / 2 };
+        let (unspent, plan) = (self.unspent.entry(epoch).or_default(), self.plans.at(epoch));
+        *unspent =
+            self.encoder.encode(&mut log, (epoch..epoch + 1, plan), (*unspent, spend), &mut self.ready);
+        self.pieces = self.pieces.saturating_sub(log.len());
+        if log.v4.capacity() + log.v6.capacity() > self.spare.v4.capacity() + self.spare.v6.capacity() {
+            log.clear();
+            self.spare = log;
+        }
     }
-    total
 }

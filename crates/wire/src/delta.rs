@@ -1,21 +1,22 @@
-//! From a collector to the replicas of a shard, and back.
+//! The counting lane: from a collector to the replicas of a shard, and back.
 
 use std::net::IpAddr;
 
 use floodwall_model::{Count, Epoch, Time, Volume};
-use floodwall_sketch::Block;
+use floodwall_sketch::Sketch;
 use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::dual::{Exports, Source};
+use crate::gap::Gap;
 
 /// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
 pub type Incarnation = u64;
 
 /// A step of one collector's stream to one shard. Its identity is the incarnation and the sequence number.
 ///
-/// One is sent at least four times a second, even if it holds nothing: that is the heartbeat.
+/// One is sent at least twice a second, even if it holds nothing: that is the heartbeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     pub incarnation: Incarnation,
@@ -28,16 +29,20 @@ pub struct Delta {
     pub first_window: Epoch,
     /// Every exporter has reported its traffic up to here, as far as the collector can tell.
     pub seen_through: Time,
-    pub blocks: Vec<Block>,
+    /// It has sent a sketch of this second, if it had any traffic.
+    pub sketched_through: Epoch,
+    pub sketches: Vec<Sketch>,
     pub exports: Exports,
+    /// What is known so far to be missing from windows that it has not closed, where that has changed.
+    pub outlook: Vec<(Epoch, Vec<Gap>)>,
     pub closes: Vec<Close>,
     pub sightings: Vec<Sighting>,
 }
 
 impl Delta {
-    /// Its own blocks and its parcels', which together make up the totals in its stream's closes.
-    pub fn all_blocks(&self) -> impl Iterator<Item = &Block> {
-        self.blocks.iter().chain(self.exports.parcels.iter().flat_map(|parcel| &parcel.blocks))
+    /// Its own sketches and its parcels', which together make up the totals in its stream's closes.
+    pub fn all_sketches(&self) -> impl Iterator<Item = &Sketch> {
+        self.sketches.iter().chain(self.exports.parcels.iter().flat_map(|parcel| &parcel.sketches))
     }
 }
 
@@ -50,26 +55,11 @@ pub struct Close {
     /// The version of the plan under which the collector began to count the window. If that is not the
     /// window's plan, the collector may have ignored a new customer or sent a row to another shard.
     pub plan: u64,
-    /// The sum of the blocks that this stream has carried for the window. A replica that holds less has
+    /// The sum of the sketches that this stream has carried for the window. A replica that holds less has
     /// missed some.
     pub total: Count,
     /// Empty if the collector has all of the window.
     pub gaps: Vec<Gap>,
-}
-
-/// Something that a collector lacks for a window.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Gap {
-    /// `None` for a loss that cannot be laid to one exporter, such as a socket drop.
-    pub exporter: Option<IpAddr>,
-    pub reason: String,
-    /// The most that is lacking, as a part of that exporter's (or the collector's) second: 0 to 1.
-    pub part: f32,
-}
-
-impl Gap {
-    /// The reason for datagrams that were lost on their way to this collector.
-    pub const SEQUENCE: &str = "sequence gap";
 }
 
 /// What a collector saw in one second of the traffic that a rule's target received.
@@ -104,5 +94,5 @@ pub struct Ack {
     /// The sources that the replica also has from another collector.
     pub shared: Vec<Source>,
     /// The collector may resend until it has used up this many bytes, overheads included.
-    pub helping_bytes: usize,
+    pub credit_bytes: usize,
 }

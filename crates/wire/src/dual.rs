@@ -1,10 +1,9 @@
 //! What lets a replica count a router once when it exports to two collectors.
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use floodwall_model::Time;
-use floodwall_sketch::Block;
+use floodwall_sketch::Sketch;
 use serde::{Deserialize, Serialize};
 
 /// A hash of an exporter's address, format and domain: what its export has in common at every destination.
@@ -34,26 +33,20 @@ impl Stretch {
 /// Whose traffic a delta carries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Exports {
-    /// The sources that no other collector is known to have. They are summed in the delta's own blocks.
-    pub folded: Option<Folded>,
-    /// The sources that are new or shared. The delta's closes count these blocks too.
+    /// The sources that no other collector is known to have. They are summed in the delta's own sketches.
+    pub folded: Vec<Folded>,
+    /// The sources that are new or shared. The delta's closes count these sketches too.
     pub parcels: Vec<Parcel>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Some of a source's datagrams, whose records are in a delta's own sketches or will be in a later one's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Folded {
-    pub sources: BTreeSet<Source>,
+    pub source: Source,
     pub sent: Stretch,
 }
 
-impl Folded {
-    pub fn join(mut self, other: &Self) -> Self {
-        self.sources.extend(&other.sources);
-        Self { sent: self.sent.cover(other.sent), ..self }
-    }
-}
-
-/// One source's traffic over one tick, kept apart so that a replica can leave it out.
+/// One source's traffic since the last delta, kept apart so that a replica can leave it out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     pub source: Source,
@@ -63,5 +56,5 @@ pub struct Parcel {
     pub sent: Stretch,
     /// The least hashes of its records, for all shards together, in ascending order.
     pub prints: Vec<u32>,
-    pub blocks: Vec<Block>,
+    pub sketches: Vec<Sketch>,
 }

@@ -6,6 +6,7 @@ pub mod delta;
 pub mod dual;
 pub mod edge;
 pub mod evidence;
+pub mod gap;
 pub mod link;
 pub mod minutes;
 pub mod query;

@@ -48,6 +48,8 @@ pub struct Standing {
     pub accounted: u32,
     pub packets: u64,
     pub records: u64,
+    /// No running collector has more to say of it.
+    pub settled: bool,
 }
 
 /// Which deltas are in a window's counts.
@@ -78,9 +80,9 @@ pub struct Contribution {
     pub left_out: Count,
     /// Exporters of which something was left out that may be in no other copy.
     pub doubted: BTreeSet<IpAddr>,
-    /// The lowest and the highest version of the plans under which its blocks were counted.
+    /// The lowest and the highest version of the plans under which its sketches were counted.
     pub plans: Option<(u64, u64)>,
-    /// Some of its blocks are not counted, since their plan sent addresses to other shards than the window's does.
+    /// Some of its sketches are not counted, since their plan sent addresses to other shards than the window's does.
     pub strayed: bool,
     /// The newest close, and the sequence number of the delta that carried it.
     pub close: Option<(u64, Close)>,

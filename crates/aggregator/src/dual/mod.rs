@@ -7,27 +7,24 @@
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
 //! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
 //! if the preferred copy has not come by then. What falls inside the guard at such a handover is lost, and
-//! its window is marked partial. Detection still gets its long flows (see `salvage`).
+//! its window is marked partial.
 
 mod likeness;
 mod receivers;
-mod salvage;
-mod streak;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::delta::{Gap, Incarnation};
+use floodwall_wire::delta::Incarnation;
 use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
+use floodwall_wire::gap::{Gap, Reason};
 
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
-use self::salvage::Salvage;
-pub(crate) use self::salvage::Salvaged;
-use self::streak::Streak;
 use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
@@ -55,10 +52,8 @@ pub(crate) enum Ruling {
     Doubt {
         stream: StreamId,
         exporter: IpAddr,
-        epoch: Epoch,
+        epochs: Range<Epoch>,
     },
-    /// For detection only.
-    Show(Salvaged),
 }
 
 /// Call `handle_*` for what each new delta carries, `handle_time` every few tens of milliseconds, and then
@@ -68,11 +63,8 @@ pub(crate) struct Arbiter {
     sources: BTreeMap<Source, Receivers>,
     /// Those that have more than one receiver.
     shared: BTreeSet<Source>,
-    /// What `sources` has yet to be told. No source of a streak is shared.
-    streaks: BTreeMap<CollectorId, Streak>,
-    salvage: BTreeMap<Source, Salvage>,
     progress: Progress,
-    /// Each collector's newest window, and whether its blocks for that are strays.
+    /// Each collector's newest window, and whether its sketches for that are strays.
     strays: Strays,
     /// The sources of which each collector has sent parcels, by exporter.
     exporters: BTreeSet<(CollectorId, IpAddr, Source)>,
@@ -87,49 +79,29 @@ impl Arbiter {
         self.progress.insert(id, (incarnation, read_at));
     }
 
-    /// Whether a delta's own blocks may count. They are sums, so one source that may have been counted
+    /// Whether a delta's own sketches may count. They are sums, so one source that may have been counted
     /// from another collector rules out them all. That takes a second destination being added while the
     /// first collector is cut off.
     pub(crate) fn handle_folded(
         &mut self,
         id: CollectorId,
         name: &NodeName,
-        folded: &Folded,
+        folded: &[Folded],
         now: Instant,
     ) -> bool {
-        if self.streaks.get_mut(&id).is_some_and(|streak| streak.extend(folded, now)) {
-            return true;
-        }
-        self.end_streak(id);
-        folded.sources.iter().for_each(|source| self.end_streak_of(*source));
-        let clear = !folded.sources.iter().any(|source| {
-            let mut rivals = self.sources.get(source).into_iter().flat_map(|receivers| receivers.rivals(id));
-            rivals.any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
-                || self.may_have_shown(*source, id, folded.sent)
-        });
-        self.note_folded(id, name, folded, clear, now);
-        if folded.sources.is_disjoint(&self.shared) && clear {
-            self.streaks.insert(id, Streak::new(name, folded, now));
-        }
-        clear
-    }
-
-    fn note_folded(
-        &mut self,
-        id: CollectorId,
-        name: &NodeName,
-        folded: &Folded,
-        counted: bool,
-        now: Instant,
-    ) {
-        for source in &folded.sources {
+        let is_clear =
+            folded.iter().filter(|folded| self.sources.contains_key(&folded.source)).all(|folded| {
+                let mut rivals = self.sources[&folded.source].rivals(id);
+                !rivals.any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
+            });
+        for Folded { source, sent } in folded {
             let receiver = self.hear(*source, id, name, now);
-            receiver.prints.add_folded(folded.sent);
-            if counted {
-                receiver.counted.insert(widen(folded.sent, GUARD_MS / 2));
-                self.salvage.entry(*source).or_default().add_unkept(folded.sent);
+            receiver.prints.add_folded(*sent);
+            if is_clear {
+                receiver.counted.insert(widen(*sent, GUARD_MS / 2));
             }
         }
+        is_clear
     }
 
     fn hear(&mut self, source: Source, id: CollectorId, name: &NodeName, now: Instant) -> &mut Receiver {
@@ -140,26 +112,7 @@ impl Arbiter {
         receivers.hear(id, name, now)
     }
 
-    fn end_streak(&mut self, id: CollectorId) {
-        if let Some(Streak { name, folded, heard_at, .. }) = self.streaks.remove(&id) {
-            self.note_folded(id, &name, &folded, true, heard_at);
-        }
-    }
-
-    /// Brings a source up to date, before anything is decided about it.
-    fn end_streak_of(&mut self, source: Source) {
-        let receiver = self.sources.get(&source).and_then(|receivers| receivers.0.keys().next().copied());
-        let has_it = |streak: &Streak| streak.folded.sources.contains(&source);
-        if let Some(id) = receiver.filter(|id| self.streaks.get(id).is_some_and(has_it)) {
-            self.end_streak(id);
-        }
-    }
-
-    fn may_have_shown(&self, source: Source, id: CollectorId, sent: Stretch) -> bool {
-        self.salvage.get(&source).is_some_and(|salvage| salvage.may_have_shown(id, sent))
-    }
-
-    /// Says whether a collector's blocks for a window are strays. Any other copy is preferred to one of those.
+    /// Says whether a collector's sketches for a window are strays. Any other copy is preferred to one of those.
     pub(crate) fn handle_routing(&mut self, id: CollectorId, epoch: Epoch, strays: bool) {
         let newest = self.strays.entry(id).or_insert((epoch, strays));
         if epoch >= newest.0 {
@@ -169,7 +122,6 @@ impl Arbiter {
 
     pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
         let parcel = &delivery.parcel;
-        self.end_streak_of(parcel.source);
         let receiver = self.hear(parcel.source, delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
@@ -178,7 +130,7 @@ impl Arbiter {
         if self.waiting.len() > MAX_WAITING
             && let Some((_, oldest)) = self.waiting.pop_front()
         {
-            self.rule(oldest, Decision::Doubtful, now);
+            self.rule(oldest, Decision::Doubtful);
         }
     }
 
@@ -193,52 +145,39 @@ impl Arbiter {
         for (arrived, delivery) in std::mem::take(&mut self.waiting) {
             self.consider(arrived, delivery, now);
         }
-        for source in &self.shared {
-            let salvage = self.salvage.entry(*source).or_default();
-            for (id, receiver) in &self.sources[source].0 {
-                let took_over = |sent| receiver.has_counted_near(sent, 2 * GUARD_MS);
-                self.rulings.extend(salvage.poll(*id, &self.progress, took_over).map(Ruling::Show));
-            }
-        }
     }
 
     fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
         let (id, Parcel { source, sent, .. }) = (delivery.stream.0, &delivery.parcel);
         match self.sources[source].decide(id, *sent, now - arrived, &self.strays, now) {
-            Decision::Count if self.may_have_shown(*source, id, *sent) => {
-                self.rule(delivery, Decision::Doubtful, now);
-            }
             Decision::Wait => self.waiting.push_back((arrived, delivery)),
-            decision => self.rule(delivery, decision, now),
+            decision => self.rule(delivery, decision),
         }
     }
 
-    fn rule(&mut self, delivery: Delivery, decision: Decision, now: Instant) {
+    fn rule(&mut self, delivery: Delivery, decision: Decision) {
         let (stream, Parcel { source, exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
         let (exporter, sent) = (*exporter, *sent);
-        let salvage = self.salvage.entry(*source).or_default();
         let receiver = self.sources.get_mut(source).and_then(|receivers| receivers.0.get_mut(&stream.0));
         let receiver = receiver.expect("a receiver outlives its waiting parcels");
-        let doubt = |stream, epoch| Ruling::Doubt { stream, exporter, epoch };
+        let doubt = |stream, epochs| Ruling::Doubt { stream, exporter, epochs };
         receiver.stands_by = decision != Decision::Count;
         // At a handover, the guard lies between what one collector has had left out and what it has had counted.
         if decision == Decision::Count {
             receiver.counted.insert(widen(sent, GUARD_MS / 2));
             let in_guard =
                 receiver.left_out.drain(..).filter(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
-            self.rulings.extend(in_guard.map(|(_, stream, epoch)| doubt(stream, epoch)));
-            salvage.add_counted(&delivery, now);
+            self.rulings.extend(in_guard.map(|(_, stream, epochs)| doubt(stream, epochs)));
             self.rulings.push_back(Ruling::Count(delivery));
             return;
         }
-        let epochs = delivery.parcel.blocks.iter().map(|block| block.epoch);
+        let epochs = delivery.parcel.sketches.iter().map(|sketch| sketch.epochs.clone());
         if decision == Decision::Doubtful || receiver.has_counted_near(sent, 2 * GUARD_MS) {
-            self.rulings.extend(epochs.map(|epoch| doubt(stream, epoch)));
+            self.rulings.extend(epochs.map(|epochs| doubt(stream, epochs)));
         } else {
             receiver.left_out.retain(|(left, ..)| left.is_within(2 * GUARD_MS, sent));
-            receiver.left_out.extend(epochs.map(|epoch| (sent, stream, epoch)));
+            receiver.left_out.extend(epochs.map(|epochs| (sent, stream, epochs)));
         }
-        salvage.add_left_out(&delivery, now);
         self.rulings.push_back(Ruling::LeaveOut(delivery));
     }
 
@@ -255,7 +194,7 @@ impl Arbiter {
     /// Whether a gap cost a window nothing, because every stream of that exporter counts at another collector.
     /// That one reports its own gaps. Other kinds of gap may be in a stream that has never shown a record.
     pub(crate) fn excuses(&self, id: CollectorId, gap: &Gap, epoch: Epoch) -> bool {
-        let Some(exporter) = gap.exporter.filter(|_| gap.reason == Gap::SEQUENCE) else { return false };
+        let Some(exporter) = gap.exporter.filter(|_| gap.reason == Reason::SequenceGap) else { return false };
         let window = Stretch { from: Time::start_of(epoch), to: Time::start_of(epoch + 1) };
         let mut sources = self.sources_of(id, exporter).peekable();
         sources.peek().is_some() && sources.all(|receivers| receivers.is_spare(id, window))
@@ -264,12 +203,9 @@ impl Arbiter {
     /// Each source that may have been counted in a window, with the collector whose copy that is.
     pub(crate) fn counted_in(&self, epoch: Epoch) -> impl Iterator<Item = (Source, CollectorId)> {
         let since = Time::start_of(epoch.saturating_sub(2)).0..i64::MAX;
-        let streaks = self.streaks.iter().map(|(id, streak)| (*id, &streak.folded));
-        let streaks = streaks.filter(move |(_, folded)| widen(folded.sent, GUARD_MS / 2).end > since.start);
         let all = self.sources.iter().flat_map(|(source, each)| each.0.iter().map(move |one| (source, one)));
         all.filter(move |(_, (_, receiver))| receiver.counted.overlaps(&since))
             .map(|(source, (id, _))| (*source, *id))
-            .chain(streaks.flat_map(|(id, folded)| folded.sources.iter().map(move |source| (*source, id))))
     }
 
     /// The pairs of collectors, the lower first, that are known to get different records from one source.
@@ -295,8 +231,6 @@ impl Arbiter {
 
     /// Forgets what no collector can still resend. Call it about once a second.
     pub(crate) fn tidy(&mut self, time: Time, now: Instant) {
-        let over = self.streaks.iter().filter(|(_, streak)| streak.is_over(now)).map(|(id, _)| *id);
-        over.collect::<Vec<_>>().into_iter().for_each(|id| self.end_streak(id));
         let forgotten = i64::MIN..time.plus_ms(-(MEMORY.as_millis() as i64)).0;
         self.sources.retain(|source, receivers| {
             let waits = |id| self.waiting.iter().any(|(_, d)| (d.parcel.source, d.stream.0) == (*source, id));
@@ -308,10 +242,6 @@ impl Arbiter {
             !receivers.0.is_empty()
         });
         self.shared.retain(|source| self.sources.get(source).is_some_and(|receivers| receivers.0.len() > 1));
-        self.salvage.retain(|source, salvage| {
-            salvage.tidy(forgotten.clone(), now);
-            self.sources.contains_key(source)
-        });
         self.exporters.retain(|(id, _, source)| {
             self.sources.get(source).is_some_and(|receivers| receivers.0.contains_key(id))
         });

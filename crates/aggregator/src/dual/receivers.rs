@@ -13,7 +13,7 @@ use super::{GUARD_MS, Progress};
 use crate::streams::{CollectorId, StreamId};
 
 /// How long a parcel waits for the preferred collector's copy.
-pub(super) const DEFERENCE: Duration = Duration::from_millis(500);
+const DEFERENCE: Duration = Duration::from_millis(500);
 /// A preferred collector is waited for this long after it was last heard.
 const PRESENCE: Duration = Duration::from_secs(10);
 /// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
@@ -34,7 +34,7 @@ pub(super) struct Receiver {
     /// Its last parcel was left out.
     pub(super) stands_by: bool,
     /// What was last left out, in case this collector is about to take over.
-    pub(super) left_out: VecDeque<(Stretch, StreamId, Epoch)>,
+    pub(super) left_out: VecDeque<(Stretch, StreamId, Range<Epoch>)>,
 }
 
 impl Receiver {

@@ -1,19 +1,16 @@
 //! One router sends a record every millisecond, numbered by its time. Collectors pack what reaches them into
-//! parcels, whose one block lists those numbers. Every tenth record is also a long flow to a host of its own.
+//! parcels, whose sketches list a host for each number.
 
-use std::net::Ipv4Addr;
+use std::net::Ipv6Addr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Action, Class, Count, Limit, Limits, Plan, Plans, Policy, Row};
-use floodwall_sketch::{Block, Entry, Sample, Sketcher};
+use floodwall_model::{Action, Class, Limit, Limits, Plan, Plans, Policy, Row};
+use floodwall_sketch::{Sample, Sketch, Sketcher, Treatment};
 use floodwall_wire::dual::PRINTS;
 use proptest::prelude::*;
 
 use super::*;
-
-/// The second that every long flow covers, with a packet in each millisecond.
-const COVERED: Epoch = -5;
 
 /// What one collector hears, and when a replica hears of it.
 #[derive(Clone, Debug)]
@@ -44,31 +41,17 @@ struct Outcome {
     counted: BTreeMap<i64, (i64, CollectorId)>,
     doubted: BTreeSet<Epoch>,
     refused: usize,
-    /// When detection saw each long flow.
-    detected: BTreeMap<IpAddr, i64>,
 }
 
 impl Outcome {
-    fn count(&mut self, blocks: &[Block], from: CollectorId, now: i64) {
-        for block in blocks.iter().filter(|block| block.epoch == COVERED) {
-            block.decode(|entry| self.detect(entry, now)).unwrap();
+    fn count(&mut self, sketches: &[Sketch], from: CollectorId, now: i64) {
+        for sketch in sketches {
+            sketch.for_each(|entry| {
+                let IpAddr::V6(host) = entry.address else { unreachable!() };
+                let number = host.to_bits() as i64;
+                assert!(self.counted.insert(number, (now, from)).is_none(), "record {number} counted twice");
+            });
         }
-        for number in blocks.iter().filter(|block| block.epoch >= 0).flat_map(|block| block.entries.chunks(8))
-        {
-            let number = i64::from_le_bytes(number.try_into().unwrap());
-            assert!(self.counted.insert(number, (now, from)).is_none(), "record {number} counted twice");
-        }
-    }
-
-    fn detect(&mut self, Entry { address, tally, .. }: Entry, now: i64) {
-        assert_eq!(tally.count.packets, 1000);
-        assert!(self.detected.insert(address, now).is_none(), "detection saw {address} twice");
-    }
-
-    /// The longest that any of these long flows waited for detection.
-    fn longest_unseen(&self, numbers: Range<i64>) -> i64 {
-        let seen_at = |number| self.detected.get(&host(number)).copied().unwrap_or(i64::MAX);
-        numbers.step_by(10).map(|number| seen_at(number) - number).max().unwrap()
     }
 
     fn missing(&self, numbers: Range<i64>) -> Vec<i64> {
@@ -84,15 +67,11 @@ impl Outcome {
     }
 }
 
-fn host(number: i64) -> IpAddr {
-    Ipv4Addr::from_bits(number as u32).into()
-}
-
 fn sketcher() -> Sketcher {
     let limit = Limit { pps: 1, bps: 1 };
     let row = Row {
         customer: "acme".into(),
-        prefix: "0.0.0.0/8".parse().unwrap(),
+        prefix: "::/48".parse().unwrap(),
         limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
@@ -100,28 +79,7 @@ fn sketcher() -> Sketcher {
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
     let plan = Plan { version: 1, from: Epoch::MIN, customers, shards: 1, members: vec![], policy };
-    Sketcher::exact(Plans::new(Arc::new(plan)))
-}
-
-fn long_flows(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Vec<Block> {
-    let start = Time::start_of(COVERED).plus_ms(path.error - 500);
-    for number in times.iter().filter(|time| *time % 10 == 0 && path.others == 0) {
-        let (dst, end) = (host(*number), start.plus_ms(2000));
-        let class = Class::Udp;
-        sketcher.add(&Sample {
-            dst,
-            class,
-            treatment: floodwall_sketch::Treatment::Evidence,
-            protocol_unknown: false,
-            is_rest: false,
-            start,
-            end,
-            packets: 2000,
-            bytes: 200_000,
-            rate: 1,
-        });
-    }
-    sketcher.take(0).into_iter().map(|(_, block)| block).filter(|block| block.epoch == COVERED).collect()
+    Sketcher::new(Plans::new(Arc::new(plan)))
 }
 
 fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
@@ -134,24 +92,27 @@ fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
     };
     let records = times.iter().flat_map(|time| (0..=path.besides).map(move |nth| time + (nth << 20)));
     let prints: BTreeSet<_> = records.map(|record| hash(&record) as u32).collect();
-    let block = |times: &[i64]| Block {
-        epoch: times[0] / 1000,
-        plan: 1,
-        total: Count::ZERO,
-        floor: Count::ZERO,
-        entries: times.iter().flat_map(|time| (time + path.others).to_le_bytes()).collect(),
-    };
+    for time in times {
+        sketcher.add(&Sample {
+            dst: Ipv6Addr::from_bits((time + path.others) as u128).into(),
+            class: Class::Udp,
+            treatment: Treatment::Evidence,
+            protocol_unknown: false,
+            is_rest: false,
+            start: Time(*time),
+            end: Time(*time),
+            packets: 1,
+            bytes: 100,
+            rate: 1,
+        });
+    }
     Parcel {
         source: 7,
         exporter: [192, 0, 2, 1].into(),
         since: Time(path.hears.start + path.error),
         sent: Stretch { from: Time(times[0] + path.error), to: Time(times[times.len() - 1] + path.error) },
         prints: prints.into_iter().take(PRINTS).collect(),
-        blocks: times
-            .chunk_by(|a, b| a / 1000 == b / 1000)
-            .map(block)
-            .chain(long_flows(sketcher, path, times))
-            .collect(),
+        sketches: sketcher.take_all().into_iter().map(|(_, sketch)| sketch).collect(),
     }
 }
 
@@ -181,13 +142,8 @@ fn play(paths: &[Path]) -> Outcome {
                     Delivery { stream: (id, 0), read_at: Time(now), parcel },
                     instant,
                 );
-            } else if arbiter.handle_folded(
-                id,
-                &name,
-                &Folded { sources: [7].into(), sent: parcel.sent },
-                instant,
-            ) {
-                outcome.count(&parcel.blocks, id, now);
+            } else if arbiter.handle_folded(id, &name, &[Folded { source: 7, sent: parcel.sent }], instant) {
+                outcome.count(&parcel.sketches, id, now);
             } else {
                 outcome.refused += 1;
             }
@@ -201,12 +157,9 @@ fn play(paths: &[Path]) -> Outcome {
         }
         while let Some(ruling) = arbiter.poll_ruling() {
             match ruling {
-                Ruling::Count(delivery) => outcome.count(&delivery.parcel.blocks, delivery.stream.0, now),
-                Ruling::Doubt { epoch: COVERED, .. } | Ruling::LeaveOut(_) => {}
-                Ruling::Doubt { epoch, .. } => drop(outcome.doubted.insert(epoch)),
-                Ruling::Show(salvaged) => {
-                    salvaged.seconds[&COVERED].iter().for_each(|entry| outcome.detect(*entry, now));
-                }
+                Ruling::Count(delivery) => outcome.count(&delivery.parcel.sketches, delivery.stream.0, now),
+                Ruling::LeaveOut(_) => {}
+                Ruling::Doubt { epochs, .. } => outcome.doubted.extend(epochs),
             }
         }
     }
@@ -232,17 +185,6 @@ fn when_the_preferred_collector_dies_the_other_takes_over_and_only_the_guard_is_
     assert!(missing.len() <= 220 && missing[0] == 4_500, "{missing:?}");
     assert_eq!(outcome.doubted, [4].into());
     assert!(outcome.longest_delay(4_500..9_000, 0) <= 550);
-}
-
-#[test]
-fn detection_sees_every_long_flow_once_through_a_handover_and_back() {
-    for error in [-80, 15, 80] {
-        let spare = Path { error, tick: 23, ..path(100..12_000) };
-        for preferred in [path(0..4_500), Path { cut: 4_500..8_000, ..path(0..12_000) }] {
-            let unseen = play(&[preferred.clone(), spare.clone()]).longest_unseen(2_000..11_000);
-            assert!(unseen <= 1_500, "{unseen} ms beside {preferred:?}, {error} ms off");
-        }
-    }
 }
 
 #[test]
@@ -335,20 +277,12 @@ fn steady_arbiter() -> Arbiter {
 
 fn offer(arbiter: &mut Arbiter, id: CollectorId, sent: Range<i64>) -> bool {
     let folded =
-        Folded { sources: [7, 8].into(), sent: Stretch { from: Time(sent.start), to: Time(sent.end) } };
+        [7, 8].map(|source| Folded { source, sent: Stretch { from: Time(sent.start), to: Time(sent.end) } });
     arbiter.handle_folded(id, &format!("collector-{id}").into(), &folded, Instant(sent.end * 1000))
 }
 
 #[test]
-fn steady_folded_deltas_are_not_noted_source_by_source_and_yet_are_known_to_be_counted() {
-    let arbiter = steady_arbiter();
-    assert_eq!(arbiter.sources[&7].0[&0].heard_at, Instant(6_099_000));
-    assert_eq!(arbiter.counted_in(11).collect::<BTreeSet<_>>(), [(7, 0), (8, 0)].into());
-    assert_eq!(arbiter.counted_in(13).count(), 0);
-}
-
-#[test]
-fn a_rival_is_refused_for_all_of_a_streak_and_not_for_its_pause() {
+fn a_rival_is_refused_for_all_that_was_folded_and_not_for_its_pause() {
     assert!(!offer(&mut steady_arbiter(), 1, 9_900..9_999));
     let mut arbiter = steady_arbiter();
     assert!(offer(&mut arbiter, 1, 5_000..5_099));

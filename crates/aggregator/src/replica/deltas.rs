@@ -1,133 +1,115 @@
-//! The path of a delta: through the backlog and the arbiter into the windows.
+//! The counting lane at a replica: deltas go through the arbiter into the windows, and are added up in spare time.
 
-use floodwall_model::NodeName;
-use floodwall_sketch::Block;
+use std::sync::Arc;
+
+use floodwall_model::{Epoch, NodeName, Time};
+use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::delta::Delta;
 
 use super::Replica;
+use crate::counts::Delivered;
 use crate::dual::{Delivery, Ruling};
 use crate::streams::SILENCE;
-use crate::windows::{Merged, Origin};
 use crate::{Now, minute_of};
 
+/// A replica that is behind lets sketches wait until they take this much memory.
+const MOST_WAITING_BYTES: usize = 128 << 20;
+/// The most that all collectors together may resend for one round of acknowledgements.
+const RESEND_BYTES: usize = 4 << 20;
+/// The most windows that are added up in one job.
+const WINDOWS_A_JOB: usize = 4;
+/// No collector sends anything for more seconds than this.
+const LONGEST_RATE: Epoch = 3600;
+
 impl Replica {
-    /// Merges a fresh delta. A stale one waits for [`Self::merge_stale`].
-    pub fn handle_delta(&mut self, from: &NodeName, delta: Delta, now: Now) {
-        if self.backlog.must_wait(&delta, now) {
-            self.backlog.push(from.clone(), delta, now);
-            // Once nothing more has to wait, the shortage is over, and what waits will have its turn.
-            self.metrics.shed_deltas.inc_by(self.backlog.shed(now));
-        } else {
-            self.merge(from, delta, now);
-        }
-    }
-
-    pub fn has_stale(&self) -> bool {
-        !self.backlog.is_empty()
-    }
-
-    /// Merges the most pressing of the stale deltas.
-    pub fn merge_stale(&mut self, now: Now) {
-        if let Some((from, delta)) = self.backlog.pop() {
-            self.merge(&from, delta, now);
-        }
-    }
-
-    /// Whether it gets less processor time than its deltas need.
-    pub fn is_behind(&self, now: Now) -> bool {
-        self.backlog.is_behind(now.instant)
-    }
-
-    fn merge(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
-        let collector = self.streams.id(from);
-        if !self.streams.admit(collector, &delta, now) {
+    pub fn handle_delta(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
+        let (stream, read_at) = ((self.streams.id(from), delta.incarnation), delta.read_at);
+        if !self.streams.admit(stream.0, &delta, now) {
             self.metrics.duplicate_deltas.inc();
             return;
         }
         self.metrics.deltas.inc();
-        self.heard_epoch = self.heard_epoch.max(Some(delta.read_at.min(now.time).epoch()));
-        let (folded, parcels) = (delta.exports.folded.as_ref(), std::mem::take(&mut delta.exports.parcels));
-        if folded.is_some_and(|folded| !self.arbiter.handle_folded(collector, from, folded, now.instant)) {
-            self.metrics.blocks_refused.inc_by(delta.blocks.len() as u64);
-            delta.blocks.clear();
+        self.metrics.delta_bytes.inc_by(delta.all_sketches().map(Sketch::size).sum::<usize>() as u64);
+        if !self.arbiter.handle_folded(stream.0, from, &delta.exports.folded, now.instant) {
+            self.metrics.blocks_refused.inc_by(delta.sketches.drain(..).len() as u64);
         }
-        for block in &delta.blocks {
-            self.merge_block(Origin::of(collector, &delta), block, now);
+        for sketch in delta.sketches {
+            let sources = delta.exports.folded.iter().map(|folded| folded.source).collect();
+            self.count(Delivered { stream, sequence: Some(delta.sequence), sources, sketch }, read_at, now);
         }
-        let blocks = parcels.iter().flat_map(|parcel| &parcel.blocks).filter(|block| !block.is_echo());
-        let blocks = blocks.map(|block| (block.epoch, block.plan));
-        let closes = delta.closes.iter().map(|close| (close.epoch, close.plan));
-        if let Some((epoch, plan)) = blocks.chain(closes).max() {
-            self.arbiter.handle_routing(collector, epoch, self.windows.is_stray(epoch, plan));
+        let sketches = delta.exports.parcels.iter().flat_map(|parcel| &parcel.sketches);
+        let sketches = sketches.map(|sketch| (sketch.epochs.start, sketch.plan));
+        if let Some((epoch, plan)) = sketches.chain(delta.closes.iter().map(|it| (it.epoch, it.plan))).max() {
+            self.arbiter.handle_routing(stream.0, epoch, self.windows.is_stray(epoch, plan));
         }
-        for parcel in parcels {
-            let delivery =
-                Delivery { stream: (collector, delta.incarnation), read_at: delta.read_at, parcel };
-            self.arbiter.handle_parcel(from, delivery, now.instant);
+        for parcel in delta.exports.parcels {
+            self.arbiter.handle_parcel(from, Delivery { stream, read_at, parcel }, now.instant);
         }
-        if self.streams.has_all_up_to((collector, delta.incarnation), delta.sequence, now.instant) {
-            self.arbiter.handle_progress((collector, delta.incarnation), delta.read_at);
+        if self.streams.has_all_up_to(stream, delta.sequence, now.instant) {
+            self.arbiter.handle_progress(stream, read_at);
         }
         self.apply_rulings(now);
-        for close in std::mem::take(&mut delta.closes) {
-            self.windows.close((collector, delta.incarnation), delta.sequence, close, now);
+        for (epoch, gaps) in delta.outlook {
+            self.windows
+                .open(epoch, now)
+                .into_iter()
+                .for_each(|it| it.set_outlook(stream, delta.sequence, &gaps));
         }
-        for sighting in std::mem::take(&mut delta.sightings) {
-            let is_copy = |exporter| self.arbiter.leaves_out(collector, exporter);
-            self.readings.handle_sighting(collector, sighting, is_copy);
+        for close in delta.closes {
+            if let Some(window) = self.windows.open(close.epoch, now) {
+                window.add_close(stream, delta.sequence, close, now.instant);
+            }
         }
-        if self.siblings.is_copying() {
-            self.replay.push_back((now.instant, collector, delta));
+        for sighting in delta.sightings {
+            let is_copy = |exporter| self.arbiter.leaves_out(stream.0, exporter);
+            self.readings.handle_sighting(stream.0, sighting, is_copy);
         }
     }
 
-    fn merge_block(&mut self, origin: Origin, block: &Block, now: Now) {
-        if block.is_echo() {
-            return self.windows.show_echo(origin, block, now);
+    fn count(&mut self, delivered: Delivered, read_at: Time, now: Now) {
+        let (epochs, room) =
+            (delivered.sketch.epochs.clone(), self.windows.clip(&(Epoch::MIN..Epoch::MAX), now));
+        if !delivered.sketch.is_sound() || epochs.end > room.end {
+            self.metrics.blocks_refused.inc();
+            return;
         }
-        match self.windows.merge(origin, block, now) {
-            Merged::Counted { entries, revises } => {
-                self.metrics.entries.inc_by(entries as u64);
-                self.metrics.windows_revised.inc_by(revises.into());
-                self.metrics.delta_bytes.inc_by(block.entries.len() as u64);
-                self.metrics.records.inc_by(block.total.records);
-            }
-            Merged::Needless => {}
-            Merged::TooOld => {
-                self.metrics.blocks_too_old.inc();
-                let resent = now.instant - now.instant_of(origin.read_at) > SILENCE;
-                self.late.insert((minute_of(block.epoch), origin.stream.0, resent));
-            }
-            Merged::Refused => {
-                self.metrics.blocks_refused.inc();
-            }
+        if epochs.start < room.start {
+            self.metrics.blocks_too_old.inc();
+            let resent = now.instant - now.instant_of(read_at) > SILENCE;
+            let gone = minute_of(epochs.start)..epochs.end.min(room.start).min(epochs.start + LONGEST_RATE);
+            self.late.extend(gone.step_by(60).map(|minute| (minute, delivered.stream.0, resent)));
         }
+        self.metrics.records.inc_by(delivered.sketch.total.records);
+        self.metrics.windows_revised.inc_by(self.windows.add(&Arc::new(delivered), now));
     }
 
     fn apply_rulings(&mut self, now: Now) {
         while let Some(ruling) = self.arbiter.poll_ruling() {
             match ruling {
                 Ruling::Count(Delivery { stream, read_at, parcel }) => {
-                    for block in &parcel.blocks {
-                        self.merge_block(
-                            Origin { stream, sequence: None, read_at, folded: None },
-                            block,
+                    for sketch in parcel.sketches {
+                        self.count(
+                            Delivered { stream, sequence: None, sources: Vec::new(), sketch },
+                            read_at,
                             now,
                         );
                     }
                 }
                 Ruling::LeaveOut(Delivery { stream, parcel, .. }) => {
-                    for block in parcel.blocks.iter().filter(|block| !block.is_echo()) {
-                        self.metrics.copied_records.inc_by(block.total.records);
-                        if let Some(contribution) = self.windows.contribution(stream, block.epoch, now) {
-                            contribution.left_out += block.total;
+                    for sketch in &parcel.sketches {
+                        self.metrics.copied_records.inc_by(sketch.total.records);
+                        for epoch in self.windows.clip(&sketch.epochs, now) {
+                            if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
+                                contribution.left_out += sketch.total;
+                            }
                         }
                     }
                 }
-                Ruling::Show(salvaged) => self.windows.show(&salvaged, now),
-                Ruling::Doubt { stream, exporter, epoch } => {
-                    if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
-                        contribution.doubted.insert(exporter);
+                Ruling::Doubt { stream, exporter, epochs } => {
+                    for epoch in self.windows.clip(&epochs, now) {
+                        if let Some(contribution) = self.windows.contribution(stream, epoch, now) {
+                            contribution.doubted.insert(exporter);
+                        }
                     }
                 }
             }
@@ -138,5 +120,26 @@ impl Replica {
     pub(super) fn review_parcels(&mut self, now: Now) {
         self.arbiter.handle_time(now.instant);
         self.apply_rulings(now);
+    }
+
+    /// Says whether it gets less processor time than the alarm lane needs. While it does, counting waits.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
+    }
+
+    /// The summaries to make next, on another thread. Ask again when they are made.
+    pub fn poll_summaries(&mut self, now: Now) -> Vec<Snapshot> {
+        if !self.is_caught_up() || (self.is_behind && self.windows.waiting_bytes() < MOST_WAITING_BYTES) {
+            return Vec::new();
+        }
+        let due = self.windows.due(now.instant).filter(|epoch| !self.siblings.uncopied().contains(epoch));
+        let due: Vec<_> = due.take(WINDOWS_A_JOB).collect();
+        due.into_iter().map(|epoch| self.windows.snapshot(epoch)).collect()
+    }
+
+    /// What each of so many collectors may resend until its next acknowledgement.
+    pub(super) fn resend_credit(&self, collectors: usize) -> usize {
+        let has_room = !self.is_behind && self.windows.waiting_bytes() < MOST_WAITING_BYTES;
+        if has_room { RESEND_BYTES / collectors.max(1) } else { 0 }
     }
 }

@@ -16,10 +16,6 @@ const STEADY: Duration = Duration::from_secs(1);
 /// The least time between two requests for the siblings' flood shares.
 const SHARES_INTERVAL: Duration = Duration::from_secs(3);
 const SHARES_PER_MESSAGE: usize = 64;
-/// With more collectors than this, an acknowledgement in every beat would be a third of the cluster's messages.
-/// They then wait a little, but not so long that a keepalive goes in their place or a collector writes its spool.
-const MANY_COLLECTORS: usize = 100;
-const BETWEEN_MANY_ACKS: Duration = Duration::from_millis(350);
 
 impl Replica {
     pub fn handle_sibling(&mut self, from: &NodeName, exchange: Exchange, now: Now) {
@@ -59,22 +55,22 @@ impl Replica {
 
     pub fn handle_copy(&mut self, Received { from, epoch, copy, counts }: Unpacked, now: Now) {
         if self.siblings.was_asked(&from, epoch) {
+            let has_restarted = self.siblings.uncopied().contains(&epoch);
             self.siblings.handle_copy(&from, epoch, now.instant);
             if let Some(counts) = counts {
-                self.adopt(epoch, copy, counts, now);
+                self.adopt(epoch, (copy, counts), has_restarted, now);
             }
             self.fetch(now);
         }
     }
 
-    fn adopt(&mut self, epoch: Epoch, copy: WindowCopy, counts: Frozen, now: Now) {
+    fn adopt(&mut self, epoch: Epoch, (copy, counts): (WindowCopy, Frozen), has_restarted: bool, now: Now) {
         // Under a plan that this replica lacks, the window may be one shard's part of more than it knows of.
         let mut closes = copy.streams.iter().filter_map(|stream| stream.contribution.close.as_ref());
         if closes.any(|(_, close)| close.plan > self.plans.newest().version) {
             return;
         }
-        let recent = self.replay.iter().map(|(_, collector, delta)| (*collector, delta));
-        if self.windows.adopt(epoch, (copy, counts), recent, &mut self.streams, now) {
+        if self.windows.adopt(epoch, (copy, counts), has_restarted, &mut self.streams, now) {
             self.metrics.windows_copied.inc();
             // A replica that missed deltas may have missed a flood's peak with them.
             self.readings.doubt_shares();
@@ -82,16 +78,10 @@ impl Replica {
     }
 
     pub(super) fn fetch(&mut self, now: Now) {
-        // Each replica lacks other deltas. A copy of one's partial window would take the place of deltas that this
-        // one has acknowledged, and then no resend could complete it.
-        let only_complete = self.backlog.expects_resends(now.instant) || self.is_behind(now);
-        for (source, epoch) in self.siblings.poll_fetches(&self.windows, only_complete, now) {
+        for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
         }
-        if now.instant >= self.next_shares
-            && !self.is_behind(now)
-            && self.siblings.count_live(now.instant) > 0
-        {
+        if now.instant >= self.next_shares && !self.is_behind && self.siblings.count_live(now.instant) > 0 {
             let targets = self.readings.take_share_requests();
             if !targets.is_empty() {
                 self.next_shares = now.instant + SHARES_INTERVAL;
@@ -108,15 +98,8 @@ impl Replica {
     /// Acknowledges deltas, and tells the siblings what is here.
     pub(super) fn beat(&mut self, now: Now) {
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
-        if collectors.len() <= MANY_COLLECTORS
-            || self.backlog.has_resenders()
-            || now.instant >= self.next_acks
-        {
-            self.next_acks = now.instant + BETWEEN_MANY_ACKS;
-            let helpings = self.backlog.helpings(collectors.len(), now.instant);
-            let acks = self.streams.take_acks(self.arbiter.shared(), helpings);
-            self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
-        }
+        let acks = self.streams.take_acks(self.arbiter.shared(), self.resend_credit(collectors.len()));
+        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
         self.metrics.silent_collectors.set(silent.len() as i64);

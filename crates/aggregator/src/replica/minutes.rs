@@ -13,17 +13,14 @@ use crate::{Now, minute_of};
 
 /// The least time between two drafts of one minute.
 const REDRAFT: Duration = Duration::from_secs(2);
-/// A partial window that lacks no resend is mended within seconds, or most likely never.
+/// A partial window is mended within seconds, or most likely never.
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
 
 impl Replica {
     /// Whether a window may go into its minute's running sum, which has to start over if it then changes.
-    fn is_at_rest(&self, window: &Window, now: Now) -> bool {
-        let awaits_resends = window.lacks_deltas() && self.backlog.expects_resends(now.instant);
+    fn is_at_rest(window: &Window, now: Now) -> bool {
         window.status == Status::Complete
-            || (!window.is_pending()
-                && !awaits_resends
-                && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
+            || (!window.is_pending() && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
     }
 
     /// Whether this replica can answer for a minute from its windows.
@@ -58,23 +55,22 @@ impl Replica {
 
     fn second_of(&mut self, epoch: Epoch, now: Now) -> Second {
         let window = &self.windows.ledgers[&epoch];
-        let (version, at_rest) = (window.version, self.is_at_rest(window, now));
-        Second {
-            epoch,
-            version,
-            total: self.windows.total(epoch),
-            at_rest,
-            counts: self.windows.snapshot(epoch),
-        }
+        let (version, at_rest) = (window.version, Self::is_at_rest(window, now));
+        Second { epoch, version, total: window.total, at_rest, counts: self.windows.snapshot(epoch) }
     }
 
     /// Lets the archive add up, ahead of time, the two minutes that will settle next.
     pub(super) fn offer_rested(&mut self, now: Now) {
+        if self.is_behind {
+            return;
+        }
         let mut minutes = Vec::new();
         for start in self.unsettled_minutes().into_iter().take(2) {
             let windows = self.windows.ledgers.range(start..start + 60);
-            let rested: Vec<_> =
-                windows.filter(|(_, window)| self.is_at_rest(window, now)).map(|(epoch, _)| *epoch).collect();
+            let rested: Vec<_> = windows
+                .filter(|(_, window)| Self::is_at_rest(window, now))
+                .map(|(epoch, _)| *epoch)
+                .collect();
             minutes.push((start, rested.into_iter().map(|epoch| self.second_of(epoch, now)).collect()));
         }
         self.outputs.push_back(Output::Rested(minutes));
@@ -96,11 +92,10 @@ impl Replica {
         std::iter::successors(from(Epoch::MIN), move |start| from(start + 60))
     }
 
-    /// Whether resends are changing a minute, so that a summary made now would be wasted.
+    /// Whether a minute that has been drafted is still changing, or there is no time to draft it again.
     fn is_being_mended(&self, start: Epoch, now: Now) -> bool {
         let mut windows = self.windows.ledgers.range(start..start + 60);
-        self.backlog.expects_resends(now.instant)
-            && windows.any(|(_, window)| now.instant - window.changed_at < REDRAFT)
+        self.is_behind || windows.any(|(_, window)| now.instant - window.changed_at < REDRAFT)
     }
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.

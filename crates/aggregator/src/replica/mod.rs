@@ -16,13 +16,12 @@ use floodwall_archive::{Draft, Second};
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
-use floodwall_wire::delta::{Ack, Delta};
+use floodwall_wire::delta::Ack;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use ipnet::IpNet;
 
 pub(crate) use self::queries::DEFERRED;
-use crate::backlog::Backlog;
 use crate::dual::Arbiter;
 use crate::readings::Readings;
 use crate::siblings::Siblings;
@@ -48,8 +47,6 @@ pub enum Output {
     },
     /// For another thread, and then [`Replica::handle_copy`].
     Unpack(Received<Bytes>),
-    /// For another thread: a window cannot be compacted until this summary has been made.
-    Summarise(Snapshot),
     /// For the archive: by minute, windows that are not expected to change again.
     Rested(Vec<(Epoch, Vec<Second>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.
@@ -67,7 +64,7 @@ pub enum Output {
 ///
 /// Call the `handle_*` methods as things arrive, [`Self::detect`] after each batch of deltas and every 25 ms,
 /// and [`Self::handle_tick`] every 100 ms. Drain [`Self::poll_output`] after any of them. Call
-/// [`Self::merge_stale`] when nothing else waits.
+/// [`Self::poll_summaries`] whenever another thread is free.
 pub struct Replica {
     me: NodeName,
     shard: ShardId,
@@ -83,10 +80,7 @@ pub struct Replica {
     readings: Readings,
     detector: Detector,
     arbiter: Arbiter,
-    backlog: Backlog,
-    replay: VecDeque<(Instant, CollectorId, Delta)>,
-    /// The newest second in which a collector is known to have been reading.
-    heard_epoch: Option<Epoch>,
+    is_behind: bool,
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     late: BTreeSet<(Epoch, CollectorId, bool)>,
@@ -94,7 +88,6 @@ pub struct Replica {
     ticked: Now,
     attentive_from: Instant,
     next_beat: Instant,
-    next_acks: Instant,
     next_shares: Instant,
     outputs: VecDeque<Output>,
     metrics: Metrics,
@@ -115,16 +108,13 @@ impl Replica {
             readings: Readings::new(now.instant),
             detector: Detector::new(plans.clone(), now.time),
             arbiter: Arbiter::default(),
-            backlog: Backlog::default(),
-            replay: VecDeque::new(),
-            heard_epoch: None,
+            is_behind: false,
             drafted: BTreeMap::new(),
             late: BTreeSet::new(),
             started: now,
             ticked: now,
             attentive_from: now.instant + SILENCE,
             next_beat: now.instant,
-            next_acks: now.instant,
             next_shares: now.instant,
             outputs: VecDeque::new(),
             metrics,
@@ -163,6 +153,5 @@ impl Replica {
         }
         let replicas = self.plans.newest().replicas(self.shard).map(|member| member.name.clone());
         self.siblings.set_members(replicas.filter(|name| *name != self.me));
-        self.backlog.set_replica(self.siblings.names().filter(|name| **name < self.me).count());
     }
 }

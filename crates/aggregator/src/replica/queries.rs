@@ -10,39 +10,43 @@ use super::Replica;
 use crate::Now;
 use crate::window::Window;
 
-pub(crate) const DEFERRED: &str =
-    "the replica is short of processor time, and answers only for what has settled";
+pub(crate) const DEFERRED: &str = "the replica is short of processor time, and has yet to add that up";
+/// A second is the latest once every running collector has sketched it, or one was heard in it and it ended this long ago.
+const STRAGGLERS_MS: i64 = 900;
 
 fn unavailable(reason: &str) -> Reply {
     Reply::Unavailable(reason.to_owned())
 }
 
 impl Replica {
-    /// A window or a minute that has not settled is added up anew for each request, which can cost as much as merging.
-    /// A replica that is dropping deltas needs that time to prove floods.
-    pub(crate) fn defers_unsettled(&self, now: Now) -> bool {
-        self.backlog.is_shedding(now.instant)
+    /// Whether it has no time to add anything up for a question.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
     }
 
     /// The newest ended second for which this replica has heard from a collector, and will [answer](Self::window).
     pub fn latest(&self, now: Now) -> Reply {
-        match self.heard_epoch {
-            _ if !self.is_caught_up() => unavailable("the replica is catching up"),
-            Some(heard) if self.defers_unsettled(now) => {
-                let mut newest_first = self.windows.ledgers.range(..=heard).rev();
-                let settled =
-                    newest_first.find(|(_, window)| window.shown_status(now.instant) != Status::Open);
-                settled.map_or(unavailable(DEFERRED), |(epoch, _)| Reply::Latest(*epoch))
-            }
-            Some(heard) => Reply::Latest(heard.min(now.time.epoch() - 1)),
-            None => unavailable("the replica has not heard from any collector"),
+        if !self.is_caught_up() {
+            return unavailable("the replica is catching up");
         }
+        let (by_all, Some(by_any)) = self.streams.sketched_through(now.instant) else {
+            return unavailable("the replica has not heard from any collector");
+        };
+        let overdue = by_any.min(now.time.plus_ms(-STRAGGLERS_MS).epoch() - 1);
+        let latest = by_all.unwrap_or(overdue).max(overdue).min(now.time.epoch() - 1);
+        if !self.is_behind {
+            return Reply::Latest(latest);
+        }
+        let added_up = self.windows.ledgers.range(..=latest).rfind(|(_, it)| it.counts.waiting().is_empty());
+        added_up.map_or(unavailable(DEFERRED), |(epoch, _)| Reply::Latest(*epoch))
     }
 
     /// A window's standing and its counts, or the reply to give in their place.
     pub fn window(&mut self, epoch: Epoch, now: Now) -> Result<(Standing, Snapshot), Reply> {
         match self.standing(epoch, now) {
-            Reply::Standing(standing) if standing.status == Status::Open && self.defers_unsettled(now) => {
+            Reply::Standing(_)
+                if self.is_behind && !self.windows.ledgers[&epoch].counts.waiting().is_empty() =>
+            {
                 Err(unavailable(DEFERRED))
             }
             Reply::Standing(standing) => Ok((standing, self.windows.snapshot(epoch))),
@@ -114,7 +118,7 @@ impl Replica {
             revised: window.revised,
             shards: self.plans.at(epoch).shards,
             routing: self.windows.routing(epoch),
-            total: self.windows.total(epoch),
+            total: window.total,
         }
     }
 }

@@ -17,8 +17,6 @@ const BEAT: Duration = Duration::from_millis(200);
 const PAUSE: Duration = Duration::from_secs(1);
 /// After a step back of more seconds than this, the windows held belong to another timeline and are dropped.
 const FAR_BACK: Epoch = 60;
-/// How long a replica that is catching up keeps the deltas that its sibling may not have had yet.
-const REPLAY: Duration = Duration::from_secs(3);
 
 impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
@@ -31,8 +29,6 @@ impl Replica {
             self.beat(now);
         }
         self.fetch(now);
-        let copying = self.siblings.is_copying();
-        self.replay.retain(|(at, ..)| copying && now.instant - *at < REPLAY);
         if now.instant >= self.attentive_from {
             let sources = Sources {
                 shard: self.shard,
@@ -41,13 +37,12 @@ impl Replica {
                 streams: &self.streams,
                 siblings: &self.siblings,
                 now: now.instant,
-                is_behind: self.is_behind(now),
+                is_behind: self.is_behind,
             };
             self.outputs
                 .extend(self.readings.poll(&self.windows, &sources).into_iter().map(Output::Evidence));
             self.draft_minutes(now);
         }
-        self.outputs.extend(self.windows.compact(now.time).map(Output::Summarise));
         if now.time.epoch() != self.ticked.time.epoch() {
             self.tidy(now);
         }
@@ -63,7 +58,6 @@ impl Replica {
             self.drafted.clear();
             self.index_members();
         }
-        self.heard_epoch = self.heard_epoch.min(Some(now.time.epoch()));
         self.open_windows(now);
     }
 
@@ -80,7 +74,6 @@ impl Replica {
 
     /// Brings the status of some windows up to date.
     pub(super) fn judge(&mut self, epochs: std::ops::RangeInclusive<Epoch>, now: Now) {
-        let mut settled = Vec::new();
         for (epoch, window) in self.windows.ledgers.range_mut(epochs) {
             let plan = self.plans.at(*epoch).version;
             let around = Circumstances {
@@ -97,15 +90,11 @@ impl Replica {
             if window.status != before {
                 let complete = window.status == Status::Complete;
                 if complete { &self.metrics.windows_complete } else { &self.metrics.windows_partial }.inc();
-                settled.push(*epoch);
                 if complete {
                     // The siblings cannot show theirs as complete until they have heard of it.
                     self.next_beat = now.instant;
                 }
             }
-        }
-        for epoch in settled {
-            self.windows.settle(epoch);
         }
     }
 

@@ -1,18 +1,20 @@
 //! Handing a window to a sibling, and taking one from it.
+//!
+//! A copy takes a window's place whole. It names the deltas that it holds, so those that come again are not added.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use floodwall_model::{Count, Epoch};
 use floodwall_sketch::{Frozen, Snapshot};
-use floodwall_wire::delta::Delta;
 use floodwall_wire::query::{Backing, Status};
-use floodwall_wire::replica::{StreamCopy, WindowCopy};
+use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
 
-use super::{Origin, Windows, count, has_strays};
+use super::{Windows, has_strays};
 use crate::Now;
+use crate::counts::Counts;
 use crate::dual::Arbiter;
-use crate::streams::{CollectorId, StreamId, Streams};
-use crate::window::Counts;
+use crate::streams::{StreamId, Streams};
+use crate::window::{Copied, Window};
 
 impl Windows {
     /// The window with the identities of all the deltas that may be in it.
@@ -23,19 +25,15 @@ impl Windows {
         arbiter: &Arbiter,
     ) -> Option<(WindowCopy, Snapshot)> {
         let window = self.ledgers.get(&epoch)?;
-        let sources: BTreeSet<_> = arbiter.counted_in(epoch).chain(window.copied_sources.clone()).collect();
-        let copy_stream = |(&stream, contribution): (&StreamId, &_)| {
+        let copied_sources = window.copied.iter().flat_map(|copied| copied.sources.iter().copied());
+        let sources: BTreeSet<_> = arbiter.counted_in(epoch).chain(copied_sources).collect();
+        let copy_stream = |(&stream, contribution): (&StreamId, &Contribution)| {
             let mut included = streams.merged(stream).cloned().unwrap_or_default();
-            if let Some(copied) = window.copied(stream) {
-                included.extend(copied.iter().cloned());
-            }
-            let collector = streams.name(stream.0).clone();
-            StreamCopy {
-                collector,
-                incarnation: stream.1,
-                included,
-                contribution: Clone::clone(contribution),
-            }
+            included.extend(
+                window.copied.iter().filter_map(|copied| copied.deltas.get(&stream)).flat_map(Clone::clone),
+            );
+            let (collector, contribution) = (streams.name(stream.0).clone(), contribution.clone());
+            StreamCopy { collector, incarnation: stream.1, included, contribution }
         };
         let copy = WindowCopy {
             complete: window.status == Status::Complete,
@@ -46,58 +44,66 @@ impl Windows {
         Some((copy, self.snapshot(epoch)))
     }
 
-    /// Replaces a window with a sibling's, then adds those of the `recent` deltas that the sibling lacked.
-    /// Returns false if the copy was not used.
-    pub(crate) fn adopt<'a>(
+    /// Replaces a window with a sibling's, and returns whether it did. A replica that `has_restarted` since the window
+    /// began takes any copy. Otherwise one that is not complete must lack nothing that this replica has acknowledged,
+    /// since no resend would bring that back.
+    pub(crate) fn adopt(
         &mut self,
         epoch: Epoch,
-        (copy, counts): (WindowCopy, Frozen),
-        recent: impl Iterator<Item = (CollectorId, &'a Delta)>,
+        (copy, summary): (WindowCopy, Frozen),
+        has_restarted: bool,
         streams: &mut Streams,
         now: Now,
     ) -> bool {
-        let total: Count = copy.streams.iter().map(|stream| stream.contribution.merged).sum();
         let strayed = copy.streams.iter().any(|stream| has_strays(&self.routes, epoch, &stream.contribution));
-        if (strayed && !copy.complete) || !self.open(epoch, now) {
+        if (strayed && !copy.complete) || self.open(epoch, now).is_none() {
             return false;
         }
-        let window = self.ledgers.get_mut(&epoch).expect("opened above");
-        let was_complete = window.status == Status::Complete;
-        let has_more = total != window.total && window.total.within(total);
-        if was_complete && !(copy.complete && has_more) {
-            return false;
+        let own = self.ledgers.get_mut(&epoch).expect("opened above");
+        let mut theirs = Window::new(own.ends_at, now.instant);
+        let mut copied = Copied::default();
+        copied.sources.extend(copy.sources.iter().map(|(source, name)| (*source, streams.id(name))));
+        for StreamCopy { collector, incarnation, included, contribution } in copy.streams {
+            let stream = (streams.id(&collector), incarnation);
+            theirs.total += contribution.merged;
+            theirs.contributions.insert(stream, contribution);
+            copied.deltas.insert(stream, included);
         }
-        self.apart.restore(epoch, counts);
-        let own = std::mem::take(&mut window.contributions);
-        let mut copied = BTreeMap::new();
-        for stream in copy.streams {
-            let id = (streams.id(&stream.collector), stream.incarnation);
-            copied.insert(id, stream.included);
-            window.contributions.insert(id, stream.contribution);
-        }
-        (window.counts, window.copied_whole) = (Counts::Copied(copied), copy.complete);
-        window.copied_sources =
-            copy.sources.iter().map(|(source, name)| (*source, streams.id(name))).collect();
-        window.total = total;
-        window.revised = copy.revised || was_complete;
+        (theirs.counts, theirs.copied, theirs.revised) =
+            (Counts::copied(summary), Some(copied), copy.revised);
         if copy.complete {
-            window.status = Status::Complete;
-            window.back(Backing::Seconded);
+            theirs.status = Status::Complete;
         }
-        if window.status != Status::Open {
-            self.live.settle(epoch);
-            self.apart.settle(epoch);
+        // What came while the copy was on its way has not been added up yet.
+        for delivered in own.counts.waiting() {
+            theirs.add(delivered, false, now.instant);
         }
-        for (stream, (sequence, close)) in own.into_iter().filter_map(|(id, own)| Some((id, own.close?))) {
-            window.add_close(stream, sequence, close, now.instant);
-        }
-        for (collector, delta) in recent {
-            for block in delta.blocks.iter().filter(|block| block.epoch == epoch && !block.is_echo()) {
-                let stray = self.routes.is_stray(epoch, block.plan);
-                count(window, &mut self.apart, Origin::of(collector, delta), block, stray, now.instant);
+        for (stream, contribution) in &own.contributions {
+            if let Some((sequence, close)) = contribution.close.clone() {
+                theirs.add_close(*stream, sequence, close, now.instant);
             }
         }
-        window.touch(now.instant);
-        true
+        let is_better = match own.status {
+            Status::Complete => copy.complete && own.total != theirs.total && own.total.within(theirs.total),
+            _ => copy.complete || has_restarted || lacks_nothing_of(&theirs, own),
+        };
+        if is_better {
+            own.revised = theirs.revised || own.status == Status::Complete;
+            (own.contributions, own.counts) = (theirs.contributions, theirs.counts);
+            (own.copied, own.total) = (theirs.copied, theirs.total);
+            if copy.complete {
+                own.status = Status::Complete;
+                own.back(Backing::Seconded);
+            }
+            own.touch(now.instant);
+        }
+        is_better
     }
+}
+
+fn lacks_nothing_of(copy: &Window, own: &Window) -> bool {
+    let had = |window: &Window, stream| {
+        window.contributions.get(stream).map_or(Count::ZERO, |held| held.merged + held.left_out)
+    };
+    own.contributions.keys().all(|stream| had(own, stream).within(had(copy, stream)))
 }

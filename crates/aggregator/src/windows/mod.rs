@@ -1,27 +1,22 @@
-//! The recent windows of one shard: their counts, their ledgers, and how long they stay.
-//!
-//! Counts live in two places. `live` has each delta that reached this replica at most once, and detection runs on
-//! it. `apart` has the windows whose counts are not that: those taken from a sibling, and those in which
-//! detection has seen a stray. So no copy can ever make detection see a record twice, nor a stray be added up.
+//! The recent windows of one shard, and how long they stay.
 
 mod copies;
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_detect::Traffic;
 use floodwall_model::{Count, Epoch, Instant, Plans, Time};
-use floodwall_sketch::{Block, Frozen, Snapshot, Summary};
-use floodwall_wire::delta::{Close, Delta};
-use floodwall_wire::dual::Folded;
+use floodwall_sketch::Snapshot;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
 
-use crate::dual::Salvaged;
+use crate::counts::{Counts, Delivered};
 use crate::routes::Routes;
-use crate::streams::{CollectorId, StreamId};
-use crate::window::{Counts, Window};
+use crate::streams::StreamId;
+use crate::window::Window;
 use crate::{Now, minute_of};
 
 /// How long a window stays after its end.
@@ -30,48 +25,19 @@ const KEEP: Duration = Duration::from_secs(125);
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
 /// The longest that a window stays, even if it is still open. Cisco's default active timeout is 30 minutes.
 const KEEP_AT_MOST: Duration = Duration::from_secs(35 * 60);
-/// How far ahead of this replica's time a block may be.
+/// How far ahead of this replica's time a sketch may be.
 const AHEAD_SECONDS: Epoch = 10;
-
-/// What became of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Merged {
-    /// `revises` if it is the first to come after its window was complete.
-    Counted {
-        entries: usize,
-        revises: bool,
-    },
-    /// It is in a complete window that was copied.
-    Needless,
-    TooOld,
-    Refused,
-}
-
-/// Where a block came from.
-#[derive(Clone, Copy)]
-pub(crate) struct Origin<'a> {
-    pub(crate) stream: StreamId,
-    /// Its delta's. `None` for a parcel's block, which a replica that has the delta need not have counted.
-    pub(crate) sequence: Option<u64>,
-    pub(crate) read_at: Time,
-    /// The sources that are summed in it, unless it is a parcel's.
-    pub(crate) folded: Option<&'a Folded>,
-}
-
-impl<'a> Origin<'a> {
-    pub(crate) fn of(collector: CollectorId, delta: &'a Delta) -> Self {
-        Self {
-            stream: (collector, delta.incarnation),
-            sequence: Some(delta.sequence),
-            read_at: delta.read_at,
-            folded: delta.exports.folded.as_ref(),
-        }
-    }
-}
+/// A window's sketches are added up once no more have come for this long. While it is open, they must also take more
+/// memory than their sum will.
+const LULL: Duration = Duration::from_millis(300);
+const WORTH_ADDING_BYTES: usize = 256 << 10;
+/// With prompt exporters, its last ones have come by then.
+const SETTLES_BY: Duration = Duration::from_secs(3);
+/// Or else when they take this much.
+const MOST_WAITING_BYTES: usize = 16 << 20;
 
 pub(crate) struct Windows {
-    pub(crate) live: Traffic,
-    apart: Traffic,
+    plans: Plans,
     routes: Routes,
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
@@ -81,8 +47,7 @@ pub(crate) struct Windows {
 impl Windows {
     pub(crate) fn new(plans: &Plans, now: Now) -> Self {
         Self {
-            live: Traffic::new(plans.clone()),
-            apart: Traffic::new(plans.clone()),
+            plans: plans.clone(),
             routes: Routes::new(plans),
             ledgers: BTreeMap::new(),
             horizon: minute_of(now.time.epoch() - KEEP.as_secs() as Epoch),
@@ -92,8 +57,7 @@ impl Windows {
     /// Empties the windows that turn out to hold strays. Counts are sums, so all must go. Such a window falls
     /// short of its closes, and is partial.
     pub(crate) fn set_plans(&mut self, plans: &Plans, now: Instant) {
-        self.live.set_plans(plans.clone());
-        self.apart.set_plans(plans.clone());
+        self.plans = plans.clone();
         self.routes.learn(plans);
         for (epoch, window) in self.ledgers.iter_mut().filter(|(_, window)| window.status != Status::Complete)
         {
@@ -104,8 +68,7 @@ impl Windows {
                 held.strayed |= has_strays(&self.routes, *epoch, held);
                 (held.merged, held.plans) = (Count::ZERO, None);
             }
-            replace(&mut self.apart, *epoch, window, Frozen::new(&Summary::default()));
-            (window.counts, window.total) = (Counts::Apart, Count::ZERO);
+            (window.counts, window.total) = (Counts::default(), Count::ZERO);
             window.touch(now);
         }
     }
@@ -129,59 +92,44 @@ impl Windows {
         self.horizon = self.horizon.min(minute_of(epoch));
     }
 
+    /// The windows that may be made now.
+    pub(crate) fn room(&self, now: Now) -> RangeInclusive<Epoch> {
+        self.horizon.max(now.time.epoch() - KEEP_AT_MOST.as_secs() as Epoch)
+            ..=now.time.epoch() + AHEAD_SECONDS
+    }
+
     /// Whether this replica holds the window or could.
     pub(crate) fn has_room_for(&self, epoch: Epoch, now: Now) -> bool {
-        let oldest = self.horizon.max(now.time.epoch() - KEEP_AT_MOST.as_secs() as Epoch);
-        (oldest..=now.time.epoch() + AHEAD_SECONDS).contains(&epoch) || self.ledgers.contains_key(&epoch)
+        self.room(now).contains(&epoch) || self.ledgers.contains_key(&epoch)
     }
 
-    /// Makes the window exist, if there is room for it.
-    pub(crate) fn open(&mut self, epoch: Epoch, now: Now) -> bool {
-        let room = self.has_room_for(epoch, now);
-        if room {
+    /// Those of `epochs` that this replica may hold.
+    pub(crate) fn clip(&self, epochs: &Range<Epoch>, now: Now) -> Range<Epoch> {
+        let (oldest, newest) = self.room(now).into_inner();
+        let oldest = self.ledgers.keys().next().map_or(oldest, |held| oldest.min(*held));
+        epochs.start.max(oldest)..epochs.end.min(newest + 1)
+    }
+
+    /// The window, which is made if there is room for it.
+    pub(crate) fn open(&mut self, epoch: Epoch, now: Now) -> Option<&mut Window> {
+        self.has_room_for(epoch, now).then(|| {
             let ends_at = now.instant_of(Time::start_of(epoch + 1));
-            self.ledgers.entry(epoch).or_insert_with(|| Window::new(ends_at, now.instant));
-        }
-        room
+            self.ledgers.entry(epoch).or_insert_with(|| Window::new(ends_at, now.instant))
+        })
     }
 
-    /// Merges a block into what detection sees and, unless it is a stray or there already, into the counts.
-    pub(crate) fn merge(&mut self, origin: Origin, block: &Block, now: Now) -> Merged {
-        if !self.open(block.epoch, now) {
-            return if block.epoch < now.time.epoch() { Merged::TooOld } else { Merged::Refused };
-        }
-        let window = self.ledgers.get_mut(&block.epoch).expect("opened above");
-        // A replica that fell behind would otherwise do all that it missed, on top of the present.
-        if window.copied_whole && origin.sequence.is_some_and(|at| window.has_copied(origin.stream, at)) {
-            return Merged::Needless;
-        }
-        let stray = self.routes.is_stray(block.epoch, block.plan);
-        if stray {
-            set_apart(&mut self.live, &mut self.apart, block.epoch, window);
-        }
-        let Ok(entries) = self.live.merge(block, origin.stream.0, origin.read_at) else {
-            return Merged::Refused;
-        };
-        let revised_before = window.revised;
-        count(window, &mut self.apart, origin, block, stray, now.instant);
-        Merged::Counted { entries, revises: window.revised && !revised_before }
-    }
-
-    /// Adds to what detection sees, and to no count.
-    pub(crate) fn show(&mut self, salvaged: &Salvaged, now: Now) {
-        for (epoch, entries) in &salvaged.seconds {
-            if self.open(*epoch, now) {
-                self.live.add_uncounted(*epoch, entries, salvaged.collector, salvaged.read_at);
+    /// Adds a sketch to those of its windows that there is room for. Returns how many it is the first to revise.
+    pub(crate) fn add(&mut self, delivered: &Arc<Delivered>, now: Now) -> u64 {
+        let mut revised = 0;
+        for epoch in self.clip(&delivered.sketch.epochs, now) {
+            let is_stray = self.routes.is_stray(epoch, delivered.sketch.plan);
+            if let Some(window) = self.open(epoch, now) {
+                let was_revised = window.revised;
+                window.add(delivered, is_stray, now.instant);
+                revised += u64::from(window.revised && !was_revised);
             }
         }
-    }
-
-    /// The same for a block that another shard counts.
-    pub(crate) fn show_echo(&mut self, origin: Origin, block: &Block, now: Now) {
-        let mut entries = Vec::new();
-        if block.decode(|entry| entries.push(entry)).is_ok() && self.open(block.epoch, now) {
-            self.live.add_uncounted(block.epoch, &entries, origin.stream.0, origin.read_at);
-        }
+        revised
     }
 
     /// The ledger's entry for a stream, to note what became of a parcel. `None` for a copied window.
@@ -191,41 +139,32 @@ impl Windows {
         epoch: Epoch,
         now: Now,
     ) -> Option<&mut Contribution> {
-        self.open(epoch, now);
-        let window =
-            self.ledgers.get_mut(&epoch).filter(|window| !matches!(window.counts, Counts::Copied(_)))?;
+        let window = self.open(epoch, now).filter(|window| window.copied.is_none())?;
         window.touch(now.instant);
         Some(window.contributions.entry(stream).or_default())
     }
 
-    pub(crate) fn close(&mut self, stream: StreamId, sequence: u64, close: Close, now: Now) {
-        if self.open(close.epoch, now) {
-            let window = self.ledgers.get_mut(&close.epoch).expect("opened above");
-            window.add_close(stream, sequence, close, now.instant);
-        }
-    }
-
-    fn is_apart(&self, epoch: Epoch) -> bool {
-        self.ledgers.get(&epoch).is_some_and(|window| !matches!(window.counts, Counts::Live))
-    }
-
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
-        if self.is_apart(epoch) { &mut self.apart } else { &mut self.live }.snapshot(epoch)
+        let snapshot =
+            |window: &mut Window| window.counts.snapshot(self.plans.at(epoch), self.plans.newest());
+        self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
 
-    pub(crate) fn total(&self, epoch: Epoch) -> Count {
-        if self.is_apart(epoch) { &self.apart } else { &self.live }.total(epoch)
+    /// The memory that sketches take until they are added up.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.ledgers.values().map(|window| window.counts.waiting_bytes()).sum()
     }
 
-    /// Lets the counts of a window that has left `open` be compacted.
-    pub(crate) fn settle(&mut self, epoch: Epoch) {
-        self.live.settle(epoch);
-        self.apart.settle(epoch);
-    }
-
-    /// Returns the snapshots whose summaries windows are waiting for.
-    pub(crate) fn compact(&mut self, now: Time) -> impl Iterator<Item = Snapshot> + use<> {
-        self.live.tidy(now).into_iter().chain(self.apart.tidy(now))
+    /// The windows whose sketches are due to be added up, oldest first.
+    pub(crate) fn due(&self, now: Instant) -> impl Iterator<Item = Epoch> {
+        let is_due = move |(_, window): &(_, &Window)| {
+            let bytes = window.counts.waiting_bytes();
+            let least = if window.is_pending() { WORTH_ADDING_BYTES } else { 1 };
+            let is_at_rest = now - window.changed_at.max(window.ends_at + SETTLES_BY) >= LULL;
+            (bytes >= MOST_WAITING_BYTES || (bytes >= least && is_at_rest))
+                && !window.counts.awaits_plan_after(self.plans.newest())
+        };
+        self.ledgers.iter().filter(is_due).map(|(epoch, _)| *epoch)
     }
 
     /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself.
@@ -242,8 +181,6 @@ impl Windows {
             }
             self.horizon = next_minute;
             self.ledgers = self.ledgers.split_off(&next_minute);
-            self.live.forget_before(next_minute);
-            self.apart.forget_before(next_minute);
         }
     }
 }
@@ -252,41 +189,4 @@ fn has_strays(routes: &Routes, epoch: Epoch, contribution: &Contribution) -> boo
     contribution
         .plans
         .is_some_and(|(lowest, highest)| routes.is_stray(epoch, lowest) || routes.is_stray(epoch, highest))
-}
-
-/// Puts a summary that this replica has made in a window's place.
-fn replace(traffic: &mut Traffic, epoch: Epoch, window: &Window, summary: Frozen) {
-    traffic.restore(epoch, summary);
-    if window.status != Status::Open {
-        traffic.settle(epoch);
-    }
-}
-
-/// Lets a window's counts differ from what detection sees from now on.
-fn set_apart(live: &mut Traffic, apart: &mut Traffic, epoch: Epoch, window: &mut Window) {
-    if matches!(window.counts, Counts::Live) {
-        replace(apart, epoch, window, live.snapshot(epoch).frozen().clone());
-        window.counts = Counts::Apart;
-    }
-}
-
-/// Enters a block in a window's ledger, and in its counts if those are apart.
-fn count(window: &mut Window, apart: &mut Traffic, origin: Origin, block: &Block, stray: bool, now: Instant) {
-    let Origin { stream, sequence, read_at, folded } = origin;
-    // A sibling may have counted another collector's copy. The window then falls short, and is copied again.
-    let is_in_copy = matches!(window.counts, Counts::Copied(_))
-        && sequence.is_none_or(|sequence| {
-            window.has_copied(stream, sequence)
-                || folded.is_some_and(|folded| {
-                    folded.sources.iter().any(|source| window.has_other_copy(*source, stream.0))
-                })
-        });
-    if is_in_copy {
-        return;
-    }
-    if stray {
-        window.add_stray(stream, block, now);
-    } else if matches!(window.counts, Counts::Live) || apart.merge(block, stream.0, read_at).is_ok() {
-        window.add_block(stream, block, now);
-    }
 }

@@ -1,37 +1,37 @@
 //! One router exports to both collectors. `x` is counted, and `y` has the spare copy.
 
-use floodwall_wire::delta::Gap;
+use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::{Part, Status};
 
 use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets, window_of};
 
 /// A window for which one collector reports a gap, while `y` receives these sources of the router.
-async fn window_with_gap(at: usize, reason: &str, sources_at_y: &[u32]) -> Part {
+async fn window_with_gap(at: usize, reason: Reason, sources_at_y: &[u32]) -> Part {
     let mut shard = Shard::start().await;
     shard.collectors[0].sources = vec![1];
     shard.collectors[1].sources = sources_at_y.to_vec();
     shard.run(5.0).await;
     let epoch = shard.epoch();
-    shard.collectors[at].gaps = vec![Gap { exporter: Some(ROUTER), reason: reason.into(), part: 0.1 }];
+    shard.collectors[at].gaps = vec![Gap { exporter: Some(ROUTER), reason, part: 0.1 }];
     shard.run(5.0).await;
     shard.part("a", window_of(epoch)).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sequence_gap_in_the_spare_copy_leaves_the_window_complete() {
-    let part = window_with_gap(1, Gap::SEQUENCE, &[1]).await;
+    let part = window_with_gap(1, Reason::SequenceGap, &[1]).await;
     assert_eq!((part.status, packets(&part)), (Status::Complete, BACKGROUND / 2), "{:?}", part.missing);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sequence_gap_in_the_counted_copy_makes_it_partial() {
-    assert_eq!(window_with_gap(0, Gap::SEQUENCE, &[1]).await.status, Status::Partial);
+    assert_eq!(window_with_gap(0, Reason::SequenceGap, &[1]).await.status, Status::Partial);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_gap_that_may_be_in_a_stream_with_no_other_copy_makes_it_partial() {
-    assert_eq!(window_with_gap(1, Gap::SEQUENCE, &[2, 1]).await.status, Status::Partial);
-    assert_eq!(window_with_gap(1, "unknown template", &[1]).await.status, Status::Partial);
+    assert_eq!(window_with_gap(1, Reason::SequenceGap, &[2, 1]).await.status, Status::Partial);
+    assert_eq!(window_with_gap(1, Reason::UnknownTemplate, &[1]).await.status, Status::Partial);
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,9 +42,9 @@ async fn a_sequence_gap_in_a_copy_that_has_taken_over_makes_it_partial() {
     shard.collectors[0].sources = vec![3];
     shard.run(2.0).await;
     let epoch = shard.epoch();
-    shard.collectors[1].gaps = vec![Gap { exporter: Some(ROUTER), reason: Gap::SEQUENCE.into(), part: 0.1 }];
+    shard.collectors[1].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::SequenceGap, part: 0.1 }];
     shard.run(5.0).await;
-    assert_eq!(shard.part("a", window_of(epoch)).await.missing[0].reason, Gap::SEQUENCE);
+    assert_eq!(shard.part("a", window_of(epoch)).await.missing[0].reason, "sequence gap");
 }
 
 #[tokio::test(start_paused = true)]

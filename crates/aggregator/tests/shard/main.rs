@@ -1,7 +1,6 @@
 //! One shard as its collectors and controllers see it, through faults, in simulated time.
 
 mod catching_up;
-mod crowd;
 mod dual;
 mod evidence;
 mod harness;

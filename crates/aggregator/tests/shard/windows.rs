@@ -1,5 +1,5 @@
 use floodwall_model::{Epoch, MissingKind, Time};
-use floodwall_wire::delta::Gap;
+use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::Request::{Latest, Second, Standing};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
@@ -22,6 +22,7 @@ fn missing(part: &Part) -> Vec<(MissingKind, &str)> {
 async fn a_window_is_open_then_complete_then_gone() {
     let mut shard = Shard::start().await;
     let epoch = shard.epoch();
+    shard.run(0.1).await;
     assert_eq!(shard.ask("a", Latest).await, Reply::Latest(epoch - 1));
     assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Open);
     for never in [epoch + 2, epoch - 30, Epoch::MAX] {
@@ -125,7 +126,7 @@ async fn with_every_collector_dead_latest_stops_and_windows_are_partial() {
 async fn a_gap_names_its_exporter() {
     let mut shard = Shard::start().await;
     let epoch = shard.epoch();
-    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: "sequence gap".into(), part: 0.1 }];
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::SequenceGap, part: 0.1 }];
     shard.run(3.0).await;
     assert_eq!(missing(&shard.part("a", window_of(epoch)).await), [(MissingKind::Exporter, "192.0.2.1")]);
 }
@@ -392,4 +393,38 @@ async fn an_open_window_names_a_shard_that_has_lost_its_majority() {
     shard.run(3.0).await;
     let part = shard.part("a", window_of(shard.epoch() - 1)).await;
     assert_eq!((part.status, part.missing), (Status::Open, vec![floodwall_model::Missing::majority_of(0)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_window_names_a_router_that_its_collector_already_misses() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 60;
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::Silent, part: 1.0 }];
+    shard.run(10.0).await;
+    for epoch in [shard.epoch() - 8, shard.epoch() - 2] {
+        let part = shard.part("a", window_of(epoch)).await;
+        assert_eq!((part.status, &*part.missing[0].name, part.missing.len()), (Status::Open, "192.0.2.1", 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_windows_and_the_long_flows_in_them_outlive_a_restart_of_each_replica_in_turn() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 50;
+    shard.run(25.0).await;
+    let end = shard.epoch();
+    for replica in REPLICAS {
+        let [start, end] = [end - 20, end].map(floodwall_model::Time::start_of);
+        shard.collectors[0].add_flow(start, end, 20 * 7);
+        shard.restart(replica);
+        shard.run(4.0).await;
+    }
+    shard.collectors[0].resend_all();
+    shard.run(45.0).await;
+    for (replica, epoch) in
+        REPLICAS.into_iter().flat_map(|it| [end - 20, end - 9, end - 1].map(|epoch| (it, epoch)))
+    {
+        let part = shard.part(replica, window_of(epoch)).await;
+        assert_eq!((part.status, packets(&part)), (Status::Complete, BACKGROUND + 3 * 7));
+    }
 }

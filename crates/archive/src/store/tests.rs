@@ -1,7 +1,7 @@
 //! Series from the index, and from the buckets of version 0.3.0.
 
 use floodwall_model::Class;
-use floodwall_sketch::{Cell, Frozen, Kind, Line, Snapshot, Summary, Tally};
+use floodwall_sketch::{Cell, Frozen, Line, Snapshot, Summary};
 use floodwall_wire::query::{Backing, Standing};
 
 use super::*;
@@ -16,11 +16,10 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         let subnet = floodwall_model::subnet_of(prefix.addr()).max(*prefix);
         let mut cell = Cell::new(customer.as_str().into(), *prefix, subnet);
         let count = Count { records: packets / 1000, packets: *packets, bytes: packets * 731 };
-        let (kind, tally) = (Kind::new(Class::Udp, false), Tally { count, ..Tally::default() });
-        cell.lines.push(Line { host: None, kind, tally });
+        cell.lines.push(Line { host: None, class: Class::Udp, count });
         cell
     };
-    let summary = Summary::new(1, Count::ZERO, rows.iter().map(cell).collect());
+    let summary = Summary::new(1, rows.iter().map(cell).collect());
     let (total, counts) = (summary.total(), Snapshot::ready(Frozen::new(&summary)));
     let standing = Standing {
         backing: Backing::Confirmed,

@@ -28,14 +28,14 @@ async fn steady_export_gives_complete_windows_on_every_replica_and_spools_nothin
 
 #[tokio::test(start_paused = true)]
 async fn a_queue_that_takes_long_to_read_is_sent_at_its_own_tick_and_not_the_next() {
-    let mut rig = Rig::warm().await;
+    let mut rig = Rig::alarming().await;
     rig.set_reading_time(Duration::from_millis(6));
     rig.play(1).await;
     // A tick of 25 ms, the reading and the way to the replica.
     for _ in 0..100 {
         rig.send_record(rig.world.now());
         sleep_ms(7).await;
-        let age_ms = rig.world.now().ms_since(rig.notes(0).0.last().unwrap().read_at);
+        let age_ms = rig.world.now().ms_since(*rig.notes(0).1.last().unwrap());
         assert!(age_ms <= 25 + 6 + 5, "the replica has nothing of the last {age_ms} ms");
     }
 }
@@ -50,7 +50,7 @@ async fn with_no_exporter_it_beats_and_closes_only_the_windows_that_it_listened_
     let notes = rig.notes(0);
     assert_eq!(notes.close(restarted_in), None);
     assert_eq!(notes.complete(restarted_in + 1), Some(Count::ZERO));
-    assert!(rig.world.now().ms_since(notes.0.last().unwrap().read_at) <= 120);
+    assert!(rig.world.now().ms_since(notes.0.last().unwrap().read_at) <= 520);
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,7 +87,7 @@ async fn deltas_spooled_before_a_crash_are_resent_under_their_old_identity_even_
     rig.restart();
     rig.play(4).await;
     let notes = rig.notes(1);
-    assert!(notes.0.len() > notes.distinct().len() + 100, "the old spool was sent again");
+    assert!(notes.0.len() > notes.distinct().len() + 10, "the old spool was sent again");
     assert!((epoch..epoch + 4).all(|epoch| notes.complete(epoch) == Some(SECOND)));
 }
 
@@ -134,8 +134,8 @@ async fn a_pause_that_the_socket_rides_out_moves_no_record_and_makes_no_old_one_
     rig.play(8).await;
     let notes = rig.notes(0);
     assert!((epoch - 1..epoch + 4).all(|epoch| notes.complete(epoch) == Some(SECOND)));
-    let carries_it = |delta: &&Delta| delta.all_blocks().any(|block| block.epoch == epoch);
-    assert!(notes.0.iter().find(carries_it).unwrap().read_at < Time::start_of(epoch).plus_ms(300));
+    let carries_it = |delta: &&Delta| delta.all_sketches().any(|sketch| sketch.epochs.contains(&epoch));
+    assert!(notes.0.iter().find(carries_it).unwrap().read_at < Time::start_of(epoch + 1).plus_ms(400));
 }
 
 #[tokio::test(start_paused = true)]
@@ -151,28 +151,6 @@ async fn drops_make_their_windows_partial_though_no_datagram_follows_them() {
     assert!((epoch + 3..epoch + 8).all(|epoch| notes.gaps(epoch).contains(&"socket drop")));
     assert!(!notes.gaps(epoch + 11).contains(&"socket drop"));
     assert!(rig.metric("collector_socket_drops_total").unwrap() >= 500.0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn drops_bring_workers_for_a_while_and_windows_are_exact_with_them_and_after_them() {
-    let mut rig = Rig::warm().await;
-    rig.restart_with_cores(4);
-    rig.play(8).await;
-    rig.set_paused(true);
-    rig.play(5).await;
-    rig.set_paused(false);
-    let resumed = rig.epoch();
-    rig.play(5).await;
-    assert_eq!(rig.metric("collector_workers"), Some(3.0));
-    rig.play(12).await;
-    assert_eq!(rig.metric("collector_workers"), Some(0.0));
-    // The workers' last reports come in real time.
-    while rig.notes(0).close(resumed + 16).is_none() {
-        rig.play(1).await;
-    }
-    let notes = rig.notes(0);
-    assert_eq!(notes.complete(resumed - 1), None);
-    (resumed + 2..=resumed + 16).for_each(|epoch| assert_eq!(notes.complete(epoch), Some(SECOND), "{epoch}"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -280,9 +258,9 @@ async fn a_silent_router_is_still_missed_after_a_restart_until_a_plan_retires_it
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_complete() {
+async fn the_more_shards_there_are_the_fewer_alarms_each_gets_and_windows_still_complete() {
     let mut rig = Rig::warm().await;
-    for (version, shards, deltas_a_second) in [(2, 8, 40), (3, 16, 20), (4, 17, 10)] {
+    for (version, shards, alarms_a_second) in [(2, 8, 40), (3, 16, 20), (4, 17, 10)] {
         // The rig has replicas for the first shard only, so the router's row has to stay there.
         let mut plan = Plan { version, shards, from: rig.epoch() + 1, ..Plan::clone(rig.plans.newest()) };
         let row = |length| Row {
@@ -297,8 +275,9 @@ async fn the_more_shards_there_are_the_fewer_deltas_each_gets_and_windows_still_
         assert!(rig.controller.send(Publish::Plans(rig.plans.clone())).is_ok());
         rig.play(7).await;
         let (notes, epoch) = (rig.notes(0), rig.epoch() - 4);
-        let deltas = notes.0.iter().filter(|delta| delta.read_at.epoch() == epoch).count();
-        assert_eq!((deltas, notes.complete(epoch)), (deltas_a_second, Some(SECOND)));
+        let alarms = notes.1.iter().filter(|read_at| read_at.epoch() == epoch).count();
+        assert!(notes.0.iter().filter(|delta| delta.read_at.epoch() == epoch).count() <= 3);
+        assert_eq!((alarms, notes.complete(epoch)), (alarms_a_second, Some(SECOND)));
     }
 }
 
@@ -338,4 +317,14 @@ async fn no_step_of_true_time_makes_real_replicas_see_a_flood_in_traffic_at_nine
         rig.play(1).await;
         assert_ne!(rig.crossings(), 0, "a real flood after a step of {step_ms} ms at {phase_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_falls_silent_is_named_before_its_windows_are_closed() {
+    let rig = Rig::warm().await;
+    sleep_ms(5000).await;
+    let (notes, latest) = (rig.notes(0), rig.epoch() - 1);
+    let mut outlook =
+        notes.0.iter().flat_map(|delta| &delta.outlook).filter(|(epoch, _)| *epoch == latest - 1);
+    assert_eq!((outlook.next_back().unwrap().1[0].reason.text(), notes.close(latest)), ("silent", None));
 }

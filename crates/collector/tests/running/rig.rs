@@ -27,9 +27,9 @@ pub(crate) const SECOND: Count = Count { records: 100, packets: 100_000, bytes: 
 /// The socket holds about three seconds of that.
 const QUEUE_BYTES: u32 = 300 * 40;
 
-/// What one replica has been sent, in order.
+/// The deltas that one replica has been sent, in order, and the `read_at` of each alarm.
 #[derive(Clone, Default)]
-pub(crate) struct Notes(pub(crate) Vec<Delta>);
+pub(crate) struct Notes(pub(crate) Vec<Delta>, pub(crate) Vec<Time>);
 
 impl Notes {
     /// Each delta once. Two with one identity must be the same.
@@ -42,8 +42,8 @@ impl Notes {
     }
 
     pub(crate) fn merged(&self, epoch: Epoch) -> Count {
-        let blocks = self.distinct().into_values().flat_map(Delta::all_blocks);
-        blocks.filter(|block| block.epoch == epoch).map(|block| block.total).sum()
+        let sketches = self.distinct().into_values().flat_map(Delta::all_sketches);
+        sketches.filter(|sketch| sketch.epochs.contains(&epoch)).map(|sketch| sketch.total).sum()
     }
 
     pub(crate) fn close(&self, epoch: Epoch) -> Option<&Close> {
@@ -58,7 +58,7 @@ impl Notes {
     }
 
     pub(crate) fn gaps(&self, epoch: Epoch) -> Vec<&str> {
-        self.close(epoch).expect("the window is closed").gaps.iter().map(|gap| gap.reason.as_str()).collect()
+        self.close(epoch).expect("the window is closed").gaps.iter().map(|gap| gap.reason.text()).collect()
     }
 }
 
@@ -113,11 +113,11 @@ struct Process {
 }
 
 impl Process {
-    fn start(world: &World, cores: usize) -> Self {
+    fn start(world: &World) -> Self {
         let env = world.env(COLLECTOR);
         let (socket, monitor) = (MemorySocket::new(env.clock.clone(), QUEUE_BYTES), env.monitor.clone());
         let socket = SlowSocket { socket, takes: Arc::default(), has_begun: false };
-        let mut run = Box::pin(floodwall_collector::run(env, socket.clone(), cores));
+        let mut run = Box::pin(floodwall_collector::run(env, socket.clone()));
         let (paused, mut is_paused) = watch::channel(false);
         let task = tokio::spawn(async move {
             loop {
@@ -172,15 +172,8 @@ impl Rig {
             start_replica(world.env(name), notes.clone());
             notes
         });
-        let rig = Self {
-            process: Process::start(&world, 1),
-            world,
-            plans,
-            controller,
-            notes,
-            crossings,
-            sequence: 0,
-        };
+        let rig =
+            Self { process: Process::start(&world), world, plans, controller, notes, crossings, sequence: 0 };
         sleep_ms(5).await;
         rig
     }
@@ -188,6 +181,11 @@ impl Rig {
     /// A cluster whose router has sent steadily for long enough to be trusted. A second has just begun.
     pub(crate) async fn warm() -> Self {
         Self::idle().await.warmed().await
+    }
+
+    /// The same with a limit that every record is a sign of.
+    pub(crate) async fn alarming() -> Self {
+        Self::start(1000, |env, notes| drop(tokio::spawn(take_notes(env, notes)))).await.warmed().await
     }
 
     /// The same with real replicas, which take no notes, and this limit.
@@ -233,12 +231,8 @@ impl Rig {
     }
 
     pub(crate) fn restart(&mut self) {
-        self.restart_with_cores(1);
-    }
-
-    pub(crate) fn restart_with_cores(&mut self, cores: usize) {
         self.process.task.abort();
-        self.process = Process::start(&self.world, cores);
+        self.process = Process::start(&self.world);
     }
 
     pub(crate) async fn play(&mut self, seconds: u32) {
@@ -291,7 +285,10 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, cros
 async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
     let mut merged = BTreeMap::<Incarnation, RangeSet<u64>>::new();
     loop {
-        if let Event::Message(peer, Message::Delta(delta)) = env.inbox.recv().await {
+        let event = env.inbox.recv().await;
+        if let Event::Message(_, Message::Alarm(alarm)) = event {
+            notes.lock().unwrap().1.push(alarm.read_at);
+        } else if let Event::Message(peer, Message::Delta(delta)) = event {
             let (incarnation, merged) = (delta.incarnation, merged.entry(delta.incarnation).or_default());
             merged.insert(delta.sequence..delta.sequence + 1);
             env.net.send(
@@ -300,7 +297,7 @@ async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
                     incarnation,
                     merged: merged.clone(),
                     shared: Vec::new(),
-                    helping_bytes: 1 << 20,
+                    credit_bytes: 1 << 20,
                 }),
             );
             notes.lock().unwrap().0.push(delta);

@@ -271,7 +271,7 @@ fn an_open_window_already_lacks_a_silent_router_but_not_one_that_is_merely_behin
     assert!(rig.run_to(10_100).exporters.outlook().iter().all(|verdict| verdict.gaps.is_empty()));
     rig.router().sending = false;
     let newest = rig.run_to(12_100).exporters.outlook().pop().unwrap();
-    assert_eq!((newest.epoch % 100, &*newest.gaps[0].reason), (11, "silent"));
+    assert_eq!((newest.epoch % 100, newest.gaps[0].reason.text()), (11, "silent"));
 }
 
 #[test]

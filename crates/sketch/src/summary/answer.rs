@@ -31,7 +31,7 @@ impl Summary {
         let counts = question.targets.iter().map(|(target, only)| search.bounds(*target, classes_of(*only)));
         let by_class = |target: &IpNet| {
             let parts: Vec<_> = search.overlapping(target.trunc()).collect();
-            let of = |class| self.sum_of(parts.iter().copied(), ClassSet::from_iter([class])).upper;
+            let of = |class| sum_of(parts.iter().copied(), ClassSet::from_iter([class])).upper;
             Class::ALL
                 .into_iter()
                 .map(|class| (class, of(class)))
@@ -53,32 +53,12 @@ impl Summary {
         Answer::add_up(question, &[], &[&self.find(question, None)])
     }
 
-    /// A breakdown's rows with their upper ends, and that of all that it covers.
-    pub fn breakdown(
-        &self,
-        by: By,
-        protocol: Option<Protocol>,
-        scope: &Scope,
-        limit: usize,
-    ) -> (Vec<(String, Count)>, Count) {
-        let answer = self.answer(&Question::rows(Breakdown { by, protocol, scope: scope.clone(), limit }));
-        (
-            answer.rows.iter().map(|(key, bounds)| (key.to_string(), bounds.upper)).collect(),
-            answer.covered.upper,
-        )
-    }
-
-    /// One target's upper end, if that is within the bound.
-    pub fn count(&self, target: IpNet, protocol: Option<Protocol>) -> Option<Count> {
-        self.answer(&Question::counts([target], protocol)).counts[0].map(|bounds| bounds.upper)
-    }
-
     /// Each row's customer, prefix and exact count for each of `Protocol::ALL`.
     pub fn rows(&self) -> impl Iterator<Item = (&str, IpNet, [Count; 6])> {
         let mut rows = BTreeMap::<_, [Count; 6]>::new();
         for cell in &self.cells {
             let row = rows.entry((cell.prefix(), &*cell.customer)).or_default();
-            cell.lines.iter().for_each(|line| row[line.kind.class().protocol() as usize] += line.tally.count);
+            cell.lines.iter().for_each(|line| row[line.class.protocol() as usize] += line.count);
         }
         rows.into_iter().map(|((prefix, customer), counts)| (customer, prefix, counts))
     }
@@ -87,10 +67,8 @@ impl Summary {
     pub fn peaks(&self) -> impl Iterator<Item = (&str, IpNet, Peak)> {
         let peak = |cell: &Cell| {
             let (whole, unlisted) = (cell.total(), count(cell.unlisted(), ClassSet::ALL));
-            let listed =
-                cell.hosts().map(|(host, _)| self.part_bounds((cell, host.into()), ClassSet::ALL).upper);
-            let host =
-                listed.fold((self.floor + cell.floor).zip(unlisted, u64::min), |a, b| a.zip(b, u64::max));
+            let listed = cell.hosts().map(|(host, _)| part_bounds((cell, host.into()), ClassSet::ALL).upper);
+            let host = listed.fold(cell.floor.zip(unlisted, u64::min), |a, b| a.zip(b, u64::max));
             Peak { host, subnet: if cell.is_spray() { cell.floor } else { whole }, prefix: whole }
         };
         let mut rows: Vec<_> =
@@ -133,28 +111,24 @@ impl Summary {
             }
         })
     }
+}
 
-    fn sum_of<'a>(&self, parts: impl Iterator<Item = Part<'a>>, classes: ClassSet) -> Bounds {
-        parts.map(|part| self.part_bounds(part, classes)).sum()
-    }
+fn sum_of<'a>(parts: impl Iterator<Item = Part<'a>>, classes: ClassSet) -> Bounds {
+    parts.map(|part| part_bounds(part, classes)).sum()
+}
 
-    fn part_bounds(&self, (cell, part): Part<'_>, classes: ClassSet) -> Bounds {
-        if part == cell.subnet {
-            return Bounds::exactly(count(&cell.lines, classes));
-        }
-        let listed = cell.listed_in(part);
-        let unit_len =
-            if cell.is_spray() { subnet_of(part.addr()).prefix_len() } else { part.max_prefix_len() };
-        let units = 2u64.saturating_pow(unit_len.saturating_sub(part.prefix_len()).into());
-        let floor = match (cell.is_spray(), units == 1 && cell.listed_whole && !listed.is_empty()) {
-            (true, _) => cell.floor,
-            (false, true) => self.floor,
-            (false, false) => self.floor + cell.floor,
-        };
-        let doubt =
-            floor.map(|amount| amount.saturating_mul(units)).zip(count(cell.unlisted(), classes), u64::min);
-        Bounds { upper: count(listed, classes) + doubt, doubt }
+fn part_bounds((cell, part): Part<'_>, classes: ClassSet) -> Bounds {
+    if part == cell.subnet {
+        return Bounds::exactly(count(&cell.lines, classes));
     }
+    let listed = cell.listed_in(part);
+    let unit_len = if cell.is_spray() { subnet_of(part.addr()).prefix_len() } else { part.max_prefix_len() };
+    let units = 2u64.saturating_pow(unit_len.saturating_sub(part.prefix_len()).into());
+    let is_all_listed = units == 1 && cell.listed_whole && !listed.is_empty();
+    let floor = if is_all_listed { Count::ZERO } else { cell.floor };
+    let doubt =
+        floor.map(|amount| amount.saturating_mul(units)).zip(count(cell.unlisted(), classes), u64::min);
+    Bounds { upper: count(listed, classes) + doubt, doubt }
 }
 
 fn classes_of(protocol: Option<Protocol>) -> ClassSet {
@@ -178,9 +152,8 @@ impl<'a> Search<'a> {
             Scope::Network(target) => self.overlapping(target.trunc()).collect(),
         };
         let parts = || parts.iter().copied();
-        let by_cell = |key: fn(&Cell) -> Key| {
-            sums(parts().map(|part| (key(part.0), summary.part_bounds(part, classes))))
-        };
+        let by_cell =
+            |key: fn(&Cell) -> Key| sums(parts().map(|part| (key(part.0), part_bounds(part, classes))));
         let rows = match by {
             By::Customer => by_cell(|cell| Key::Customer(cell.customer.clone())),
             By::Prefix => by_cell(|cell| Key::Network(cell.prefix())),
@@ -194,11 +167,11 @@ impl<'a> Search<'a> {
             By::Protocol => {
                 let wanted =
                     Protocol::ALL.into_iter().filter(|each| protocol.is_none_or(|only| only == *each));
-                wanted.map(|each| (Key::Protocol(each), summary.sum_of(parts(), each.classes()))).collect()
+                wanted.map(|each| (Key::Protocol(each), sum_of(parts(), each.classes()))).collect()
             }
         };
         let rows = if rows.len() > *limit { heaviest(rows, *limit) } else { rows };
-        (rows, summary.sum_of(parts(), classes))
+        (rows, sum_of(parts(), classes))
     }
 
     /// A spray's light subnets show as one row under their prefix, and add their floor to the others.
@@ -207,7 +180,7 @@ impl<'a> Search<'a> {
             for (key, bounds) in &mut rows {
                 if let Key::Network(subnet) = *key {
                     let sprays = self.summary.around(subnet).map(|spray| (spray, subnet));
-                    *bounds = *bounds + self.summary.sum_of(sprays, classes);
+                    *bounds = *bounds + sum_of(sprays, classes);
                 }
             }
         }
@@ -215,7 +188,7 @@ impl<'a> Search<'a> {
     }
 
     fn bounds(self, target: IpNet, classes: ClassSet) -> Bounds {
-        self.summary.sum_of(self.overlapping(target.trunc()), classes)
+        sum_of(self.overlapping(target.trunc()), classes)
     }
 
     fn overlapping(self, target: IpNet) -> impl Iterator<Item = Part<'a>> {
@@ -245,7 +218,7 @@ mod tests {
     use floodwall_model::{Action, Limit, Limits, Policy, Row};
 
     use super::*;
-    use crate::{Kind, Line, Tally};
+    use crate::Line;
 
     fn packets(packets: u64) -> Count {
         Count { packets, ..Count::ZERO }
@@ -254,11 +227,7 @@ mod tests {
     /// A subnet with so many unlisted packets, a tenth of which any host may have, and so many to its host `.7`.
     fn summary(plan: u64, unlisted: u64, listed: u64) -> Summary {
         let subnet = "10.0.0.0/24".parse().unwrap();
-        let line = |host, amount| Line {
-            host,
-            kind: Kind::new(Class::Udp, false),
-            tally: Tally { count: packets(amount), samples: 0 },
-        };
+        let line = |host, amount| Line { host, class: Class::Udp, count: packets(amount) };
         let mut cell = Cell::new("acme".into(), subnet, subnet);
         cell.lines.extend(
             [line(None, unlisted)]
@@ -266,7 +235,7 @@ mod tests {
                 .chain((listed > 0).then(|| line(Some([10, 0, 0, 7].into()), listed))),
         );
         (cell.floor, cell.listed_whole) = (packets(unlisted / 10), false);
-        Summary::new(plan, Count::ZERO, vec![cell])
+        Summary::new(plan, vec![cell])
     }
 
     #[test]

@@ -3,23 +3,20 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Count, subnet_of};
+use floodwall_model::{Class, ClassSet, Count, subnet_of};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 
-use crate::{Kind, Tally};
-
-/// One kind of traffic to a listed host, or to the cell's unlisted ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One class of traffic to a listed host, or to the cell's unlisted ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Line {
     pub host: Option<IpAddr>,
-    pub kind: Kind,
-    pub tally: Tally,
+    pub class: Class,
+    pub count: Count,
 }
 
 impl Line {
-    fn key(&self) -> (Option<IpAddr>, Kind) {
-        (self.host, self.kind)
+    fn key(&self) -> (Option<IpAddr>, Class) {
+        (self.host, self.class)
     }
 }
 
@@ -36,7 +33,7 @@ pub struct Cell {
     pub floor: Count,
     /// The hosts that are listed have nothing in the unlisted lines.
     pub listed_whole: bool,
-    /// In order of host and kind, so the unlisted come first.
+    /// In order of host and class, so the unlisted come first.
     pub lines: Vec<Line>,
 }
 
@@ -78,28 +75,22 @@ impl Cell {
         self.lines.chunk_by(|a, b| a.host == b.host).filter_map(|lines| Some((lines[0].host?, lines)))
     }
 
-    /// What a floor that holds for a whole summary comes to in this cell.
-    fn share_of(&self, floor: Count) -> Count {
-        floor.zip(count(self.unlisted(), ClassSet::ALL), u64::min)
-    }
-
-    /// Takes in its summary's floor.
-    pub(super) fn raised_by(mut self, floor: Count) -> Self {
-        let rise = self.share_of(floor);
+    /// Takes in a floor that holds for its whole summary.
+    pub(super) fn raise(&mut self, floor: Count) {
+        let rise = floor.zip(count(self.unlisted(), ClassSet::ALL), u64::min);
         self.floor += rise;
         self.listed_whole &= rise == Count::ZERO;
-        self
     }
 
-    /// Adds the same cell of another second, or a later part of the same second, with its summary's floor.
-    pub(super) fn merge(&mut self, other: &Self, floor: Count) {
-        self.floor += other.floor + other.share_of(floor);
+    /// Adds the same cell of another second, or a later part of the same second.
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.floor += other.floor;
         self.listed_whole = self.floor == Count::ZERO;
         let (known, mut place) = (self.lines.len(), 0);
         for line in &other.lines {
             place += self.lines[place..known].iter().take_while(|own| own.key() < line.key()).count();
             match self.lines[place..known].first_mut().filter(|own| own.key() == line.key()) {
-                Some(own) => own.tally += line.tally,
+                Some(own) => own.count += line.count,
                 None => self.lines.push(*line),
             }
         }
@@ -109,7 +100,7 @@ impl Cell {
     }
 
     /// Moves the hosts within `allowed` off the list. The lines may be in any order before, and repeat.
-    pub fn unlist_within(&mut self, allowed: Count) {
+    pub(super) fn unlist_within(&mut self, allowed: Count) {
         self.sum_equal_lines();
         let mut most = Count::ZERO;
         for lines in self.lines.chunk_by_mut(|a, b| a.host == b.host).filter(|lines| lines[0].host.is_some())
@@ -134,12 +125,12 @@ impl Cell {
         self.sum_equal_lines();
     }
 
-    fn sum_equal_lines(&mut self) {
+    pub(super) fn sum_equal_lines(&mut self) {
         self.lines.sort_by_key(Line::key);
         self.lines.dedup_by(|later, earlier| {
             let same = later.key() == earlier.key();
             if same {
-                earlier.tally += later.tally;
+                earlier.count += later.count;
             }
             same
         });
@@ -147,6 +138,6 @@ impl Cell {
 }
 
 pub(super) fn count(lines: &[Line], classes: ClassSet) -> Count {
-    let wanted = |line: &&Line| classes.contains(line.kind.class());
-    lines.iter().filter(wanted).map(|line| line.tally.count).sum()
+    let wanted = |line: &&Line| classes.contains(line.class);
+    lines.iter().filter(wanted).map(|line| line.count).sum()
 }

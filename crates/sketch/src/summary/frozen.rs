@@ -1,7 +1,7 @@
 //! A summary's encoding, in memory, on the wire and on disk.
 //!
 //! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]). Each
-//! cell can be read alone, so a late record costs the decoding of its own subnet and not of its window.
+//! cell can be read alone, so a question about one customer or address decodes no other's.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use floodwall_model::Count;
 use foldhash::fast::FixedState;
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::{Cell, Question, Summary, stored};
@@ -18,7 +17,7 @@ const VERSION: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MalformedSummary {
-    #[error("a summary has format {0}, and this release reads formats 1 to {VERSION}")]
+    #[error("a summary has format {0}, and this release reads format {VERSION}")]
     Version(u8),
     #[error("a summary cannot be decoded: {0}")]
     Encoding(#[from] postcard::Error),
@@ -30,6 +29,7 @@ pub enum MalformedSummary {
 struct Header<'a> {
     plan: Option<u64>,
     total: Count,
+    /// Holds for every cell, on top of its own. Only release 0.3.0 wrote one.
     floor: Count,
     #[serde(borrow)]
     customers: Vec<&'a str>,
@@ -41,7 +41,6 @@ pub struct Frozen {
     bytes: Bytes,
     offsets: Vec<u32>,
     total: Count,
-    floor: Count,
 }
 
 impl Frozen {
@@ -58,7 +57,7 @@ impl Frozen {
         let owners: Vec<u32> = neighbours
             .flat_map(|cells| std::iter::repeat_n(number(&*cells[0].customer), cells.len()))
             .collect();
-        let Summary { plan, total, floor, .. } = *summary;
+        let (plan, total, floor) = (summary.plan, summary.total, Count::ZERO);
         let mut bytes = postcard::to_extend(&Header { plan, total, floor, customers }, vec![VERSION])
             .expect("a vector has room");
         let mut offsets = Vec::with_capacity(owners.len());
@@ -66,7 +65,7 @@ impl Frozen {
             offsets.push(bytes.len() as u32);
             stored::write(cell, customer, &mut bytes);
         }
-        Self { bytes: bytes.into_boxed_slice().into(), offsets, total, floor }
+        Self { bytes: bytes.into_boxed_slice().into(), offsets, total }
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -77,18 +76,14 @@ impl Frozen {
         self.total
     }
 
-    /// The sum of the floors of the blocks in it.
-    pub fn floor(&self) -> Count {
-        self.floor
-    }
-
     pub fn thaw(&self) -> Summary {
         decode(&self.bytes).expect("a frozen summary was encoded here")
     }
 
     /// Only the cells that a question needs, under the total of them all.
     pub fn thaw_for(&self, question: &Question) -> Summary {
-        let Header { plan, total, floor, customers } = self.read(1);
+        let Header { plan, total, customers, .. } =
+            postcard::from_bytes(&self.bytes[1..]).expect("a frozen summary was encoded here");
         let mut shared = vec![None::<Arc<str>>; customers.len()];
         let cells = self.offsets.iter().filter_map(|offset| {
             let mut bytes = &self.bytes[*offset as usize..];
@@ -97,36 +92,22 @@ impl Frozen {
             let customer = shared[number].get_or_insert_with(|| customers[number].into());
             stored::read(&mut bytes, |_| Some(customer.clone()))
         });
-        Summary { plan, total, floor, cells: cells.collect() }
-    }
-
-    /// The cells of the row with this prefix that lie inside `within`. Their customers are left blank.
-    pub fn cells(&self, prefix: IpNet, within: IpNet) -> impl Iterator<Item = Cell> {
-        let first = self.offsets.partition_point(|offset| self.read::<IpNet>(*offset) < within);
-        self.offsets[first..]
-            .iter()
-            .take_while(move |offset| within.contains(&self.read::<IpNet>(**offset)))
-            .filter(move |offset| self.read::<(IpNet, u8)>(**offset).1 == prefix.prefix_len())
-            .filter_map(|offset| stored::read(&mut &self.bytes[*offset as usize..], |_| Some(Arc::default())))
-    }
-
-    /// Reads a cell's first fields.
-    fn read<'a, T: Deserialize<'a>>(&'a self, offset: u32) -> T {
-        postcard::from_bytes(&self.bytes[offset as usize..]).expect("a frozen summary was encoded here")
+        Summary { plan, total, cells: cells.collect() }
     }
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     let (version, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
-    if !(1..=VERSION).contains(&version) {
+    if version != VERSION {
         return Err(MalformedSummary::Version(version));
     }
     let (header, mut bytes) = postcard::take_from_bytes::<Header<'_>>(bytes)?;
     let customers: Vec<Arc<str>> = header.customers.into_iter().map(Arc::from).collect();
     let (mut cells, customer) = (Vec::new(), |number: usize| customers.get(number).cloned());
     while !bytes.is_empty() {
-        let read = if version == 1 { stored::read_first_format } else { stored::read };
-        cells.push(read(&mut bytes, &customer).ok_or(MalformedSummary::Inconsistent)?);
+        let mut cell = stored::read(&mut bytes, customer).ok_or(MalformedSummary::Inconsistent)?;
+        cell.raise(header.floor);
+        cells.push(cell);
     }
     let sound = |cell: &Cell| {
         cell.prefix_len <= cell.subnet.prefix_len()
@@ -137,17 +118,19 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     if total != header.total || !cells.iter().all(sound) || !cells.is_sorted_by_key(|cell| cell.subnet) {
         return Err(MalformedSummary::Inconsistent);
     }
-    Ok(Summary { plan: header.plan, total, floor: header.floor, cells })
+    Ok(Summary { plan: header.plan, total, cells })
 }
 
 #[cfg(test)]
 mod tests {
     use std::net::IpAddr;
 
+    use floodwall_model::Class;
+    use ipnet::IpNet;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Kind, Line, Tally};
+    use crate::Line;
 
     fn cell() -> impl Strategy<Value = Cell> {
         let amount = || prop_oneof![0..3u64, (0..3u64).prop_map(|n| n * 1000), any::<u64>()];
@@ -158,17 +141,17 @@ mod tests {
                 bytes,
             })
         };
-        let lines = prop::collection::vec((0..3usize, 0..Kind::COUNT, count(), amount()), 0..5);
+        let lines = prop::collection::vec((0..3usize, prop::sample::select(&Class::ALL), count()), 0..5);
         (any::<IpAddr>(), 0..=32u8, 0..3u8, count(), any::<bool>(), lines).prop_map(
             |(address, length, customer, floor, listed_whole, lines)| {
                 let subnet = IpNet::new_assert(address, length).trunc();
-                let line = |(host, kind, count, samples): (usize, _, _, _)| Line {
+                let line = |(host, class, count): (usize, _, _)| Line {
                     host: [None, Some(subnet.addr()), Some(address)][host],
-                    kind: Kind::from_index(kind),
-                    tally: Tally { count, samples },
+                    class,
+                    count,
                 };
                 let mut lines: Vec<_> = lines.into_iter().map(line).collect();
-                lines.sort_by_key(|line| (line.host, line.kind));
+                lines.sort_by_key(|line| (line.host, line.class));
                 Cell { floor, listed_whole, lines, ..Cell::new(customer.to_string().into(), subnet, subnet) }
             },
         )
@@ -176,16 +159,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_summary_comes_back_whole_from_this_format_and_from_the_first(cells in prop::collection::vec(cell(), 0..8)) {
-            let summary = Summary::new(7, Count { records: 1, packets: 2, bytes: 3 }, cells);
-            let Summary { plan, total, floor, .. } = summary;
-            let customers = summary.cells.iter().map(|cell| &*cell.customer).collect();
-            let mut first = postcard::to_extend(&Header { plan, total, floor, customers }, vec![1]).unwrap();
-            for (number, cell) in (0u32..).zip(&summary.cells) {
-                let fields = (cell.subnet, cell.prefix_len, number, cell.floor, cell.listed_whole, &cell.lines);
-                first = postcard::to_extend(&fields, first).unwrap();
-            }
-            prop_assert_eq!(&Summary::decode(&first).unwrap(), &summary);
+        fn a_summary_comes_back_whole(cells in prop::collection::vec(cell(), 0..8)) {
+            let summary = Summary::new(7, cells);
             prop_assert_eq!(&Summary::decode(&summary.encode()).unwrap(), &summary);
         }
     }

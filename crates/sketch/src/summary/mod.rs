@@ -3,6 +3,7 @@
 mod answer;
 mod cell;
 mod frozen;
+mod merge;
 mod question;
 mod snapshot;
 mod stored;
@@ -31,41 +32,22 @@ pub struct Summary {
     /// The plan under which all of it was counted, if there is just one.
     plan: Option<u64>,
     total: Count,
-    /// The most that the collectors left unlisted of any host, on top of its cell's floor.
-    floor: Count,
     /// In order of `Cell::key`.
     cells: Vec<Cell>,
 }
 
 impl Summary {
-    /// One shard's window. `floor` is the sum of its blocks' floors.
-    pub fn new(plan: u64, floor: Count, mut cells: Vec<Cell>) -> Self {
+    /// One shard's window.
+    pub fn new(plan: u64, mut cells: Vec<Cell>) -> Self {
         merge_equals(&mut cells);
-        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.total()).sum(), floor, cells }
+        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.total()).sum(), cells }
     }
 
-    /// Adds up the summaries of different shards or seconds. Shards have hardly a cell in common, so the cells
-    /// are moved and sorted once.
-    pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
-        let mut sum = Self::default();
-        for Self { plan, total, floor, cells } in parts.into_iter().filter(|part| !part.cells.is_empty()) {
-            sum.plan = plan.filter(|_| sum.cells.is_empty() || sum.plan == plan);
-            sum.total += total;
-            sum.cells.extend(cells.into_iter().map(|cell| cell.raised_by(floor)));
-        }
-        merge_equals(&mut sum.cells);
-        sum
-    }
-
-    /// Adds the summary of another shard or second. Most of one second's cells are in the next, so both are
+    /// Adds the summary of another second, or of more of the same. Most of one second's cells are in the next, so both are
     /// walked together and added in place.
     pub fn add(&mut self, part: &Self) {
         if part.cells.is_empty() {
             return;
-        }
-        if self.floor != Count::ZERO {
-            let floor = std::mem::take(&mut self.floor);
-            self.cells = self.cells.drain(..).map(|cell| cell.raised_by(floor)).collect();
         }
         self.plan = part.plan.filter(|_| self.cells.is_empty() || self.plan == part.plan);
         self.total += part.total;
@@ -73,8 +55,8 @@ impl Summary {
         for cell in &part.cells {
             place += self.cells[place..known].iter().take_while(|own| own.key() < cell.key()).count();
             match self.cells[place..known].first_mut().filter(|own| own.key() == cell.key()) {
-                Some(own) => own.merge(cell, part.floor),
-                None => self.cells.push(cell.clone().raised_by(part.floor)),
+                Some(own) => own.merge(cell),
+                None => self.cells.push(cell.clone()),
             }
         }
         if self.cells.len() > known {
@@ -90,7 +72,7 @@ impl Summary {
     }
 
     /// In each row with too many subnets, counts those within `allowed` together.
-    pub fn with_sprays_folded(mut self, allowed: Count) -> Self {
+    fn with_sprays_folded(mut self, allowed: Count) -> Self {
         if self.cells.len() <= ROW_SUBNETS {
             return self;
         }
@@ -134,7 +116,7 @@ fn merge_equals(cells: &mut Vec<Cell>) {
     cells.dedup_by(|later, earlier| {
         let same = later.key() == earlier.key();
         if same {
-            earlier.merge(later, Count::ZERO);
+            earlier.merge(later);
         }
         same
     });

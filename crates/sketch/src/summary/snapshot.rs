@@ -8,7 +8,7 @@ use super::{Frozen, Summary};
 
 type Making = Box<dyn FnOnce() -> Frozen + Send>;
 
-/// A window as it was at one moment. Taking one is quick. Its summary takes tens of milliseconds to make on a busy
+/// A window as it was at one moment. Taking one is quick. Its summary takes milliseconds to make on a busy
 /// shard, so that is done once, by the first thread that asks any clone for it.
 #[derive(Clone, Debug)]
 pub struct Snapshot(Arc<LazyLock<Frozen, Making>>);

@@ -4,25 +4,24 @@
 //! customer's number above `listed_whole`, a unit, its floor, the number of lines, and the lines. Packets and bytes
 //! are in that unit, which is the sampling rate where all the traffic had the same.
 //!
-//! A line starts with its kind and two flags. One says that its host follows, as the bits in which that differs
-//! from the subnet's address; otherwise it has the host of the line before, or none. The other says that samples
-//! and packets follow the records; otherwise all three are equal. Bytes come last.
+//! A line starts with its class, a bit that is not read, and two flags. One says that its host follows, as the bits in which that differs
+//! from the subnet's address; otherwise it has the host of the line before, or none. The other says that a number
+//! which is not read and the packets follow the records; otherwise the packets equal the records. Bytes come last.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
-use floodwall_model::Count;
+use floodwall_model::{Class, Count};
 use ipnet::IpNet;
 
 use super::{Cell, Line};
 use crate::varint::{put, take};
-use crate::{Kind, Tally};
 
 const NEW_HOST: u8 = 1 << 5;
 const IN_FULL: u8 = 1 << 6;
 
 pub(super) fn write(cell: &Cell, customer: u32, out: &mut Vec<u8>) {
-    let counts = cell.lines.iter().map(|line| line.tally.count).chain([cell.floor]);
+    let counts = cell.lines.iter().map(|line| line.count).chain([cell.floor]);
     let unit = counts.fold(0, |unit, count| gcd(count.bytes, gcd(count.packets, unit))).max(1);
     *out =
         postcard::to_extend(&(cell.subnet, cell.prefix_len), std::mem::take(out)).expect("a vector has room");
@@ -32,12 +31,10 @@ pub(super) fn write(cell: &Cell, customer: u32, out: &mut Vec<u8>) {
         put(out, number);
     }
     let mut last = None;
-    for &Line { host, kind, tally: Tally { count, samples } } in &cell.lines {
+    for &Line { host, class, count } in &cell.lines {
         let new_host = host.filter(|_| std::mem::replace(&mut last, host) != host);
-        let in_full = samples != count.records || count.packets / unit != count.records;
-        out.push(
-            kind.index() as u8 | (u8::from(new_host.is_some()) * NEW_HOST) | (u8::from(in_full) * IN_FULL),
-        );
+        let in_full = count.packets / unit != count.records;
+        out.push(class as u8 | (u8::from(new_host.is_some()) * NEW_HOST) | (u8::from(in_full) * IN_FULL));
         if let Some(host) = new_host {
             let differing = bits(host) ^ bits(cell.subnet.addr());
             put(out, differing as u64);
@@ -47,7 +44,7 @@ pub(super) fn write(cell: &Cell, customer: u32, out: &mut Vec<u8>) {
         }
         put(out, count.records);
         if in_full {
-            put(out, samples);
+            put(out, 0);
             put(out, count.packets / unit);
         }
         put(out, count.bytes / unit);
@@ -79,27 +76,13 @@ pub(super) fn read(input: &mut &[u8], customer: impl Fn(usize) -> Option<Arc<str
             });
         }
         let records = take(input)?;
-        let (samples, packets) = if head & IN_FULL != 0 {
-            (take(input)?, scaled(input)?)
-        } else {
-            (records, records.checked_mul(unit)?)
-        };
-        let tally = Tally { count: Count { records, packets, bytes: scaled(input)? }, samples };
-        lines.push(Line { host, kind: Kind::from_index(head.into()), tally });
+        let packets =
+            if head & IN_FULL != 0 { take(input).and(scaled(input))? } else { records.checked_mul(unit)? };
+        let class = Class::ALL[usize::from(head) % Class::ALL.len()];
+        lines.push(Line { host, class, count: Count { records, packets, bytes: scaled(input)? } });
     }
     let customer = customer(usize::try_from(owner >> 1).ok()?)?;
     Some(Cell { customer, subnet, prefix_len, floor, listed_whole: owner & 1 == 1, lines })
-}
-
-/// A cell of format 1, which saved minutes may have. It is postcard throughout.
-pub(super) fn read_first_format(
-    input: &mut &[u8],
-    customer: impl Fn(usize) -> Option<Arc<str>>,
-) -> Option<Cell> {
-    let (subnet, prefix_len, number, floor, listed_whole, lines): (_, _, u32, _, _, _);
-    ((subnet, prefix_len, number, floor, listed_whole, lines), *input) =
-        postcard::take_from_bytes(input).ok()?;
-    Some(Cell { customer: customer(number as usize)?, subnet, prefix_len, floor, listed_whole, lines })
 }
 
 fn bits(address: IpAddr) -> u128 {

@@ -1,0 +1,77 @@
+//! One window's counts: a summary, and the sketches that have yet to be added to it.
+//!
+//! Taking a sketch costs a pointer. They are added up in batches on another thread, when somebody asks or the
+//! replica has time, so counting never stands in the way of an alarm.
+
+use std::sync::Arc;
+
+use floodwall_model::Plan;
+use floodwall_sketch::{Frozen, Sketch, Snapshot, Summary};
+use floodwall_wire::dual::Source;
+
+use crate::streams::StreamId;
+
+/// A sketch, and where it came from.
+pub(crate) struct Delivered {
+    pub(crate) stream: StreamId,
+    /// Its delta's. `None` for a parcel's sketch, which a replica that has the delta need not have counted.
+    pub(crate) sequence: Option<u64>,
+    /// Those that may be summed in it, unless it is a parcel's.
+    pub(crate) sources: Vec<Source>,
+    pub(crate) sketch: Sketch,
+}
+
+/// What keeping a sketch costs beside its entries.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Counts {
+    summary: Snapshot,
+    waiting: Vec<Arc<Delivered>>,
+    waiting_bytes: usize,
+}
+
+impl Counts {
+    pub(crate) fn copied(summary: Frozen) -> Self {
+        Self { summary: Snapshot::ready(summary), ..Self::default() }
+    }
+
+    pub(crate) fn push(&mut self, delivered: Arc<Delivered>) {
+        let Sketch { epochs, .. } = &delivered.sketch;
+        let shared_by = usize::try_from(epochs.end.saturating_sub(epochs.start)).unwrap_or(1).max(1);
+        self.waiting_bytes +=
+            size_of_val(&delivered) + (OVERHEAD_BYTES + delivered.sketch.size()) / shared_by;
+        self.waiting.push(delivered);
+    }
+
+    pub(crate) fn waiting(&self) -> &[Arc<Delivered>] {
+        &self.waiting
+    }
+
+    /// This window's share of the memory that its waiting sketches take.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    /// Whether a waiting sketch was counted under a newer plan than this one. It may name rows that are unknown here.
+    pub(crate) fn awaits_plan_after(&self, plan: &Plan) -> bool {
+        self.waiting.iter().any(|delivered| delivered.sketch.plan > plan.version)
+    }
+
+    /// The summary of everything so far. `plan` is the window's, and `newest` the newest that this replica has.
+    pub(crate) fn snapshot(&mut self, plan: &Arc<Plan>, newest: &Plan) -> Snapshot {
+        if self.waiting.is_empty() {
+            return self.summary.clone();
+        }
+        let (earlier, waiting, plan) = (self.summary.clone(), self.waiting.clone(), plan.clone());
+        let snapshot = Snapshot::new(move || {
+            let mut summary = Summary::of_sketches(&plan, waiting.iter().map(|delivered| &delivered.sketch));
+            summary.add(&earlier.frozen().thaw());
+            Frozen::new(&summary)
+        });
+        if !self.awaits_plan_after(newest) {
+            *self = Self { summary: snapshot.clone(), ..Self::default() };
+        }
+        snapshot
+    }
+}

@@ -1,0 +1,150 @@
+//! The counting lane at a collector: samples and verdicts in, deltas out.
+//!
+//! A delta leaves when a second has been sketched or a window closed, and otherwise twice a second.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use floodwall_exporters::Exporters;
+use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
+use floodwall_sketch::{Sample, Sketch, Sketcher};
+use floodwall_wire::delta::{Delta, Incarnation, Sighting};
+use floodwall_wire::gap::Gap;
+
+use crate::apart::{Apart, Place};
+use crate::streams::{Progress, Streams};
+
+/// A second is sketched once every exporter has moved past it, or this long after its end.
+const SKETCH_BY_MS: i64 = 400;
+const HEARTBEAT: Duration = Duration::from_millis(490);
+/// Late records can change a verdict at every tick.
+const BETWEEN_REVISIONS: Duration = Duration::from_millis(240);
+/// Replicas compare two collectors' parcels, and a handover loses the one that straddles it. So parcels are short.
+const BETWEEN_PARCELS: Duration = Duration::from_millis(90);
+/// A source that is kept apart has this many samples sketched at a time, which is under 1 MiB of them.
+const MOST_APART: usize = 16_384;
+
+/// What a source that is kept apart has brought since the last delta.
+#[derive(Default)]
+struct Unparcelled {
+    samples: Vec<Sample>,
+    sketches: Vec<(ShardId, Sketch)>,
+}
+
+impl Unparcelled {
+    fn sketch(&mut self, sketcher: &mut Sketcher) {
+        self.samples.drain(..).for_each(|sample| sketcher.add(&sample));
+        self.sketches.extend(sketcher.take_all());
+    }
+}
+
+pub(crate) struct Counting {
+    plans: Plans,
+    common: Sketcher,
+    pub(crate) apart: Apart,
+    unparcelled: BTreeMap<Place, Unparcelled>,
+    /// Serves all the sources that are kept apart in turn.
+    for_parcels: Sketcher,
+    streams: Streams,
+    verdicts: BTreeMap<Epoch, Vec<Gap>>,
+    sightings: Vec<(ShardId, Sighting)>,
+    /// As of the last delta.
+    ended: Epoch,
+    closed: Epoch,
+    sent_at: Instant,
+    deltas: VecDeque<(ShardId, Delta)>,
+}
+
+impl Counting {
+    pub(crate) fn new(plans: Plans, incarnation: Incarnation, first_window: Epoch, now: Instant) -> Self {
+        Self {
+            common: Sketcher::new(plans.clone()),
+            for_parcels: Sketcher::new(plans.clone()),
+            plans,
+            apart: Apart::new(now),
+            unparcelled: BTreeMap::new(),
+            streams: Streams::new(incarnation, first_window),
+            verdicts: BTreeMap::new(),
+            sightings: Vec::new(),
+            ended: Epoch::MIN,
+            closed: Epoch::MIN,
+            sent_at: now,
+            deltas: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn set_plans(&mut self, plans: Plans) {
+        self.common.set_plans(plans.clone());
+        self.for_parcels.set_plans(plans.clone());
+        self.plans = plans;
+    }
+
+    /// `place` is that of their source, if it is kept apart.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, place: Option<Place>, samples: impl Iterator<Item = Sample>) {
+        match place {
+            None => samples.for_each(
+                #[inline(always)]
+                |sample| self.common.add(&sample),
+            ),
+            Some(place) => {
+                let unparcelled = self.unparcelled.entry(place).or_default();
+                unparcelled.samples.extend(samples);
+                if unparcelled.samples.len() >= MOST_APART {
+                    unparcelled.sketch(&mut self.for_parcels);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn add_sighting(&mut self, shard: ShardId, sighting: Sighting) {
+        self.sightings.push((shard, sighting));
+    }
+
+    /// Makes deltas if they are due. Everything that arrived up to `through`, which is `read_at` in true time, has
+    /// been added.
+    pub(crate) fn handle_tick(&mut self, exporters: &mut Exporters, through: Instant, read_at: Time) {
+        while let Some(verdict) = exporters.poll_verdict() {
+            self.verdicts.insert(verdict.epoch, verdict.gaps);
+        }
+        let (seen_through, waited) = (exporters.seen_through(), through - self.sent_at);
+        // An exporter that comes back late takes no second back, but a step of true time does.
+        let ended = seen_through.max(read_at.plus_ms(-SKETCH_BY_MS)).epoch() - 1;
+        let ended = ended.max(self.ended).min(read_at.epoch() - 1);
+        let newest_verdict = self.verdicts.keys().next_back().copied();
+        let is_due = ended != self.ended
+            || newest_verdict.is_some_and(|epoch| epoch > self.closed || waited >= BETWEEN_REVISIONS)
+            || !self.sightings.is_empty()
+            || waited >= if self.unparcelled.is_empty() { HEARTBEAT } else { BETWEEN_PARCELS };
+        if is_due {
+            self.closed = self.closed.min(ended).max(newest_verdict.unwrap_or(Epoch::MIN));
+            (self.ended, self.sent_at) = (ended, through);
+            self.streams.begin(read_at.epoch(), exporters.first_window(), &self.plans);
+            self.streams.set_outlook(exporters.outlook());
+            self.fill_streams(through);
+            let progress = Progress { read_at, seen_through, sketched_through: ended };
+            self.deltas.extend(self.streams.take_deltas(progress));
+        }
+    }
+
+    fn fill_streams(&mut self, now: Instant) {
+        let (streams, plans) = (&mut self.streams, &self.plans);
+        let folded = self.apart.poll(now, self.common.oldest_held(), |place, parcel| {
+            let mut unparcelled = self.unparcelled.remove(&place).unwrap_or_default();
+            unparcelled.sketch(&mut self.for_parcels);
+            streams.add_parcel(&parcel, unparcelled.sketches, plans);
+        });
+        streams.set_folded(&folded);
+        for (shard, sketch) in self.common.take(self.ended, self.closed) {
+            streams.add_sketch(shard, sketch, plans);
+        }
+        std::mem::take(&mut self.verdicts)
+            .into_iter()
+            .for_each(|(epoch, gaps)| streams.close(epoch, gaps, plans));
+        self.sightings.drain(..).for_each(|(shard, sighting)| streams.add_sighting(shard, sighting));
+    }
+
+    pub(crate) fn poll_delta(&mut self) -> Option<(ShardId, Delta)> {
+        self.deltas.pop_front()
+    }
+}

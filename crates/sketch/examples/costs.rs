@@ -1,0 +1,110 @@
+//! What the counting lane costs for each record, in one collector and in one replica of every shard, with no
+//! sockets. `costs [RECORDS_A_SECOND [LONGEST_FLOW_S [CUSTOMERS [VICTIM_SHARE]]]]`
+//!
+//! The load follows the carrier's: Zipf over 400 addresses a customer, a tenth IPv6, four sampling rates, and flows of
+//! up to a second. With a longest flow, a fifth of the flow records last up to that. A replica gets 60 such collectors.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::{Duration, Instant};
+
+use floodwall_model::{Class, Plans, Time};
+use floodwall_sketch::{Breakdown, By, Frozen, Question, Sample, Scope, Sketcher, Summary};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+const START: i64 = 1_800_000_000;
+const SHARDS: u16 = 4;
+const COLLECTORS: usize = 60;
+const MEASURED: i64 = 32;
+
+fn main() {
+    let argument = |at, default: f64| std::env::args().nth(at).map_or(default, |text| text.parse().unwrap());
+    let (rate, longest, customers) =
+        (argument(1, 2e5) as i64, argument(2, 0.0) as i64, argument(3, 5e3) as u32);
+    let victim_share = argument(4, 0.4);
+    let v4 = |customer: u32, host: u32| Ipv4Addr::from_bits((16 << 24) + customer * 512 + host);
+    let v6 = |customer: u32, low: u128| Ipv6Addr::from_bits(0x3fff << 112 | u128::from(customer) << 84 | low);
+    let prefixes = (0..customers).flat_map(|n| [format!("{}/23", v4(n, 0)), format!("{}/44", v6(n, 0))]);
+    let (plan, mut rng) = (common::plan(prefixes, SHARDS), SmallRng::seed_from_u64(1));
+    let mut draw = |now: Time, is_long: bool| {
+        let is_v6 = rng.random_bool(0.1);
+        let hosts = customers * if is_v6 { 40 } else { 360 };
+        let rank = if rng.random_bool(victim_share) { 0 } else { f64::from(hosts).powf(rng.random()) as u64 };
+        let n = (rank * 1_000_003 % u64::from(hosts)) as u32;
+        let dst = match is_v6 && rank > 0 {
+            true => IpAddr::from(v6(
+                n % customers,
+                u128::from(n / customers % 4) << 80 | (u128::from(n) * 0x9e37_79b9_7f4a),
+            )),
+            false => v4(n % customers, n / customers).into(),
+        };
+        let class = match rng.random_range(0..256) {
+            ..180 => Class::Tcp,
+            180..235 => Class::Udp,
+            other => [Class::Syn, Class::Dns, Class::Icmp, Class::Gre, Class::Esp, Class::Ntp][other % 6],
+        };
+        let ms = match rng.random_range(0..30) {
+            ..4 if is_long => rng.random_range(0..1000 * longest),
+            4..6 => rng.random_range(0..1000),
+            _ => 0,
+        };
+        let (packets, rate) = (rng.random_range(1..=4), [500, 1000, 2000, 4096][now.0 as usize % 4]);
+        let bytes = packets * rng.random_range(60..1500);
+        Sample { class, rate, ..common::sample(dst, now.plus_ms(-ms), now, packets, bytes) }
+    };
+
+    let (mut sketcher, mut sketches) = (Sketcher::new(Plans::new(plan.clone())), Vec::new());
+    let (mut logging, mut sketching, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
+    let warm_up = 2 * longest.min(200) + 4;
+    for tick in 0..20 * (warm_up + MEASURED) {
+        let now = Time::start_of(START).plus_ms(tick * 50);
+        let samples: Vec<_> =
+            (0..rate / 20).map(|n| draw(now.plus_ms(n * 1000 / rate), longest > 0)).collect();
+        let began = Instant::now();
+        samples.iter().for_each(|sample| sketcher.add(sample));
+        let logged = began.elapsed();
+        let taken = sketcher.take(now.plus_ms(-400).epoch() - 1, now.epoch() - longest - 3);
+        if tick >= 20 * warm_up {
+            (logging, sketching) = (logging + logged, sketching + began.elapsed() - logged);
+            bytes += taken.iter().map(|(_, sketch)| sketch.size()).sum::<usize>();
+        }
+        sketches.extend(taken);
+    }
+    let each = |amount: f64| amount / (rate * MEASURED) as f64;
+    let (logging, sketching) = (each(logging.as_nanos() as f64), each(sketching.as_nanos() as f64));
+    println!(
+        "collector: {logging:.1} ns to log and {sketching:.1} to sketch; {:.2} bytes",
+        each(bytes as f64)
+    );
+
+    // Other seconds of this collector stand in for the other collectors.
+    let (mut merging, mut answering, mut kept) = (Duration::ZERO, Duration::ZERO, 0);
+    let newest = START + warm_up + MEASURED - longest - 5;
+    for shard in 0..SHARDS {
+        let of = |n: usize| {
+            let epoch = newest - n as i64 % (MEASURED - 4);
+            sketches.iter().filter(move |(to, sketch)| *to == shard && sketch.epochs.contains(&epoch))
+        };
+        let window: Vec<_> = (0..COLLECTORS).flat_map(of).map(|(_, sketch)| sketch).collect();
+        let began = Instant::now();
+        let frozen = Frozen::new(&Summary::of_sketches(&plan, window));
+        merging += began.elapsed();
+        let question = Question::rows(Breakdown {
+            by: By::Subnet,
+            protocol: None,
+            scope: Scope::All,
+            limit: usize::MAX,
+        });
+        let began = Instant::now();
+        std::hint::black_box(frozen.thaw_for(&question).find(&question, Some(&plan)));
+        (answering, kept) = (answering.max(began.elapsed()), kept + frozen.bytes().len());
+    }
+    let merging = merging.as_nanos() as f64 / (rate as usize * COLLECTORS) as f64;
+    println!(
+        "replica: {merging:.1} ns; a window keeps {} kB; every subnet of a shard in {answering:.1?}",
+        kept / 1000
+    );
+}

@@ -1,0 +1,141 @@
+//! Long flows, which wait to be counted as rates.
+//!
+//! A flow's seconds are cut into runs of 1, 2, 4 and so on, each starting at a multiple of its length. All the
+//! flows that share a run go into one sketch, which adds the same to each of its windows. So a minute is about seven
+//! pieces and half an hour fifteen, and a collector makes two such sketches a second on average, however many flows
+//! it has and however long they are.
+//!
+//! A running sum, with each rate added at its start and taken off at its end, could not give the floor: that needs
+//! the heaviest host of every second. Within a run no rate changes, so one look at the hosts serves for all of it.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_model::{Class, Count, Epoch, Time, Volume};
+
+use crate::address::{Address, V6};
+use crate::log::Log;
+use crate::sample::share;
+
+/// Runs are up to 2,048 seconds long.
+pub(crate) const RUNS: usize = 12;
+
+/// What is left of a flow, from the second under which it waits.
+#[derive(Clone, Copy)]
+struct Flow<A> {
+    host: A,
+    volume: Volume,
+    seconds: u16,
+    /// Its class, below the milliseconds of its first second that passed before it began.
+    head: u16,
+}
+
+const CLASS_BITS: u32 = 4;
+
+impl<A> Flow<A> {
+    /// Takes off its first run, which starts at `epoch`. Returns that run's length as a power of two, and its rate.
+    ///
+    /// Each whole second gets the flow's mean rate, rounded down or up, so nothing is left over.
+    #[inline]
+    fn take_run(&mut self, epoch: Epoch) -> (u32, Volume) {
+        let (seconds, idle_ms) = (u64::from(self.seconds), u64::from(self.head >> CLASS_BITS));
+        let Volume { packets, bytes } = self.volume;
+        let (power, [packets, bytes]) = if idle_ms > 0 {
+            (0, [packets, bytes].map(|amount| share(amount, 1000 - idle_ms, seconds * 1000 - idle_ms)))
+        } else {
+            let rates = [packets, bytes].map(|amount| (amount / seconds, amount % seconds));
+            let longest = rates.map(|(_, rounded_up)| rounded_up.max(seconds - rounded_up));
+            let power = longest[0].min(longest[1]).ilog2().min(epoch.trailing_zeros()).min(RUNS as u32 - 1);
+            (power, rates.map(|(rate, rounded_up)| rate + u64::from(1 << power <= rounded_up)))
+        };
+        self.volume.packets -= packets << power;
+        self.volume.bytes -= bytes << power;
+        (self.seconds, self.head) = (self.seconds - (1 << power), self.head % (1 << CLASS_BITS));
+        (power, Volume { packets, bytes })
+    }
+}
+
+#[derive(Default)]
+struct Waiting {
+    v4: Vec<Flow<u32>>,
+    v6: Vec<Flow<V6>>,
+}
+
+/// By the first second that each has yet to be counted in.
+#[derive(Default)]
+pub(crate) struct Flows {
+    waiting: BTreeMap<Epoch, Waiting>,
+    bytes: usize,
+    seconds: usize,
+}
+
+impl Flows {
+    /// Adds traffic that flowed evenly from `start` until the window `end` began, at most some hours later.
+    pub(crate) fn add(&mut self, host: IpAddr, class: Class, start: Time, end: Epoch, volume: Volume) {
+        let (waiting, seconds) =
+            (self.waiting.entry(start.epoch()).or_default(), (end - start.epoch()) as u16);
+        let head = (start.0.rem_euclid(1000) as u16) << CLASS_BITS | class as u16;
+        self.seconds += usize::from(seconds);
+        self.bytes += match host {
+            IpAddr::V4(host) => {
+                size_of_val(waiting.v4.push_mut(Flow { host: host.to_bits(), volume, seconds, head }))
+            }
+            IpAddr::V6(host) => {
+                size_of_val(waiting.v6.push_mut(Flow { host: host.into(), volume, seconds, head }))
+            }
+        };
+    }
+
+    /// The memory that they take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The sum of their lengths.
+    pub(crate) fn seconds(&self) -> usize {
+        self.seconds
+    }
+
+    pub(crate) fn oldest(&self) -> Option<Epoch> {
+        self.waiting.first_key_value().map(|(epoch, _)| *epoch)
+    }
+
+    pub(crate) fn newest(&self) -> Option<Epoch> {
+        self.waiting.last_key_value().map(|(epoch, _)| *epoch)
+    }
+
+    /// Logs the runs that start at `epoch`, by their lengths as powers of two.
+    pub(crate) fn take_runs(&mut self, epoch: Epoch, runs: [&mut Log; RUNS]) {
+        if let Some(Waiting { v4, v6 }) = self.waiting.remove(&epoch) {
+            let mut runs = runs;
+            self.take_family(epoch, v4, &mut runs, |waiting| &mut waiting.v4);
+            self.take_family(epoch, v6, &mut runs, |waiting| &mut waiting.v6);
+        }
+    }
+
+    fn take_family<A: Address>(
+        &mut self,
+        epoch: Epoch,
+        flows: Vec<Flow<A>>,
+        runs: &mut [&mut Log; RUNS],
+        family: fn(&mut Waiting) -> &mut Vec<Flow<A>>,
+    ) {
+        let mut rests: [Vec<Flow<A>>; RUNS] = Default::default();
+        self.bytes -= size_of_val(&flows[..]);
+        for mut flow in flows {
+            let (power, Volume { packets, bytes }) = flow.take_run(epoch);
+            self.seconds -= 1 << power;
+            if packets | bytes != 0 {
+                let class = Class::ALL[usize::from(flow.head) % Class::ALL.len()];
+                runs[power as usize].add(flow.host.ip(), class, Count { records: 0, packets, bytes });
+            }
+            rests[power as usize].extend((flow.seconds > 0).then_some(flow));
+        }
+        for (power, rest) in rests.into_iter().enumerate().filter(|(_, rest)| !rest.is_empty()) {
+            self.bytes += size_of_val(&rest[..]);
+            let later = family(self.waiting.entry(epoch + (1 << power)).or_default());
+            later.reserve_exact(rest.len());
+            later.extend(rest);
+        }
+    }
+}

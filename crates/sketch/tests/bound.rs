@@ -1,0 +1,190 @@
+//! Samples through collectors' sketchers into a shard's summaries, against exact sums.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_model::{Class, Count, Epoch, Plan, Plans, Time};
+use floodwall_sketch::{Answer, Breakdown, By, Key, Question, Sample, Scope, Sketch, Sketcher, Summary};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+mod common;
+use common::{plan, sample};
+
+const START: Epoch = 1_800_000_000;
+
+/// Each shard adds up its sketches of a second in two batches, as a replica that is asked early does.
+fn answer(plan: &Plan, sketches: &[(u16, Sketch)], epoch: Epoch, question: &Question) -> Answer {
+    let of_shard = |shard| {
+        let own = sketches.iter().filter(|(to, sketch)| *to == shard && sketch.epochs.contains(&epoch));
+        let own: Vec<_> = own.map(|(_, sketch)| sketch).collect();
+        let (early, late) = own.split_at(own.len() / 2);
+        let mut summary = Summary::of_sketches(plan, early.iter().copied());
+        summary.add(&Summary::of_sketches(plan, late.iter().copied()));
+        Summary::decode(&summary.for_archive().encode()).unwrap().find(question, Some(plan))
+    };
+    let parts: Vec<_> = (0..plan.shards).map(of_shard).collect();
+    Answer::add_up(question, &[], &parts.iter().collect::<Vec<_>>())
+}
+
+fn rows(by: By) -> Question {
+    Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX })
+}
+
+#[test]
+fn every_count_keeps_the_bound_with_nested_rows_late_records_and_long_flows() {
+    let plan =
+        plan(["10.0.0.0/18", "10.0.0.64/28", "10.0.1.9/32", "10.0.8.0/22", "3fff::/40", "3fff::/56"], 3);
+    let (mut rng, mut sketches) = (StdRng::seed_from_u64(1), Vec::new());
+    let mut truth = BTreeMap::<(Epoch, IpAddr), Count>::new();
+    for _ in 0..3 {
+        let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
+        for second in 0..20 {
+            for _ in 0..30_000 {
+                // Low addresses are heavy, and some of the high ones are nobody's.
+                let rank = 20_000f64.powf(rng.random()) as u16;
+                let dst = match rng.random_range(0..5) {
+                    0 => IpAddr::from([0x3fff, 0, rank / 64, rank % 4 * 0x80, 0, 0, 0, rank]),
+                    _ => IpAddr::from([10, 0, (rank >> 8) as u8, rank as u8]),
+                };
+                // Whole seconds at whole rates, so that the truth needs no rounding.
+                let (seconds, last) =
+                    (rng.random_range(-20..=9i64).max(0), START + second - rng.random_range(0..2));
+                let (packets, rate) = (rng.random_range(1..200), [1, 500, 4096][rng.random_range(0..3)]);
+                let (bytes, times) = (packets * rng.random_range(40..1500), seconds.max(1) as u64);
+                let (start, end) = (Time::start_of(last - seconds), Time::start_of(last));
+                let class = Class::ALL[rng.random_range(0..16)];
+                sketcher.add(&Sample {
+                    class,
+                    rate,
+                    ..sample(dst, start, end, packets * times, bytes * times)
+                });
+                if plan.customers.owner(dst).is_some() {
+                    truth.entry((last, dst)).or_default().records += 1;
+                    for epoch in if seconds == 0 { last..last + 1 } else { last - seconds..last } {
+                        let scaled =
+                            Count { records: 0, packets, bytes }.map(|amount| amount * u64::from(rate));
+                        *truth.entry((epoch, dst)).or_default() += scaled;
+                    }
+                }
+            }
+            sketches.extend(sketcher.take(START + second - 1, START + second - 8));
+        }
+        sketches.extend(sketcher.take_all());
+        assert_eq!(sketcher.oldest_held(), None);
+    }
+    for epoch in [START - 9, START - 2, START + 5, START + 16, START + 19] {
+        let hosts: BTreeMap<_, _> =
+            truth.iter().filter(|(key, _)| key.0 == epoch).map(|(key, count)| (key.1, *count)).collect();
+        let question = Question {
+            breakdown: rows(By::Host).breakdown,
+            ..Question::counts(hosts.keys().map(|host| (*host).into()), None)
+        };
+        let found = answer(&plan, &sketches, epoch, &question);
+        let slack = found.total.map(|amount| amount / 1000);
+        assert_eq!(found.total, hosts.values().copied().sum());
+        for ((host, truth), bounds) in hosts.iter().zip(&found.counts) {
+            let bounds = bounds.unwrap();
+            assert!(
+                truth.within(bounds.upper) && bounds.upper.within(*truth + slack),
+                "{host}: {bounds:?} of {truth:?}"
+            );
+            assert!(bounds.upper.within(*truth + bounds.doubt));
+            assert!(
+                truth.packets <= slack.packets || found.rows.iter().any(|(key, _)| *key == Key::Host(*host))
+            );
+        }
+        let mut by_row = BTreeMap::<_, Count>::new();
+        for (host, count) in &hosts {
+            *by_row
+                .entry(Key::Network(plan.customers.row(plan.customers.owner(*host).unwrap()).prefix))
+                .or_default() += *count;
+        }
+        let found = answer(&plan, &sketches, epoch, &rows(By::Prefix)).rows;
+        assert_eq!(
+            found.into_iter().map(|(key, bounds)| (key, bounds.upper)).collect::<BTreeMap<_, _>>(),
+            by_row
+        );
+    }
+}
+
+#[test]
+fn a_flow_of_any_length_is_spread_evenly_with_nothing_lost_in_a_few_sketches() {
+    let (plan, mut rng) = (plan(["10.0.0.0/24"], 1), StdRng::seed_from_u64(2));
+    for _ in 0..2000 {
+        let end = Time::start_of(START).plus_ms(rng.random_range(0..5_000_000));
+        let ms = 1_800_000f64.powf(rng.random()) as i64;
+        let [packets, bytes] = [(); 2].map(|()| 1e12f64.powf(rng.random()) as u64);
+        let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
+        sketcher.add(&sample([10, 0, 0, 1].into(), end.plus_ms(-ms), end, packets, bytes));
+        let (sketches, mut seconds) = (sketcher.take_all(), BTreeMap::<Epoch, Count>::new());
+        assert!(sketches.len() <= 45, "{} sketches for {ms} ms", sketches.len());
+        for (_, sketch) in sketches {
+            sketch.epochs.for_each(|epoch| *seconds.entry(epoch).or_default() += sketch.total);
+        }
+        assert_eq!(seconds.values().copied().sum::<Count>(), Count { records: 1, packets, bytes });
+        assert_eq!(seconds[&end.epoch()].records, 1);
+        for epoch in end.plus_ms(-ms).epoch()..=end.epoch() {
+            let inside =
+                end.min(Time::start_of(epoch + 1)).ms_since(end.plus_ms(-ms).max(Time::start_of(epoch)));
+            let Count { packets: got_packets, bytes: got_bytes, .. } =
+                seconds.get(&epoch).copied().unwrap_or_default();
+            for (got, all) in [(got_packets, packets), (got_bytes, bytes)] {
+                assert!(
+                    (got as f64 - all as f64 * inside as f64 / ms as f64).abs() < 2.0,
+                    "{got} of {all} in {ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn the_part_of_a_flow_before_any_window_is_left_out_and_not_squeezed_in() {
+    let mut sketcher = Sketcher::new(Plans::new(plan(["10.0.0.0/24"], 1)));
+    let (days, end) = (20 * 86_400, Time::start_of(START));
+    sketcher.add(&sample([10, 0, 0, 1].into(), Time::start_of(START - days), end, 3 * days as u64, 0));
+    let sketches = sketcher.take_all();
+    let rates = sketches.iter().filter(|(_, sketch)| sketch.epochs.start < START);
+    assert!(rates.clone().all(|(_, sketch)| sketch.total.packets == 3));
+    assert_eq!(rates.map(|(_, sketch)| sketch.epochs.clone().count()).sum::<usize>(), 3600);
+}
+
+#[test]
+fn a_rate_is_cut_where_a_plan_begins() {
+    let mut plans = Plans::new(plan(["10.0.0.0/24"], 1));
+    plans.push(Plan { version: 2, from: START + 21, ..Plan::clone(plans.newest()) }.into());
+    let mut sketcher = Sketcher::new(plans.clone());
+    sketcher.add(&sample([10, 0, 0, 1].into(), Time::start_of(START), Time::start_of(START + 64), 64, 6400));
+    let sketches = sketcher.take_all();
+    assert!(
+        sketches
+            .iter()
+            .all(|(_, sketch)| sketch.epochs.clone().all(|epoch| plans.at(epoch).version == sketch.plan))
+    );
+    assert_eq!(
+        sketches
+            .iter()
+            .map(|(_, sketch)| sketch.total.packets * sketch.epochs.clone().count() as u64)
+            .sum::<u64>(),
+        64
+    );
+}
+
+#[test]
+fn a_spray_over_more_subnets_than_are_kept_apart_keeps_the_bound() {
+    let plan = plan(["3fff::/24"], 1);
+    let (mut sketcher, at) = (Sketcher::new(Plans::new(plan.clone())), Time::start_of(START));
+    let host = |n: u32| IpAddr::from([0x3fff, (n >> 16) as u16, n as u16, 0, 0, 0, 0, 1]);
+    (0..200_000).chain([7; 500]).for_each(|n| sketcher.add(&sample(host(n), at, at, 1, 100)));
+    let question = Question {
+        breakdown: rows(By::Subnet).breakdown,
+        ..Question::counts([host(7).into(), host(8).into()], None)
+    };
+    let found = answer(&plan, &sketcher.take_all(), START, &question);
+    let counts: Vec<_> = found.counts.iter().map(|bounds| bounds.unwrap().upper.packets).collect();
+    assert!(
+        found.rows.len() == 2 && (501..=701).contains(&counts[0]) && (1..=201).contains(&counts[1]),
+        "{counts:?}"
+    );
+}

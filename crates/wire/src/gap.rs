@@ -1,0 +1,77 @@
+//! What a collector lacks of a window, and why.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// Something that a collector lacks for a window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    /// `None` for a loss that cannot be laid to one exporter, such as a socket drop.
+    pub exporter: Option<IpAddr>,
+    pub reason: Reason,
+    /// The most that is lacking, as a part of that exporter's (or the collector's) second: 0 to 1.
+    pub part: f32,
+}
+
+/// Collectors' spools hold these by number, so once they are released new ones go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reason {
+    WarmingUp,
+    Silent,
+    Absent,
+    Delayed,
+    TooSlow,
+    SequenceGap,
+    NoSequence,
+    Restart,
+    ClockStep,
+    Stall,
+    UnknownTemplate,
+    UnknownRate,
+    RateChange,
+    AmbiguousRate,
+    Unusable,
+    Impossible,
+    AgentDrops,
+    SocketDrop,
+    TooManyExporters,
+    TimeStep,
+    TimeDoubt,
+    HandedOver,
+    BeforeUpgrade,
+}
+
+impl Reason {
+    pub const fn text(self) -> &'static str {
+        match self {
+            Self::WarmingUp => "warming up: its clock is still being measured",
+            Self::Silent => "silent",
+            Self::Delayed => "delayed: its export has not moved past this window",
+            Self::TooSlow => "it may hold flows for longer than a window waits",
+            Self::SequenceGap => "sequence gap",
+            Self::NoSequence => "its sequence numbers follow no known rule, so loss cannot be ruled out",
+            Self::Absent => "silent since its collector restarted",
+            Self::Restart => "restarted",
+            Self::ClockStep => "its clock stepped",
+            Self::Stall => "stalled: the samples that it sent afterwards are spread over the stall",
+            Self::UnknownTemplate => "unknown template",
+            Self::UnknownRate => "unknown sampling rate",
+            Self::RateChange => "its sampling rate changed, and some flows may be scaled by the other one",
+            Self::Unusable => {
+                "records that are malformed, or lack a destination or a counter that can be read"
+            }
+            Self::Impossible => "records that no network can carry",
+            Self::AmbiguousRate => "its sampling rate can be read in two ways, and the lower is applied",
+            Self::AgentDrops => "the sFlow agent dropped samples",
+            Self::SocketDrop => "socket drop",
+            Self::TooManyExporters => "too many exporters",
+            Self::HandedOver => "handed over between two collectors",
+            Self::BeforeUpgrade => "reported by its collector before an upgrade",
+            Self::TimeStep => "true time stepped",
+            Self::TimeDoubt => {
+                "true time is uncertain: too few controllers agree, or their paths are congested"
+            }
+        }
+    }
+}
