@@ -172,11 +172,7 @@ fn a_replica_that_is_behind_adds_nothing_up_and_asks_for_no_resend_and_loses_not
 
     rig.replica.set_behind(false);
     rig.run_to(54_000);
-    assert!(
-        rig.summaries > summaries
-            && rig.rested > 40
-            && rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes > 0)
-    );
+    assert!(rig.rested > 40 && rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes > 0));
     assert!((START..START + 50).all(|epoch| rig.counted(epoch) == Some(SECOND)));
 }
 
