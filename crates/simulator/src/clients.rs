@@ -16,6 +16,7 @@ use crate::record::{Call, Record, Shown, Span};
 use crate::script::{Script, pick};
 
 const ROUND_MS: i64 = 500;
+const IN_TURN_AGE_SECONDS: i64 = 20;
 /// The least time after the calm in which everything is seen to converge.
 const AFTERMATH_MS: i64 = 30_000;
 /// By then every automatic rule must have gone: its hold, and time for the last node to come back.
@@ -25,6 +26,8 @@ pub(crate) struct Clients {
     rng: StdRng,
     next_round: Time,
     rounds: u64,
+    /// Besides those picked at random, every window is asked about in turn.
+    next_window: Epoch,
     first_minute: Epoch,
     calm: Time,
     /// The floods' targets and some ordinary hosts.
@@ -40,6 +43,7 @@ impl Clients {
             rng,
             next_round: script.routers_start,
             rounds: 0,
+            next_window: script.routers_start.epoch(),
             first_minute: script.boot.epoch() / 60,
             calm: script.calm,
             targets: floods.chain(script.traffic.sample_hosts(8).into_iter().map(IpNet::from)).collect(),
@@ -73,6 +77,10 @@ impl Clients {
         let any_age = self.rng.random_range(0..115);
         let epoch = now.epoch() - pick(&mut self.rng, &[5, 5, any_age % 10, any_age]);
         self.ask_about(cluster, Period::Window(epoch));
+        if now.epoch() - self.next_window >= IN_TURN_AGE_SECONDS {
+            self.ask_about(cluster, Period::Window(self.next_window));
+            self.next_window += 1;
+        }
         if now.epoch() / 60 > self.first_minute && (now.epoch() % 60 < 12 || self.rounds.is_multiple_of(4)) {
             let any = self.rng.random_range(self.first_minute..now.epoch() / 60);
             let minute = pick(&mut self.rng, &[any, now.epoch() / 60 - 1]);

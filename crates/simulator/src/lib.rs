@@ -10,6 +10,7 @@ mod batch;
 mod check;
 mod clients;
 mod cluster;
+mod disturbances;
 mod fault;
 mod nemesis;
 #[cfg(test)]

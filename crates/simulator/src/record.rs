@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodwall_api::Error;
 use floodwall_api::traffic::Row;
-use floodwall_model::{Count, Epoch, Member, Missing, NodeName, Protocol, Role, RuleId, ShardId, Time};
+use floodwall_model::{
+    ClassSet, Count, Epoch, Member, Missing, NodeName, Protocol, Role, RuleId, ShardId, Time,
+};
 use floodwall_node::memory::World;
 use floodwall_rules::Rule;
 use floodwall_sketch::By;
@@ -78,6 +80,17 @@ pub(crate) type Period = Call<(Epoch, Result<Shown, Error>)>;
 /// What an edge holds, or `None` while its enforcer is down.
 pub(crate) type Filters = Option<BTreeMap<IpNet, RuleId>>;
 
+/// An edge installed a filter, or changed what one matches.
+#[derive(Debug)]
+pub(crate) struct Matched {
+    pub(crate) at: Time,
+    pub(crate) enforcer: NodeName,
+    pub(crate) target: IpNet,
+    pub(crate) classes: ClassSet,
+    /// What the same rule matched there a moment before, if the enforcer has not restarted since.
+    pub(crate) before: ClassSet,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Record {
     /// Every node, and when it joined.
@@ -95,6 +108,9 @@ pub(crate) struct Record {
     pub(crate) saves: Vec<(Time, ShardId)>,
     /// Each change at each edge.
     pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
+    pub(crate) matches: Vec<Matched>,
+    /// When a datagram was lost on its way to a collector.
+    pub(crate) lost: Vec<Time>,
     /// The rules in force, in the order of the answers. An operator's new rule is in `blocks` first.
     pub(crate) listings: Vec<Call<Option<Vec<Arc<Rule>>>>>,
     pub(crate) blocks: Vec<Call<Arc<Rule>>>,
@@ -126,10 +142,26 @@ impl Record {
         !self.faults_in(span).any(hinders) && !self.unready[node].iter().any(|gap| gap.overlaps(span))
     }
 
+    /// Whether a node ran and could reach the other such nodes throughout, whether or not it had caught up.
+    pub(crate) fn is_in_touch(&self, node: &NodeName, span: Span) -> bool {
+        let stops =
+            |fault: &Fault| fault.disables(node) || matches!(fault, Fault::FullDisk(full) if full == node);
+        !self.faults_in(span.widened(RECONNECT_MS, 0)).any(stops)
+    }
+
+    /// Whether a majority of the controllers could commit.
     pub(crate) fn has_controllers(&self, span: Span) -> bool {
-        let reachable =
-            self.with_role(Role::Controller).filter(|member| self.is_reachable(&member.name, span));
-        2 * reachable.count() > self.with_role(Role::Controller).count()
+        self.most_controllers(|name| self.is_reachable(name, span))
+    }
+
+    /// Whether a majority of the controllers could send filters, which needs neither votes nor quick disks.
+    pub(crate) fn has_controllers_in_touch(&self, span: Span) -> bool {
+        self.most_controllers(|name| self.is_in_touch(name, span))
+    }
+
+    pub(crate) fn most_controllers(&self, holds: impl Fn(&NodeName) -> bool) -> bool {
+        let controllers = || self.with_role(Role::Controller);
+        2 * controllers().filter(|member| holds(&member.name)).count() > controllers().count()
     }
 
     /// Whether every node has been down at once, and the controllers have not all met since.
@@ -140,7 +172,7 @@ impl Record {
         })
     }
 
-    fn has_crashed(&self, node: &NodeName, span: Span) -> bool {
+    pub(crate) fn has_crashed(&self, node: &NodeName, span: Span) -> bool {
         self.faults_in(span).any(|fault| matches!(fault, Fault::Crash { .. }) && fault.disables(node))
     }
 
@@ -165,9 +197,7 @@ impl Record {
     /// majority run together for a second.
     pub(crate) fn may_lack_true_time(&self, collector: &NodeName, at: Time) -> bool {
         let controllers = || self.with_role(Role::Controller).map(|member| &member.name);
-        let most = |holds: &dyn Fn(&NodeName) -> bool| {
-            2 * controllers().filter(|name| holds(name)).count() > controllers().count()
-        };
+        let most = |holds: &dyn Fn(&NodeName) -> bool| self.most_controllers(holds);
         let forgot = |time: &Time| {
             let then = Span::at(*time);
             controllers().any(|name| self.has_crashed(name, then))

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use floodwall_enforcer::InstalledFilter;
-use floodwall_model::{NodeName, Role, Time, Volume};
+use floodwall_model::{ClassSet, NodeName, Role, RuleId, Time, Volume};
 use floodwall_traffic::{Block, Flood, Generator, Truth, World};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -13,11 +13,11 @@ use rand::rngs::StdRng;
 use crate::STEP_MS;
 use crate::cluster::Cluster;
 use crate::fault::DatagramFaults;
-use crate::record::{Filters, Span};
+use crate::record::{Filters, Matched, Span};
 use crate::script::Script;
 
 /// The longest that a reordered datagram is held back.
-const HELD_MS: i64 = 200;
+pub(crate) const HELD_MS: i64 = 200;
 
 /// One enforcer, and the routers that obey it. They keep their filters while it is down.
 struct Edge {
@@ -25,6 +25,8 @@ struct Edge {
     routers: Vec<u32>,
     generator: Generator,
     blocks: Vec<Block>,
+    /// What each rule matched at the last step, if the enforcer was running.
+    matched: BTreeMap<RuleId, ClassSet>,
     truth: Truth,
 }
 
@@ -32,6 +34,7 @@ pub(crate) struct Routers {
     rng: StdRng,
     traffic: Arc<World>,
     collectors: Vec<NodeName>,
+    steady_loss: f64,
     edges: Vec<Edge>,
     long_floods: Vec<(Span, Flood)>,
     /// By time of arrival: the collector, the source and the payload.
@@ -51,13 +54,22 @@ impl Routers {
                 routers,
                 generator,
                 blocks: Vec::new(),
+                matched: BTreeMap::new(),
                 truth: Truth::default(),
             }
         });
         let (edges, collectors) = (edges.collect(), names(Role::Collector));
         let long_floods = traffic.floods().iter().filter(|flood| flood.flow_ms > 0);
         let long_floods = long_floods.map(|flood| (script.span_of(flood), flood.clone())).collect();
-        Self { rng, traffic, collectors, edges, long_floods, in_flight: BTreeMap::new() }
+        Self {
+            rng,
+            traffic,
+            collectors,
+            steady_loss: script.datagram_loss,
+            edges,
+            long_floods,
+            in_flight: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn step(&mut self, cluster: &Cluster, faults: DatagramFaults) {
@@ -66,9 +78,11 @@ impl Routers {
             edge.follow_enforcer(cluster, &self.long_floods);
             edge.generator.tick(now, |datagram| {
                 for collector in self.traffic.collectors_of(datagram.router, self.collectors.len()) {
-                    let copies = u8::from(!rng.random_bool(faults.loss))
-                        << u8::from(rng.random_bool(faults.duplication));
-                    for _ in 0..copies {
+                    if rng.random_bool(faults.loss.max(self.steady_loss)) {
+                        cluster.log.lock().lost.push(now);
+                        continue;
+                    }
+                    for _ in 0..=u8::from(rng.random_bool(faults.duplication)) {
                         let held =
                             if rng.random_bool(faults.reordering) { rng.random_range(1..HELD_MS) } else { 0 };
                         let arrival = (collector, (datagram.source, 50_000).into(), datagram.bytes.to_vec());
@@ -119,6 +133,16 @@ impl Edge {
         });
         if let Some(installed) = &installed {
             self.install(installed, now);
+        }
+        let before = std::mem::take(&mut self.matched);
+        for InstalledFilter { filter, .. } in installed.iter().flatten() {
+            let (target, classes) = (filter.target, filter.classes.as_matched());
+            let before = before.get(&filter.rule_id).copied().unwrap_or_default();
+            if before != classes {
+                let enforcer = self.enforcer.clone();
+                cluster.log.lock().matches.push(Matched { at: now, enforcer, target, classes, before });
+            }
+            self.matched.insert(filter.rule_id.clone(), classes);
         }
         let named = |held: InstalledFilter| (held.filter.target, held.filter.rule_id.clone());
         let filters: Filters = installed.map(|installed| installed.into_iter().map(named).collect());

@@ -9,12 +9,14 @@ use floodwall_model::routers::Router;
 use floodwall_model::{Class, Member, Plan, Policy, Role, ShardId, Time};
 use floodwall_node::memory::{self, Conditions, member};
 use floodwall_traffic::{
-    Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, World,
+    Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, VectorUse, World,
 };
+use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::STEP_MS;
 use crate::record::Span;
 
 /// The routers start this long after the nodes.
@@ -22,7 +24,8 @@ const ROUTERS_START_MS: i64 = 2000;
 /// Longer than any run.
 const EXPORT_SECONDS: u32 = 1000;
 /// Traffic that must never be blocked, as a multiple of its limit.
-const INNOCENT: f64 = 0.8;
+const INNOCENT: f64 = 0.75;
+const FIVE_PROTOCOLS: [Class; 5] = [Class::Udp, Class::Syn, Class::Icmp, Class::Gre, Class::Esp];
 
 /// Where a seed's troubles lie. Each has a range of seeds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +51,8 @@ pub(crate) struct Script {
     pub(crate) plan: Plan,
     /// The network between faults.
     pub(crate) network: Conditions,
+    /// The share of datagrams that is lost between faults.
+    pub(crate) datagram_loss: f64,
     pub(crate) traffic: Arc<World>,
     pub(crate) boot: Time,
     pub(crate) routers_start: Time,
@@ -76,6 +81,7 @@ impl Script {
         Self {
             plan: Plan { version: 0, from: 0, customers, shards, members, policy },
             network: Conditions { delay, jitter, loss },
+            datagram_loss: pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.001]),
             traffic,
             boot,
             routers_start,
@@ -92,7 +98,11 @@ impl Script {
 
     /// The floods that are over their limits, with their numbers.
     pub(crate) fn attacks(&self) -> impl Iterator<Item = (usize, &Flood)> {
-        self.traffic.floods().iter().enumerate().filter(|(_, flood)| flood.times_limit > INNOCENT)
+        self.traffic.floods().iter().enumerate().filter(|(_, flood)| flood.times_limit > 1.0)
+    }
+
+    pub(crate) fn flood_on(&self, target: IpNet) -> Option<&Flood> {
+        self.traffic.floods().iter().find(|flood| flood.target == target)
     }
 
     /// How much longer than usual windows wait for their records.
@@ -100,12 +110,17 @@ impl Script {
         i64::from(self.traffic.scenario().longest_flow()) * 1000
     }
 
-    /// When some routers export nothing, or are catching up.
-    pub(crate) fn stalls(&self) -> impl Iterator<Item = Span> {
+    /// When some routers export nothing.
+    pub(crate) fn silences(&self) -> impl Iterator<Item = Span> {
         self.traffic.scenario().stalls.iter().map(|stall| {
             let from = self.routers_start.plus_ms((stall.start * 1000.0) as i64);
-            Span { from, to: from.plus_ms((stall.seconds * 1500.0) as i64) }
+            Span { from, to: from.plus_ms((stall.seconds * 1000.0) as i64) }
         })
+    }
+
+    /// When some routers export nothing, or are catching up at four times their rate.
+    pub(crate) fn stalls(&self) -> impl Iterator<Item = Span> {
+        self.silences().map(|silence| silence.widened(0, silence.to.ms_since(silence.from) / 3 + 2 * STEP_MS))
     }
 }
 
@@ -114,11 +129,12 @@ impl fmt::Display for Script {
         let names: Vec<_> = self.plan.members.iter().map(|member| &*member.name).collect();
         writeln!(f, "{}\n{:?}\n{:?}", names.join(" "), self.network, self.traffic.scenario().routers)?;
         for flood in self.traffic.floods() {
-            let Flood { target, times_limit, limit_pps, vectors, flow_ms, .. } = flood;
+            let Flood { target, times_limit, limit_pps, vectors, flow_ms, pacing, worth, own, .. } = flood;
             let span = self.span_of(flood);
             writeln!(
                 f,
-                "{span}: {target} at {times_limit} x {limit_pps}, {vectors:?}, flows of {flow_ms} ms"
+                "{span}: {target} at {times_limit} x {limit_pps} (worth {worth:.0}) beside {own:.2}, {pacing:?}, {vectors:?}, {} routers, flows of {flow_ms} ms",
+                flood.routers().len()
             )?;
         }
         self.stalls().try_for_each(|span| writeln!(f, "{span}: routers stall and catch up"))
@@ -153,13 +169,23 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
     formats[..2].shuffle(rng);
     formats[1..].shuffle(rng);
     let count = collectors + rng.random_range(0..2);
+    // The limits are worth 20, 100 or 150 samples a second, or with mixed rates about as many.
+    let (sampling, host_pps): (&[u32], &[u64]) = pick(
+        rng,
+        &[
+            (&[1000][..], &[100_000][..]),
+            (&[1000], &[20_000, 100_000, 150_000]),
+            (&[1000], &[150_000]),
+            (&[2000, 500, 4096, 1000], &[200_000, 300_000, 100_000]),
+        ],
+    );
     let routers = RouterSpec {
         count,
         records_per_second: u64::from(count) * 150,
         formats,
+        sampling: sampling.to_vec(),
         clock_error_ms: pick(rng, &[0, 300, 300, 3_600_000]),
-        export_lag_ms: pick(rng, &[0, 0, 700]),
-        loss_share: pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.001]),
+        export_lag_ms: pick(rng, &[0, 0, 350, 700]),
         dual_export: rng.random_bool(rarely),
         export_dropped: rng.random_bool(0.3),
         ..RouterSpec::default()
@@ -182,7 +208,12 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
         seconds: EXPORT_SECONDS,
         audit_every: pick(rng, &[1, 5]),
         cluster: Default::default(),
-        network: NetworkSpec { customers: 12, addresses: 600, ..NetworkSpec::default() },
+        network: NetworkSpec {
+            customers: 12,
+            addresses: 600,
+            host_pps: host_pps.to_vec(),
+            ..NetworkSpec::default()
+        },
         routers,
         floods,
         stalls: match is_rough {
@@ -203,26 +234,33 @@ fn many_stalls(rng: &mut StdRng, routers: u32, stormy_seconds: f64) -> Vec<Stall
 }
 
 fn flood(rng: &mut StdRng, stormy_seconds: f64) -> FloodSpec {
-    let (shape, times_limit, seconds): (_, _, f64) = match rng.random_range(0..40) {
-        0..8 => (Shape::Host, 1.5, 1.0),
-        8..14 => (Shape::Host, INNOCENT, 25.0),
-        14..16 => (Shape::Subnet, INNOCENT, 10.0),
+    use Pacing::{Even, Random};
+    let either = pick(rng, &[Even, Random]);
+    let (shape, pacing, times_limit, seconds): (_, _, _, f64) = match rng.random_range(0..50) {
+        0..8 => (Shape::Host, Even, 1.5, 1.0),
+        8..14 => (Shape::Host, either, INNOCENT, 25.0),
+        14..16 => (Shape::Subnet, either, INNOCENT, 10.0),
+        16..19 => (Shape::Host, Even, 0.89, 25.0),
+        19..22 => (Shape::Host, Random, 0.9, 25.0),
         // It outlasts the hold, so its rule must be kept by more than a timer.
-        16..22 => (Shape::Host, pick(rng, &[2.0, 4.0]), stormy_seconds),
-        22..26 => (Shape::Subnet, 2.0, 3.0),
-        26 => (pick(rng, &[Shape::Carpet, Shape::Spray]), 2.0, 2.0),
-        _ => (Shape::Host, pick(rng, &[2.0, 2.0, 6.0]), rng.random_range(2.0..20.0)),
+        22..28 => (Shape::Host, either, pick(rng, &[2.0, 4.0]), stormy_seconds),
+        28..32 => (Shape::Subnet, either, 2.0, 3.0),
+        32 => (pick(rng, &[Shape::Carpet, Shape::Spray]), either, 2.0, 2.0),
+        33..37 => (Shape::Host, either, 1.2, 25.0),
+        _ => (Shape::Host, either, pick(rng, &[2.0, 2.0, 6.0]), rng.random_range(2.0..20.0)),
     };
     let start = rng.random_range(7.0..(stormy_seconds - seconds).max(15.0));
     let seconds = seconds.min(stormy_seconds - start);
-    let vectors = pick(rng, &[&[Class::Udp][..], &[Class::Syn], &[Class::Ntp, Class::Icmp]]);
+    let vectors = pick(rng, &[&[Class::Udp][..], &[Class::Syn], &[Class::Ntp, Class::Icmp], &FIVE_PROTOCOLS]);
     FloodSpec {
         shape,
         times_limit,
         start,
         seconds,
-        pacing: if times_limit > 2.0 { Pacing::Random } else { Pacing::Even },
+        pacing,
+        own_most: if times_limit >= 2.0 { pick(rng, &[0.0, 0.2]) } else { 0.0 },
         vectors: vectors.to_vec(),
+        vector_use: if vectors.len() > 2 { VectorUse::Together } else { VectorUse::InTurn },
         routers: rng.random_bool(0.25).then_some(1),
         ..FloodSpec::default()
     }

@@ -7,15 +7,23 @@ use floodwall_simulator::{run, run_many};
 const SEEDS: u64 = 200;
 
 /// Each of these must have applied, or passing would mean little.
-const EXERCISED: [&str; 24] = [
+const EXERCISED: &[&str] = &[
     "P1: a burst of one second is blocked within 3 s",
     "P1: a flood in long records is blocked within 3 s of their arrival",
     "P1: a host flood is blocked within 3 s during a fault",
     "P1: a wide flood is blocked within 3 s",
-    "P1: targets at 0.8 times their limit",
+    "P1: a flood of five protocols gets a filter within 3 s",
+    "P1: a lasting flood is blocked within 1 s of its proof",
+    "P1: a rule widens within 1 s",
+    "P1: even traffic at 0.75 times its limit",
+    "P1: even traffic at nearly 0.9 times its limit",
+    "P1: randomly sampled traffic at 0.75 times its limit",
+    "P1: randomly sampled traffic at 0.9 times its limit",
     "P1: with no fault, detection takes under 1 s",
     "P2: a complete window's counts keep the bound",
     "P2: an undisturbed window is complete within 4 s",
+    "P2: complete windows owed after a stall",
+    "P2: a window names a shard that lacks its majority",
     "P2: windows that were low, and said so",
     "P3: an edge keeps a filter while its rule must stand",
     "P3: orphans go within 10 s",

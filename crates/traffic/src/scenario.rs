@@ -123,7 +123,7 @@ pub struct RouterSpec {
     pub count: u32,
     /// Background records, over all routers.
     pub records_per_second: u64,
-    /// The rate includes the floods, on average over the run, and the background is what they leave.
+    /// The rate includes the floods but for a storm, on average over the run. The background is what they leave.
     pub floods_included: bool,
     /// Routers have these in equal shares.
     pub formats: Vec<Format>,

@@ -76,7 +76,8 @@ impl World {
         let mut rate = all;
         if scenario.routers.floods_included {
             let floods = floods(&scenario, &targets, &network.rows(Rates::default()).into(), &routers)?;
-            rate -= floods.iter().map(|flood| mean_records_per_second(flood, &scenario)).sum::<f64>();
+            let included = floods.iter().filter(|flood| flood.shape != Shape::Storm);
+            rate -= included.map(|flood| mean_records_per_second(flood, &scenario)).sum::<f64>();
             require(rate >= 0.0, "the floods alone are more than routers.records_per_second")?;
         }
         let v6 = rate * ipv6_share;
@@ -149,6 +150,11 @@ impl World {
     /// The address from which a router exports.
     pub fn router_address(&self, router: u32) -> Ipv4Addr {
         self.routers[router as usize].address
+    }
+
+    /// A router samples one packet in this many.
+    pub fn sampling_of(&self, router: u32) -> u32 {
+        self.routers[router as usize].sampling
     }
 
     /// The collectors, of `collectors` in all, to which a router exports.

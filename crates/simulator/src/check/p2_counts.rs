@@ -5,43 +5,42 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_api::Error;
-use floodwall_model::{Count, Epoch, Member, Missing, MissingKind, Role, Time, subnet_of};
+use floodwall_model::{Count, Epoch, Missing, MissingKind, NodeName, Role, Time, subnet_of};
 use floodwall_sketch::By;
 use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
 
 use crate::Outcome;
+use crate::disturbances;
 use crate::fault::Fault;
 use crate::record::{Period, Record, Shown, Span, seconds};
 use crate::script::Script;
 
 /// No count is above the truth by more than the total divided by this.
 const BOUND: u64 = 1000;
-/// A record this near a window's edge may count next door.
-const MARGIN_MS: i64 = 50;
 const SETTLE_MS: i64 = 4000;
-/// A collector that has lost its templates waits five seconds for them, and five more to trust a clock.
-const LEARNING_MS: i64 = 11_000;
+/// Routers repeat their templates every five seconds, and their clocks are known five seconds later.
+const LEARNING_MS: i64 = 10_100;
+/// A window waits this long beyond its exporters' lag.
+const SLACK_MS: i64 = 1000;
 
 pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     let totals = record.truth.totals(&script.traffic);
-    let mut in_doubt = BTreeMap::<Epoch, Count>::new();
+    let mut most_shown = BTreeMap::<Epoch, Count>::new();
     let mut complete_at = BTreeMap::<Epoch, Time>::new();
     for call in &record.windows {
         let (epoch, answer) = &call.answer;
         let about = |what: String| format!("{}: {what}", describe("window", call));
-        if is_undisturbed(script, record, call) && !record.excuses_old_plan(answer, call.span) {
-            let is_complete = answer
-                .as_ref()
-                .is_ok_and(|shown| shown.status == Status::Complete || lacks_only_true_time(record, shown));
-            outcome.require("P2: an undisturbed window is complete within 4 s", is_complete, || {
-                about(state(answer))
-            });
-        }
+        settles(script, record, call, outcome);
         let Ok(shown) = answer else { continue };
+        names_what_is_missing(script, record, &call.controller, call.span, shown, outcome);
         let truth = totals.get(epoch).copied().unwrap_or_default();
         let totals =
             || about(format!("the total is {:?} and the truth {truth:?}; {}", shown.total, state(answer)));
+        most_shown
+            .entry(*epoch)
+            .and_modify(|most| *most = most.zip(shown.total, u64::max))
+            .or_insert(shown.total);
         if shown.status == Status::Complete {
             let is_exact = truth.low.within(shown.total) && shown.total.within(truth.high);
             outcome.require("P2: a complete window's total is exact", is_exact, totals);
@@ -50,18 +49,12 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 about(wrong.unwrap_or_default())
             });
             complete_at.entry(*epoch).or_insert(call.span.to);
-        } else if !shown.missing.iter().any(doubts_times)
-            && is_placed(script, record, *epoch)
-            && !(shown.status == Status::Open && had_wrong_time(record, *epoch))
-        {
+        } else if !is_in_doubt(script, record, *epoch) {
             outcome.require(
                 "P2: no other window counts anything twice",
                 shown.total.within(truth.high),
                 totals,
             );
-        } else {
-            let most = in_doubt.entry(*epoch).or_default();
-            *most = if most.records < shown.total.records { shown.total } else { *most };
         }
         if shown.status == Status::Partial {
             outcome.require("P2: a partial window names what it lacks", !shown.missing.is_empty(), totals);
@@ -69,38 +62,118 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
                 outcome.count("P2: windows that were low, and said so");
             }
         }
-        if let Some(since) = complete_at.get(epoch).filter(|since| **since < call.span.from)
-            && record.has_every_shard(Span { from: *since, to: call.span.to })
-            && record.is_reachable(&call.controller, call.span)
-        {
+        if complete_at.get(epoch).is_some_and(|since| *since < call.span.from) {
             outcome
                 .require("P2: complete is final", shown.status == Status::Complete, || about(state(answer)));
         }
     }
+    for call in &record.latest {
+        if let Ok(shown) = &call.answer {
+            names_what_is_missing(script, record, &call.controller, call.span, shown, outcome);
+        }
+    }
+    // Only a cluster that starts cold can have true time this wrong, and records then land anywhere.
     if record.clock_errors.iter().all(|(.., error_ms)| error_ms.abs() <= 1000) {
-        misplaced_only_once(&in_doubt, &totals, outcome);
+        misplaced_only_once(script, record, &most_shown, &totals, outcome);
     }
 }
 
-/// A stretch of windows whose times are in doubt may hold its two neighbours' records, but no more.
+/// A stretch of windows that covers a disturbance, with a window on each side, holds no more than was sent.
 fn misplaced_only_once(
+    script: &Script,
+    record: &Record,
     shown: &BTreeMap<Epoch, Count>,
     truth: &BTreeMap<Epoch, Bounds>,
     outcome: &mut Outcome,
 ) {
-    let shown: Vec<_> = shown.iter().map(|(epoch, total)| (*epoch, *total)).collect();
-    for stretch in shown.chunk_by(|a, b| a.0 + 1 == b.0) {
-        let (first, last) = (stretch[0].0, stretch[stretch.len() - 1].0);
-        let held: Count = stretch.iter().map(|(_, total)| *total).sum();
-        let sent: Count = truth.range(first - 1..=last + 1).map(|(_, bounds)| bounds.high).sum();
+    let epochs = script.boot.epoch()..=record.end.epoch();
+    let in_doubt: Vec<Epoch> = epochs.filter(|epoch| is_in_doubt(script, record, *epoch)).collect();
+    for stretch in in_doubt.chunk_by(|a, b| a + 2 >= *b) {
+        let covered = stretch[0] - 1..=stretch[stretch.len() - 1] + 1;
+        let held: Count = shown.range(covered.clone()).map(|(_, total)| *total).sum();
+        let sent: Count = truth.range(covered.clone()).map(|(_, bounds)| bounds.high).sum();
         outcome.require(
-            "P2: windows in doubt hold no more than was sent around them",
+            "P2: the windows around a disturbance hold no more than was sent",
             held.within(sent),
             || {
-                let from = seconds(Time::start_of(first));
-                format!("{} windows from {from} hold {held:?} of {sent:?}", stretch.len())
+                let [first, last] =
+                    [covered.start(), covered.end()].map(|epoch| seconds(Time::start_of(*epoch)));
+                format!("windows {first} to {last} hold {held:?} of {sent:?}")
             },
         );
+    }
+}
+
+/// A window leaves `open` in time if its shards have majorities, and as `complete` if nothing disturbed it.
+fn settles(script: &Script, record: &Record, call: &Period, outcome: &mut Outcome) {
+    let (epoch, answer) = &call.answer;
+    let start = Time::start_of(*epoch);
+    // A window waits for the longest lag recently seen, and no run outlasts that memory.
+    let stalls = script
+        .stalls()
+        .filter(|stall| stall.from < start.plus_ms(1000 + SETTLE_MS + script.longest_flow_ms()));
+    let wait_ms =
+        script.longest_flow_ms() + stalls.map(|stall| stall.to.ms_since(stall.from)).max().unwrap_or(0);
+    let counting = Span::at(start).widened(0, 1000 + SETTLE_MS + wait_ms);
+    // A plan that is committed late takes effect in windows that were counted under the old one.
+    let so_far = Span { from: script.boot, to: counting.to };
+    let may_replan = record.faults_in(so_far).any(|fault| matches!(fault, Fault::Reload { .. }));
+    let learning = counting.widened(LEARNING_MS, 0);
+    let is_owed = call.span.from >= counting.to
+        && learning.from > script.routers_start
+        && (!may_replan || (record.has_controllers(learning) && record.has_every_shard(learning)))
+        && record.has_every_shard(Span { from: start, to: call.span.to })
+        && record.is_reachable(&call.controller, call.span)
+        && !record.excuses_old_plan(answer, call.span);
+    if !is_owed {
+        return;
+    }
+    let about = || format!("{}: {}", describe("window", call), state(answer));
+    let is_settled = answer.as_ref().is_ok_and(|shown| shown.status != Status::Open);
+    outcome.require("P2: a window settles within 4 s", is_settled, about);
+
+    // A lost datagram may have held records of any window that was still waiting.
+    let exported = exporting(script, *epoch).widened(SLACK_MS, SLACK_MS + wait_ms - script.longest_flow_ms());
+    let is_undisturbed = !is_in_doubt(script, record, *epoch)
+        && !record.lost.iter().any(|at| exported.overlaps(Span::at(*at)))
+        && record.with_role(Role::Collector).all(|member| record.is_reachable(&member.name, counting));
+    if is_undisturbed {
+        let is_complete = answer
+            .as_ref()
+            .is_ok_and(|shown| shown.status == Status::Complete || lacks_only_true_time(record, shown));
+        outcome.require("P2: an undisturbed window is complete within 4 s", is_complete, about);
+        if script.stalls().any(|stall| stall.to < start) {
+            outcome.count("P2: complete windows owed after a stall");
+        }
+    }
+}
+
+/// Even a window that is open, or the latest, lists a router that is silent and a shard that has lost its majority.
+fn names_what_is_missing(
+    script: &Script,
+    record: &Record,
+    controller: &NodeName,
+    asked: Span,
+    shown: &Shown,
+    outcome: &mut Outcome,
+) {
+    let start = Time::start_of(shown.epoch);
+    let about = || {
+        format!(
+            "window {} from {controller} at {asked}: {:?} {:?}",
+            seconds(start),
+            shown.status,
+            shown.missing
+        )
+    };
+    let is_down = |name: &NodeName| {
+        let mut crashes = record.faults.iter().filter(|(_, fault)| matches!(fault, Fault::Crash { .. }));
+        crashes.any(|(span, fault)| fault.disables(name) && span.from < start && asked.to < span.to)
+    };
+    if (0..script.plan.shards).any(|shard| record.has_majority(shard, is_down)) {
+        let names_shard = shown.missing.iter().any(|missing| missing.kind == MissingKind::Shard);
+        let holds = names_shard && shown.status != Status::Complete;
+        outcome.require("P2: a window names a shard that lacks its majority", holds, about);
     }
 }
 
@@ -119,11 +192,6 @@ pub(super) fn state(answer: &Result<Shown, Error>) -> String {
     }
 }
 
-/// Whether a window that lacks this may hold records that belong next door.
-fn doubts_times(missing: &Missing) -> bool {
-    missing.kind == MissingKind::Exporter || missing.reason.starts_with("true time")
-}
-
 /// Whether all that a window lacks is true time, when that was not to be had.
 fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
     let is_excused = |missing: &Missing| {
@@ -134,46 +202,30 @@ fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
     shown.status == Status::Partial && !shown.missing.is_empty() && shown.missing.iter().all(is_excused)
 }
 
-/// Whether every collector had had the time to learn its routers' clocks. Before that, a record may be put in
-/// the wrong window, which is then partial.
-fn is_placed(script: &Script, record: &Record, epoch: Epoch) -> bool {
-    let span = Span::at(Time::start_of(epoch)).widened(LEARNING_MS, 2000 + script.longest_flow_ms());
-    // One that waits for true time has not begun to read.
-    let starts = |collector: &Member| record.unready[&collector.name].iter().any(|gap| gap.overlaps(span));
-    span.from > script.routers_start && !record.with_role(Role::Collector).any(starts)
+/// When a window's records leave steady routers.
+fn exporting(script: &Script, epoch: Epoch) -> Span {
+    let lag_ms = script.traffic.scenario().routers.longest_lag_ms() + script.longest_flow_ms();
+    Span::at(Time::start_of(epoch)).widened(0, 1000 + lag_ms)
 }
 
-/// Whether a collector's true time was off by more than the margin. It says so only when it closes the window.
-fn had_wrong_time(record: &Record, epoch: Epoch) -> bool {
-    let span = Span::at(Time::start_of(epoch)).widened(1000, 2000);
-    record.with_role(Role::Collector).any(|collector| {
-        let errors =
-            record.clock_errors.iter().filter(|(at, name, _)| *name == collector.name && *at <= span.to);
-        let before = errors.clone().rfind(|(at, ..)| *at < span.from);
-        errors
-            .filter(|(at, ..)| *at >= span.from)
-            .chain(before)
-            .any(|(.., error_ms)| error_ms.abs() > MARGIN_MS)
-    })
-}
-
-/// Whether all of a window reached running collectors, and every shard has had a majority ever since.
-fn is_undisturbed(script: &Script, record: &Record, call: &Period) -> bool {
-    let start = Time::start_of(call.answer.0);
-    let counting = Span::at(start).widened(LEARNING_MS, 1000 + SETTLE_MS + script.longest_flow_ms());
-    let loses = |fault: &Fault| matches!(fault, Fault::Datagrams(faults) if faults.loss > 0.0);
-    // A plan that is committed late takes effect in windows that were counted under the old one.
-    let so_far = Span { from: script.boot, to: counting.to };
-    let may_replan = record.faults_in(so_far).any(|fault| matches!(fault, Fault::Reload { .. }));
-    call.span.from >= counting.to
-        && (!may_replan || (record.has_controllers(counting) && record.has_every_shard(counting)))
-        && counting.from > script.routers_start
-        && script.traffic.scenario().routers.loss_share == 0.0
-        && !script.stalls().any(|stall| stall.from < counting.to)
-        && !record.faults_in(counting).any(loses)
-        && record.with_role(Role::Collector).all(|member| record.is_reachable(&member.name, counting))
-        && record.has_every_shard(Span { from: start, to: call.span.to })
-        && record.is_reachable(&call.controller, call.span)
+/// Whether a window overlaps a disturbance, or the seconds in which a collector learns its routers. It may then be
+/// partial, and hold records that belong next door.
+fn is_in_doubt(script: &Script, record: &Record, epoch: Epoch) -> bool {
+    let exported = exporting(script, epoch).widened(SLACK_MS, SLACK_MS);
+    let learning = exporting(script, epoch).widened(LEARNING_MS, SLACK_MS);
+    // A collector that waits for true time has not begun to read. Each lost datagram may have been its templates.
+    let is_learning = |gap: &Span| {
+        let mut until = gap.to;
+        while record.lost.iter().any(|at| (until..until.plus_ms(LEARNING_MS / 2)).contains(at)) {
+            until = until.plus_ms(LEARNING_MS / 2);
+        }
+        Span { to: until, ..*gap }.overlaps(learning)
+    };
+    let mut starts = record.with_role(Role::Collector).flat_map(|collector| &record.unready[&collector.name]);
+    is_learning(&Span { from: script.boot, to: script.routers_start })
+        || starts.any(is_learning)
+        || disturbances::all(script, record).iter().any(|disturbance| disturbance.overlaps(exported))
+        || disturbances::had_wrong_time(record, Time::start_of(epoch))
 }
 
 /// The first row or count of these seconds that is out of bounds, or heavy hitter that is not listed.

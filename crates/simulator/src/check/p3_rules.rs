@@ -16,8 +16,8 @@ const HOLD_MS: i64 = 60_000;
 const LAST_SECOND_MS: i64 = 1000;
 /// Sixty-five quiet seconds, after the last broken one and the routers' lag.
 const LONGEST_HOLD_MS: i64 = 67_000;
-/// An enforcer that wakes with an overdue provisional filter gives its commit half a second to be read.
-const WAKING_MS: i64 = 600;
+/// Longer than any message takes.
+const DELIVERY_MS: i64 = 1000;
 const ELECTION_MS: i64 = 2000;
 const RECONCILE_MS: i64 = 10_000;
 
@@ -39,15 +39,16 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     edges_match_listings(record, outcome);
 }
 
-fn flood_on(script: &Script, target: IpNet) -> Option<Span> {
-    script.attacks().find(|(_, flood)| flood.target == target).map(|(_, flood)| script.span_of(flood))
-}
-
 /// When a flood stops being knowable. That is its end, unless it changes to a vector that no edge drops while one of
 /// its collectors has never been heard to carry it: what is missing is worth its peak share, which is nothing.
 fn last_sign(script: &Script, record: &Record, target: IpNet) -> Option<Time> {
-    let (_, flood) = script.attacks().find(|(_, flood)| flood.target == target)?;
+    let flood = script.flood_on(target)?;
     let span = script.span_of(flood);
+    // Any second may be quiet if the traffic is under the limit, or within five standard deviations of it.
+    let deviation = if flood.is_sampled_at_random() { (flood.times_limit / flood.worth).sqrt() } else { 0.0 };
+    if flood.times_limit - 5.0 * deviation <= 1.0 {
+        return Some(span.from);
+    }
     let [_, second] = flood.vectors[..] else { return Some(span.to) };
     let mut listed = record.rules().filter(|(at, _)| at.to <= span.to).flat_map(|(_, rules)| rules);
     let is_dropped = listed.any(|rule| rule.target() == target && rule.filter.classes.contains(second));
@@ -119,7 +120,7 @@ fn listings_keep_rules(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome:
 
 fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
     for (id, life) in lives {
-        let Some(flood) = flood_on(script, life.target) else { continue };
+        let Some(flood) = script.flood_on(life.target).map(|flood| script.span_of(flood)) else { continue };
         let about = || {
             format!("{id} for {}, flooded from {flood}, went at {:?}", life.target, life.gone_at.map(seconds))
         };
@@ -134,7 +135,7 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
     }
 }
 
-/// A running enforcer lets go only of a rule that has ended, or of a provisional filter that lapses.
+/// A running enforcer lets go only of a rule that has ended, or of a filter that a leader has decided not to list.
 fn edges_keep_filters(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: &mut Outcome) {
     for (enforcer, changes) in &record.edges {
         let mut since = BTreeMap::<&RuleId, Time>::new();
@@ -146,18 +147,28 @@ fn edges_keep_filters(record: &Record, lives: &BTreeMap<RuleId, Life>, outcome: 
             let removed = since.extract_if(.., |id, _| filters.values().all(|held| held != *id));
             for (id, from) in removed {
                 let held = Span { from, to: *at };
-                let is_due = lives.get(id).is_none_or(|life| *at >= life.safe_until);
-                let never_heard = !record.is_reachable(enforcer, held)
-                    || !record.has_controllers(held)
-                    || !record.has_every_shard(held);
-                let was_paused = record
-                    .faults_in(Span::at(*at).widened(WAKING_MS, 0))
-                    .any(|fault| matches!(fault, Fault::Pause(name) if name == enforcer));
-                let lapsed = never_heard && (at.ms_since(from) <= RECONCILE_MS || was_paused);
+                let about = || format!("{enforcer} held {id} only from {held}");
+                if let Some(life) = lives.get(id) {
+                    outcome.require(
+                        "P3: an edge keeps a filter while its rule must stand",
+                        *at >= life.safe_until,
+                        about,
+                    );
+                    continue;
+                }
+                // The word to remove it may have waited while the enforcer was paused or cut off.
+                let is_away = |span: Span| record.faults_in(span).any(|fault| fault.disables(enforcer));
+                let mut moments = (from.0..=at.0).rev().step_by(100).map(|time| Span::at(Time(time)));
+                let sent = moments.by_ref().take_while(|moment| {
+                    at.ms_since(moment.from) <= DELIVERY_MS || is_away(moment.widened(0, DELIVERY_MS))
+                });
+                let can_commit =
+                    |moment: Span| record.most_controllers(|name| !record.has_crashed(name, moment));
+                let was_decided = sent.into_iter().any(can_commit);
                 outcome.require(
-                    "P3: an edge keeps a filter while its rule must stand",
-                    is_due || lapsed,
-                    || format!("{enforcer} held {id} only from {held}"),
+                    "P3: a filter does not lapse while nothing can be committed",
+                    was_decided,
+                    about,
                 );
             }
             filters.values().for_each(|id| _ = since.entry(id).or_insert(*at));
@@ -193,7 +204,6 @@ fn edges_match_listings(record: &Record, outcome: &mut Outcome) {
                     .flat_map(BTreeMap::values)
                     .collect::<Vec<_>>()
             };
-            // A provisional filter that lapses may be installed again, and then has another ten seconds.
             let (since, until) = (last.from.plus_ms(-RECONCILE_MS), last.from.plus_ms(-1));
             let moments = changes.iter().map(|(at, _)| *at).filter(|at| (since..until).contains(at));
             let stayed = |id| moments.clone().chain([since]).all(|time| held_at(time).contains(id));

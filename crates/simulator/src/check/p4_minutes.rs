@@ -63,7 +63,7 @@ fn can_answer(record: &Record, call: &Period) -> bool {
     let has_disks =
         !record.faults_in(span.widened(3000, 0)).any(|fault| matches!(fault, Fault::SlowDisk(..)));
     record.has_every_shard(span)
-        && record.is_reachable(controller, span)
+        && record.is_in_touch(controller, span)
         && has_disks
         && !record.excuses_old_plan(answer, span)
         && !only_copy_may_be_away(record, *epoch, span)
