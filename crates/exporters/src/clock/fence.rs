@@ -4,6 +4,7 @@
 //! is made up slowly. A large one is taken at once, and the time that is already filled is fenced off: what lands
 //! there is counted, but is no evidence. The fence need not know whether the clock stepped or a delay ended.
 
+use super::STEADY;
 use super::scale::Offset;
 use crate::span::{LONG_AGO, Ms, SECOND};
 
@@ -11,6 +12,8 @@ use crate::span::{LONG_AGO, Ms, SECOND};
 const SLEW: Ms = 20;
 /// It rises more slowly still, since a burst that is stretched may no longer beat chance.
 const RISING_SLEW: Ms = 40;
+/// A coarse estimate keeps improving, and that must leave room for a steady router's small steps.
+const COARSE_SLEW: Ms = 100;
 /// A fence stands for this much longer than its exporter's lag, since a stall may hold flows from before it.
 const MEMORY: Ms = 20 * SECOND;
 
@@ -57,7 +60,14 @@ impl Placement {
             self.raise(self.filled, 0);
             self.fence.aged += fall;
         }
-        let ratio = if fall < 0 { RISING_SLEW } else { SLEW };
+        let is_coarse = tolerated > STEADY && !self.fence.stands();
+        let ratio = if is_coarse {
+            COARSE_SLEW
+        } else if fall < 0 {
+            RISING_SLEW
+        } else {
+            SLEW
+        };
         let most = if fall.abs() > tolerated || is_idle {
             fall.abs()
         } else {

@@ -73,7 +73,7 @@ impl Front {
         let Ends { latest, records, packets, .. } = ends;
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - self.stamp).max(0));
         self.standing =
-            (self.standing + pause.min(usual_pause) - advance - (advance.min(pause) / 2).min(CREDIT)).max(0);
+            (self.standing + pause.min(usual_pause) - advance - advance.min(pause).min(CREDIT)).max(0);
         (self.stamp, self.arrived) = (self.stamp + advance, arrived);
         let distance = self.distance();
         if arrived - self.nearest[0].0 >= SECOND {

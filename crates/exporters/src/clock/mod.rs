@@ -229,12 +229,12 @@ impl Clock {
         let before = self.estimate.offset;
         if runs_back {
             self.estimate = Estimate::new(bounds, now);
-            self.step_back(
-                now.max(self.placement.filled),
-                0,
-                Span { from: last_heard - self.grain(), to: now },
-            );
-            self.placement.set_back(self.estimate.offset - before, arrival.lag);
+            let (back, affected) =
+                (self.estimate.offset - before, Span { from: last_heard - self.grain(), to: now });
+            self.step_back(now.max(self.placement.filled), 0, affected);
+            self.placement.set_back(back, arrival.lag);
+            // A second, smaller step may have come in the same pause.
+            self.placement.raise(now + if ends.is_some() { SECOND } else { 0 }, 0);
         } else if !self.runs() {
             self.estimate = Estimate::new(bounds, now);
         } else {
@@ -306,10 +306,11 @@ impl Clock {
                 let from = filled.min(arrived) - self.grain();
                 self.note_step(Span { from, to: arrived.max(filled) });
                 // If a delay is ending, what follows is a backlog. If the clock stepped, old stamps follow.
-                self.backlog = self.backlog.or(Some((arrived + 2 * SECOND, None)));
+                self.backlog = Some((arrived + 5 * SECOND, None));
                 self.shaken_until = arrived + lag + SECOND;
-            } else if self.placement.fence.stands()
-                && self.placement.offset - target > self.coarseness().max(EXACT - LEAN)
+            } else if tolerated == STEADY
+                && self.placement.fence.stands()
+                && self.placement.offset - target > EXACT - LEAN
             {
                 self.note_step(Span::at(arrived));
             }

@@ -93,18 +93,21 @@ impl Repeats {
         let (disorder, is_known) =
             (self.disorder.get(), self.watched.0 >= ENOUGH.0 && self.watched.1 >= ENOUGH.1);
         self.watched = (self.watched.0 + ends.records, self.watched.1 + (front - before).min(SECOND));
-        // Flows that are far apart show less disorder than there is.
-        let hidden = (disorder + (1.0 / self.rate.get()).min(1e3) as Ms) * 3 / 2 + HARMLESS;
-        if is_known && ends.recession > disorder + STEADY / 2 {
+        let hidden = disorder * 3 / 2 + HARMLESS;
+        // After a step, flows with old stamps may recede by any amount.
+        let is_sign = is_known && (is_learning || ends.recession <= disorder + SECOND + STEADY);
+        if is_sign && ends.recession > disorder + STEADY {
             self.stretched_at = now;
-        }
-        if is_known && is_learning && ends.recession > hidden {
-            self.receded_at = now;
-            if is_backlog {
-                return Finding::Repeated(front);
+            if ends.recession > hidden {
+                self.receded_at = now;
+                if is_backlog {
+                    return Finding::Repeated(front);
+                }
             }
         }
-        self.disorder.observe(if is_learning { ends.recession } else { ends.recession.min(disorder) }, now);
+        // Flows that are far apart show less disorder than there is.
+        let seen = ends.recession + if self.rate.get() > 0.0 { (1.0 / self.rate.get()) as Ms } else { 0 };
+        self.disorder.observe(if is_learning { seen } else { seen.min(disorder) }, now);
         if !is_backlog {
             self.surplus = None;
             self.rate.observe(ends.records, (front - before).min(SECOND));
@@ -113,6 +116,7 @@ impl Repeats {
             if !surplus.admits(ends.records, front - before) {
                 return Finding::Surplus;
             }
+            surplus.renew();
         }
         Finding::Nothing
     }
