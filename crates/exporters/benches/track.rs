@@ -21,13 +21,18 @@ fn tick(format: Format, routers: u32, per_tick: u32, tick: i64) -> Vec<(SocketAd
     let datagram = |index: u32| {
         let (number, micros) =
             (tick as u32 * per_tick + index, tick * 20_000 + i64::from(index * 20_000 / per_tick));
-        let (router, sent, now) = (number % routers, number / routers, micros / 1000);
+        let (router, sent, now) = (number % routers, number / routers, micros / 1000 + 5_000);
         let sequence =
             if matches!(format, Format::NetflowV5 | Format::Ipfix) { sent * RECORDS } else { sent };
-        let (unix_ms, uptime_ms) = (START + now, now as u32);
+        let (unix_ms, uptime_ms) = (START + now - 5_000, now as u32);
         let head = Head { sequence, unix_ms, uptime_ms, rate: 1000, template: sent == 0, ..Head::default() };
         let end = if format == Format::Ipfix { unix_ms } else { now };
-        let items = [Item { number, start: end, end, input: 1, egress: false, host: 0 }; RECORDS as usize];
+        // Flows end over the last few milliseconds, and a tenth of them have lasted up to a second.
+        let items = std::array::from_fn::<_, { RECORDS as usize }, _>(|record| {
+            let end = end - (RECORDS as i64 - record as i64) / 4;
+            let length = if record % 10 == 3 { (i64::from(number) * 37 + record as i64) % 1000 } else { 0 };
+            Item { number, start: end - length, end, input: 1, egress: false, host: record as u64 }
+        });
         (([127, 1, (router >> 8) as u8, router as u8], 4000).into(), micros, encode(format, &head, &items))
     };
     (0..per_tick).map(datagram).collect()
