@@ -78,7 +78,7 @@ pub(crate) struct Stall {
     pub(crate) is_backlog: bool,
     /// Since when the pace has kept to the mean.
     calm_since: Ms,
-    /// One for each tenth of the last second since the last silence, oldest first.
+    /// One for each tenth of a second since the last silence, oldest first. They span a second, or enough samples.
     looks: VecDeque<Look>,
 }
 
@@ -132,7 +132,8 @@ impl Stall {
             return false;
         };
         self.looks.push_back(Look { from: now, samples });
-        let second = self.looks.pop_front_if(|first| now - first.from >= SECOND);
+        let second =
+            self.looks.pop_front_if(|first| now - first.from >= SECOND && samples - first.samples >= LEAST);
         let pace = |look: Look| (samples - look.samples) / (now - look.from) as f32;
         let mean = PACE * samples / elapsed as f32;
         self.calm_since = if pace(last) > mean { now } else { self.calm_since };
@@ -167,8 +168,6 @@ pub(crate) struct Backlog {
     numbers: Rate,
     /// When silences began to recur, and the end of the last one.
     stalling: Span,
-    /// The last pause that missing datagrams explain, and how many samples have turned up from its end.
-    excused: Option<(Span, usize)>,
     suspicion: Option<Suspicion>,
     stall: Option<Box<Stall>>,
 }
@@ -176,21 +175,18 @@ pub(crate) struct Backlog {
 impl Backlog {
     pub(crate) fn new(now: Ms) -> Self {
         let (records, numbers, stalling) = (Rate::default(), Rate::default(), Span::at(LONG_AGO));
-        Self {
-            last: None,
-            pause: Usual::new(now),
-            records,
-            numbers,
-            stalling,
-            excused: None,
-            suspicion: None,
-            stall: None,
-        }
+        Self { last: None, pause: Usual::new(now), records, numbers, stalling, suspicion: None, stall: None }
     }
 
     /// The start of a silence that samples may yet be spread over.
     pub(crate) fn silent_since(&self) -> Option<Ms> {
         self.stall.as_ref().map(|stall| stall.first.from)
+    }
+
+    /// How many sequence numbers lie between the last datagram and one with this number.
+    pub(crate) fn missing_before(&self, sequence: u32) -> i32 {
+        self.last
+            .map_or(0, |last| sequence.wrapping_sub(last.sequence.wrapping_add(last.numbers)).cast_signed())
     }
 
     fn is_silence(&self, length: Ms) -> bool {
@@ -199,9 +195,13 @@ impl Backlog {
 
     pub(crate) fn observe(&mut self, turn: Turn) -> Judge<'_> {
         let last = *self.last.get_or_insert(turn);
-        let missing = turn.sequence.wrapping_sub(last.sequence.wrapping_add(last.numbers)).cast_signed();
+        let missing = self.missing_before(turn.sequence);
         if turn.sequence.wrapping_sub(last.sequence).cast_signed() < 0 && turn.at <= last.at {
-            return self.observe_overtaken(turn, last.at);
+            // It was overtaken.
+            return Judge {
+                is_evidence: true,
+                stall: self.stall.as_deref_mut().filter(|stall| turn.at > stall.first.from),
+            };
         }
         let now = turn.at.max(last.at);
         self.last = Some(Turn { at: now, ..turn });
@@ -217,8 +217,6 @@ impl Backlog {
 
         if self.is_silence(length.saturating_sub(lost)) {
             self.fall_silent(silence, hidden, now);
-        } else if self.is_silence(length) {
-            self.excused = Some((silence, 0));
         } else if self.is_silence((length + hidden).saturating_sub(lost))
             && hidden > STEADY
             && self.records.get() * (length + hidden) as f32 >= LEAST
@@ -248,31 +246,13 @@ impl Backlog {
         if self.stall.is_none() || is_habit {
             self.pause.observe(if missing > 0 { 0 } else { pause }, now);
         }
-        if (self.stall.is_none() || is_habit) && missing <= 0 {
+        if (self.stall.is_none() || is_habit) && missing <= 0 && (pause - stamped).abs() < STEADY / 2 {
             self.records.observe(turn.records, pause);
             self.numbers.observe(turn.numbers as usize, pause);
         }
         let is_evidence =
             self.suspicion.as_mut().is_none_or(|suspicion| suspicion.surplus.admits(turn.records, pause));
         Judge { is_evidence, stall: self.stall.as_deref_mut() }
-    }
-
-    /// Datagrams that were sent after a pause do not explain it by having been missing.
-    #[cold]
-    fn observe_overtaken(&mut self, turn: Turn, now: Ms) -> Judge<'_> {
-        if let Some((pause, samples)) =
-            self.excused.filter(|(pause, _)| (0..STEADY / 2).contains(&(pause.to - turn.at)))
-        {
-            self.excused = Some((pause, samples + turn.records));
-            if self.is_silence((samples as f32 / self.records.get()) as Ms - (pause.to - turn.at)) {
-                self.excused = None;
-                self.fall_silent(pause, 0, now);
-            }
-        }
-        Judge {
-            is_evidence: true,
-            stall: self.stall.as_deref_mut().filter(|stall| turn.at > stall.silence.from),
-        }
     }
 
     #[cold]

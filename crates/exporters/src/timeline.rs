@@ -74,7 +74,7 @@ impl Timeline {
 
     /// Whether records must wait beyond the next tick.
     pub(crate) fn is_unsure(&self) -> bool {
-        self.used().any(Clock::is_unsure)
+        self.used().any(|clock| clock.is_unsure(self.has_stamps()))
     }
 
     /// By how much the later datagrams of a burst may yet correct the estimate.

@@ -60,7 +60,7 @@ impl Placement {
             self.raise(self.filled, 0);
             self.fence.aged += fall;
         }
-        let is_coarse = tolerated > STEADY && !self.fence.stands();
+        let is_coarse = tolerated > STEADY && fall <= 2 * STEADY && !self.fence.stands();
         let ratio = if is_coarse {
             COARSE_SLEW
         } else if fall < 0 {
@@ -90,7 +90,7 @@ impl Placement {
     pub(super) fn set_back(&mut self, back: Ms, lag: Ms) {
         self.offset = self.offset + back;
         if self.fence.stands() && back <= lag + 2 * SECOND {
-            self.raise(self.fence.through + back, back);
+            self.raise(self.fence.through + back.min(lag + SECOND), back);
         }
     }
 }

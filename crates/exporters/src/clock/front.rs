@@ -31,8 +31,6 @@ struct Suspicion {
     /// The records and packets of the last second of the wait.
     records: Ms,
     packets: f32,
-    /// The most that the front has moved for one record.
-    widest: Ms,
 }
 
 pub(super) struct Front {
@@ -65,7 +63,7 @@ impl Front {
     /// Takes a fine header, whose own pauses say how often its router sends, whatever the path does.
     pub(super) fn observe_header(&mut self, header: Stamp, arrived: Ms) {
         self.usual_advance.observe(header - self.stamp, arrived);
-        self.observe(Ends::of(header, 1, u64::MAX), arrived, self.usual_advance.get());
+        self.observe(Ends::of(header, 1, u64::MAX), arrived, self.usual_advance.least());
     }
 
     /// Takes a datagram's flows, and its stream's usual pause.
@@ -85,7 +83,6 @@ impl Front {
                 suspicion.records += records as Ms;
                 suspicion.packets += packets as f32;
             }
-            suspicion.widest = suspicion.widest.max(advance / records as Ms);
             if distance - suspicion.usual <= HARMLESS + CREDIT {
                 (self.suspicion, self.standing) = (None, 0);
             }
@@ -126,8 +123,7 @@ impl Front {
         self.longest_standing.observe(self.standing, now);
         if self.suspicion.is_none() && self.is_behind() {
             let (through, usual) = (self.stamp + self.standing, self.usual_distance());
-            self.suspicion =
-                Some(Suspicion { since: now, through, usual, records: 0, packets: 0.0, widest: 0 });
+            self.suspicion = Some(Suspicion { since: now, through, usual, records: 0, packets: 0.0 });
         }
         if now - self.arrived < HARMLESS {
             self.usual_standing.observe(self.standing, now);
@@ -136,8 +132,8 @@ impl Front {
         let suspicion =
             self.suspicion.take_if(|suspicion| has_receded || now - suspicion.since >= PATIENCE)?;
         self.standing = 0;
-        let could_hide =
-            suspicion.widest > STEADY || disorder.is_none_or(|disorder| disorder > STEADY && !is_backlog);
+        let is_sparse = suspicion.records < if is_backlog { 3 } else { 10 } || self.stamp.0 % SECOND == 0;
+        let could_hide = is_sparse || disorder.is_none_or(|disorder| disorder > STEADY && !is_backlog);
         let is_busy =
             suspicion.records * DISORDER_PER_RECORD > disorder.unwrap_or(0).max(self.usual_standing.get());
         // Flows that leave in order, and close together, would have receded. In a backlog the others are a surplus.

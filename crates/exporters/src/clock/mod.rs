@@ -99,7 +99,7 @@ impl Clock {
             front: None,
             repeats: Repeats::new(arrived),
             usual_pause: SECOND,
-            starting_until: None,
+            starting_until: (header.0 % SECOND == 0).then_some(arrived + LONGEST_TICK),
             pause: Span::at(LONG_AGO),
             backlog: None,
             shaken_until: LONG_AGO,
@@ -151,8 +151,8 @@ impl Clock {
     }
 
     /// Whether records must wait beyond the next tick.
-    pub(crate) fn is_unsure(&self) -> bool {
-        self.starting_until.is_some()
+    pub(crate) fn is_unsure(&self, stamps_flows: bool) -> bool {
+        (stamps_flows && self.starting_until.is_some())
             || self.front.as_ref().is_some_and(|front| front.is_unsure(self.repeats.stretched_at))
     }
 
@@ -217,7 +217,7 @@ impl Clock {
             let is_new = self.front.is_none()
                 && self.placement.filled == LONG_AGO
                 && self.dial.watched_for() < 2 * SECOND;
-            self.starting_until = self.starting_until.or(is_new.then_some(now + LONGEST_TICK));
+            self.starting_until = self.starting_until.max(is_new.then_some(now + LONGEST_TICK));
             self.front.get_or_insert_with(|| Front::new(ends.latest, now)).observe(ends, now, arrival.pause);
         } else if !self.dial.whole_seconds {
             self.front.get_or_insert_with(|| Front::new(header, now)).observe_header(header, now);
@@ -234,7 +234,7 @@ impl Clock {
             self.step_back(now.max(self.placement.filled), 0, affected);
             self.placement.set_back(back, arrival.lag);
             // A second, smaller step may have come in the same pause.
-            self.placement.raise(now + if ends.is_some() { SECOND } else { 0 }, 0);
+            self.placement.raise(now + if self.repeats.has_seen_flows() { SECOND } else { 0 }, 0);
         } else if !self.runs() {
             self.estimate = Estimate::new(bounds, now);
         } else {
@@ -242,8 +242,10 @@ impl Clock {
             let standing = self.front.as_ref().map_or(Ms::MAX, |front| front.longest_standing.get());
             let since = self.estimate.late_since.unwrap_or(now);
             let paused = if since - self.pause.to < 2 * SECOND { self.pause.to - self.pause.from } else { 0 };
+            let is_sudden = now - since < 3 * SECOND + SECOND.max(2 * arrival.pause) + STEADY;
             let has_stepped = now - self.stepped_back_at < DECIDED;
-            let is_step = |rise: Ms| has_stepped || (2 * paused < rise && standing >= (rise - CREDIT) / 2);
+            let is_step =
+                |rise: Ms| has_stepped || (is_sudden && 2 * paused < rise && standing >= (rise - CREDIT) / 2);
             if let Some(since) = self.estimate.observe(bounds, now, is_step) {
                 let rise = self.estimate.offset - before;
                 self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
@@ -306,17 +308,21 @@ impl Clock {
                 let from = filled.min(arrived) - self.grain();
                 self.note_step(Span { from, to: arrived.max(filled) });
                 // If a delay is ending, what follows is a backlog. If the clock stepped, old stamps follow.
-                self.backlog = Some((arrived + 5 * SECOND, None));
+                self.backlog = Some((arrived + 4 * SECOND, None));
                 self.shaken_until = arrived + lag + SECOND;
-            } else if tolerated == STEADY
-                && self.placement.fence.stands()
-                && self.placement.offset - target > EXACT - LEAN
-            {
-                self.note_step(Span::at(arrived));
+            } else if self.is_misplacing(self.placement.offset - target) {
+                self.note_step(Span { from: arrived - self.grain(), to: arrived });
             }
         }
         let Placement { offset, fence, .. } = self.placement;
         Scale { header: offset.moment_of(header), lateness: offset - target, fence }
+    }
+
+    /// Whether records that are placed this late break the promise of a clock that is known exactly. A steady router's
+    /// small moves do not count.
+    fn is_misplacing(&self, lateness: Ms) -> bool {
+        let is_exact = self.grain() == 0 || self.dial.ticked_at - self.dial.ticked_after <= EXACT;
+        is_exact && lateness > if self.placement.fence.stands() { EXACT - LEAN } else { STEADY }
     }
 
     /// Records have been placed up to this moment.

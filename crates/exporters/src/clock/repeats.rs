@@ -66,6 +66,10 @@ impl Repeats {
         }
     }
 
+    pub(super) fn has_seen_flows(&self) -> bool {
+        self.watched.0 > 0
+    }
+
     pub(super) fn disorder(&self) -> Ms {
         self.disorder.get()
     }

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::outflow::Waiting;
 use crate::Flows;
 use crate::backlog::Backlog;
-use crate::clock::Arrival;
+use crate::clock::{Arrival, STEADY};
 use crate::gaps::{Marks, Reason};
 use crate::lags::{LONGEST_LAG, Lags};
 use crate::numbering::Numbers;
@@ -31,6 +31,9 @@ use floodwall_model::routers::Router;
 pub(crate) const WARM_UP: Ms = 5 * SECOND;
 /// Windows stop waiting for an exporter that has been silent this long.
 pub(crate) const GONE: Ms = 600 * SECOND;
+
+/// How long samples with no times wait for the datagrams that they may have overtaken.
+const LONGEST_REORDERING: Ms = 250;
 
 /// What a stream needs of its exporter and collector to pass records on.
 pub(crate) struct Context<'a, 'o, F> {
@@ -65,6 +68,8 @@ pub(crate) struct Stream {
     turns: Turns,
     backlog: Backlog,
     waiting: VecDeque<Waiting>,
+    /// Until then datagrams wait, in the order of their numbers.
+    reordering_until: Option<Ms>,
     sample_loss: SampleLoss,
 }
 
@@ -95,6 +100,7 @@ impl Stream {
             turns: Turns::default(),
             backlog: Backlog::new(arrived),
             waiting: VecDeque::new(),
+            reordering_until: None,
             sample_loss: SampleLoss::default(),
         }
     }
@@ -124,6 +130,17 @@ impl Stream {
             Arrival { at: arrived, order: proved, pause: self.pace.median_pause(), lag: self.lag(cx.router) };
         if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
             self.release(cx);
+        }
+        // Missing datagrams explain a pause only if they are lost, so those that may have overtaken others wait for them.
+        let pause = (arrived - self.pace.last_heard).max(-self.timeline.age(&datagram.header));
+        if pause > STEADY
+            && order == Order::Next
+            && !self.timeline.has_stamps()
+            && !datagram.records.is_empty()
+            && self.waiting.is_empty()
+            && self.backlog.missing_before(datagram.header.sequence) > 0
+        {
+            self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
         self.is_surplus = !self.timeline.observe(datagram, arrival);
         if order == Order::Restart {

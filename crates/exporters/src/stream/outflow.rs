@@ -9,7 +9,7 @@ use crate::backlog::Turn;
 use crate::clock::{EXACT, STEADY};
 use crate::gaps::Reason;
 
-use crate::span::{Ms, Span};
+use crate::span::{Ms, SECOND, Span};
 use crate::{Flows, Sending};
 
 /// One wait for a clock can follow another, but a flood must still be blocked within three seconds.
@@ -32,20 +32,31 @@ impl Stream {
         F: FnMut(&Flows<'_>),
     {
         let is_evidence = !std::mem::take(&mut self.is_surplus);
-        let must_wait = self.timeline.is_unsure() || self.timeline.coarseness() > STEADY;
+        let must_wait = self.is_unsure() || self.timeline.coarseness() > STEADY;
         if must_wait && *cx.outlet.held_records < MAX_HELD_RECORDS {
             *cx.outlet.held_records += datagram.records.len() + 1;
-            self.waiting.push_back(Waiting { datagram: datagram.clone(), arrived, is_evidence });
+            let follows = |other: &Waiting| {
+                self.reordering_until.is_none()
+                    || datagram.header.sequence.wrapping_sub(other.datagram.header.sequence).cast_signed()
+                        >= 0
+            };
+            let place = self.waiting.iter().rposition(follows).map_or(0, |place| place + 1);
+            self.waiting.insert(place, Waiting { datagram: datagram.clone(), arrived, is_evidence });
         } else {
             self.release(cx);
             self.place(datagram, arrived, is_evidence, cx);
         }
     }
 
+    fn is_unsure(&self) -> bool {
+        self.reordering_until.is_some() || self.timeline.is_unsure()
+    }
+
     pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         self.timeline.handle_time(now);
+        self.reordering_until.take_if(|until| now >= *until);
         self.note_step(now, cx.counters);
-        let until = if self.timeline.is_unsure() { now - LONGEST_HOLD } else { Ms::MAX };
+        let until = if self.is_unsure() { now - LONGEST_HOLD } else { Ms::MAX };
         self.release_until(until, cx);
     }
 
@@ -108,9 +119,12 @@ impl Stream {
         let marks = &mut self.marks;
         let batch = Batch { datagram, sending, placer: &placer, is_evidence, stall, lag, marks };
         let Extent { oldest, latest_end, was_late } = batch.emit(cx);
-        // Samples at their datagram's time stand for the pause until the next one.
-        self.timeline
-            .fill(latest_end + if self.timeline.has_stamps() { 0 } else { self.pace.median_pause() - 1 });
+        // The last record stands for the time until the next, and a sample for the time until the next datagram.
+        let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;
+        self.timeline.fill(
+            latest_end + spacing.max(if self.timeline.has_stamps() { 0 } else { self.pace.median_pause() })
+                - 1,
+        );
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
         let unforeseen = was_late && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
         let lag = if unforeseen { arrived } else { sent.to } - oldest.from;

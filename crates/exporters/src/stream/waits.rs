@@ -44,7 +44,12 @@ impl Stream {
 
     /// Whether it has shown that nothing more of a window is to come.
     fn has_passed(&self, window: Span, router: &Router) -> bool {
-        let doubts = self.timeline.doubted_since().into_iter().chain(self.backlog.silent_since());
+        let doubts = self
+            .timeline
+            .doubted_since()
+            .into_iter()
+            .chain(self.backlog.silent_since())
+            .chain(self.waiting.front().map(|first| first.arrived));
         let through = doubts.fold(self.sent_through, Ms::min);
         let carrying = self.carrying(window, router);
         through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
