@@ -13,6 +13,7 @@ mod deadline;
 mod edges;
 mod hold;
 mod judge;
+mod lanes;
 mod launch;
 mod outage;
 mod recording;

@@ -12,6 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Sighting;
+use crate::lanes::Lanes;
 use crate::usage::Usage;
 use crate::windows::Answer;
 
@@ -48,9 +49,7 @@ pub(crate) struct Observations {
     pub(crate) usage: Usage,
     /// How long each breakdown of a random window took, if it came.
     pub(crate) random_breakdown_ms: Vec<Option<f64>>,
-    /// What one replica of each shard was sent over the whole run, for counting and for detecting.
-    pub(crate) delta_bytes: Option<f64>,
-    pub(crate) alarm_bytes: Option<f64>,
+    pub(crate) lanes: Lanes,
     /// What was done to which node, and when the floods began that count as near it.
     pub(crate) fault: Option<(String, Range<Time>)>,
 }

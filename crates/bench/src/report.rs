@@ -8,6 +8,8 @@ use floodwall_traffic::{Pace, Scenario};
 use ipnet::IpNet;
 use serde::Serialize;
 
+use crate::lanes::Lanes;
+
 const EXAMPLES_MAX: usize = 2;
 const EXAMPLE_CHARACTERS_MAX: usize = 120;
 
@@ -122,6 +124,8 @@ pub(crate) struct Cost {
     pub(crate) shard_cores: Vec<f64>,
     /// All nodes together, second by second.
     pub(crate) resident_mib: Vec<f64>,
+    /// The same at the end, with each shared page counted once.
+    pub(crate) proportional_mib: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -148,8 +152,8 @@ pub struct Report {
     pub(crate) random_breakdown_failures: usize,
     pub(crate) counts_ms: Option<Spread>,
     pub(crate) cost: Option<Cost>,
-    pub(crate) delta_bytes_a_record: Option<f64>,
-    pub(crate) alarm_bytes_a_record: Option<f64>,
+    /// For each record.
+    pub(crate) lanes: Lanes,
     pub(crate) blocks: BlockScore,
     pub(crate) counts: CountScore,
     pub(crate) floods: Vec<FloodOutcome>,
@@ -237,6 +241,7 @@ impl Report {
             roles,
             shard_cores,
             resident_mib,
+            proportional_mib,
         }) = &self.cost
         {
             for (role, cost @ RoleCost { nodes, cores, largest_node_mib, .. }) in roles {
@@ -261,12 +266,13 @@ impl Report {
             }
             let (efficiency, peak) =
                 (records_per_cpu_second / 1e6, resident_mib.iter().copied().fold(0.0, f64::max));
-            writeln!(f, "cluster: {cores:.2} cores, {efficiency:.2} M records/CPU-s, peak {peak:.0} MiB")?;
+            let shared_once = proportional_mib.map_or(String::new(), |mib| format!(", PSS {mib:.0} MiB"));
+            writeln!(
+                f,
+                "cluster: {cores:.2} cores, {efficiency:.2} M records/CPU-s, peak RSS {peak:.0} MiB{shared_once}"
+            )?;
         }
-        let lanes = [("counting", self.delta_bytes_a_record), ("alarms", self.alarm_bytes_a_record)];
-        let lanes = lanes
-            .map(|(lane, bytes)| bytes.map_or(format!("no {lane}"), |bytes| format!("{lane} {bytes:.2}")));
-        writeln!(f, "bytes a record to each replica: {}", lanes.join(", "))
+        writeln!(f, "a record to each replica: {}", self.lanes)
     }
 }
 

@@ -15,10 +15,11 @@ use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use serde::Deserialize;
 
-use crate::api::{ask_each, metric};
+use crate::api::ask_each;
 use crate::deadline::{Deadline, joined};
+use crate::lanes::Lanes;
 use crate::recording::{Observations, Rule};
-use crate::usage::{Reading, Usage};
+use crate::usage::{Reading, Usage, proportional_bytes};
 use crate::windows::{self, WARM_UP_SECONDS};
 use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards, edges, hold};
 
@@ -32,8 +33,6 @@ const NEAR_FAULT_MS: i64 = 1000;
 const LINGER_MS: i64 = 3000;
 /// How often the nodes of a cluster that is not ours are asked what they use.
 const SCRAPE_EVERY_MS: i64 = 10_000;
-const DELTA_BYTES_METRIC: &str = "floodwall_aggregator_delta_bytes_total";
-const ALARM_BYTES_METRIC: &str = "floodwall_aggregator_alarm_bytes_total";
 
 /// A node is given by its name, by a role for its first node, or as `leader`.
 #[derive(Clone, Debug)]
@@ -134,7 +133,7 @@ impl Run<'_> {
             supervised
         })?;
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        [seen.delta_bytes, seen.alarm_bytes] = self.bytes_to_one_replica();
+        seen.lanes = Lanes::read(api);
         let (truth, pace, sightings) = traffic.finish();
         seen.sightings = sightings;
         Ok(Recording {
@@ -156,21 +155,6 @@ impl Run<'_> {
 
     fn find(&self, wanted: &str) -> Option<&Node> {
         self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
-    }
-
-    /// Of each shard it takes the replica that got most, since one that was restarted counts from zero.
-    fn bytes_to_one_replica(&self) -> [Option<f64>; 2] {
-        let replicas: Vec<&Node> = self.api.with_role(Role::Aggregator).collect();
-        let texts = ask_each(&replicas, |node| self.api.metrics(node).unwrap_or_default());
-        [DELTA_BYTES_METRIC, ALARM_BYTES_METRIC].map(|name| {
-            let mut shards = BTreeMap::<_, f64>::new();
-            for (node, bytes) in
-                replicas.iter().zip(&texts).filter_map(|(node, text)| Some((node, metric(text, name)?)))
-            {
-                shards.entry(node.shard).and_modify(|most| *most = most.max(bytes)).or_insert(bytes);
-            }
-            shards.into_values().reduce(|sum, bytes| sum + bytes)
-        })
     }
 
     /// Holds the aggregators back, if that is the run's fault, and returns what was done and when.
@@ -249,6 +233,8 @@ impl Run<'_> {
                 }
             }
         }
+        let pids = self.api.nodes().iter().filter_map(|node| cluster.pid(&node.name));
+        usage.proportional_bytes = pids.map(proportional_bytes).sum();
         seen.usage = usage;
         Ok(())
     }

@@ -70,6 +70,8 @@ pub(crate) struct Usage {
     pub(crate) period: Option<(Time, Time)>,
     /// The resident bytes of all nodes together, in each second that was sampled.
     pub(crate) resident: BTreeMap<Epoch, u64>,
+    /// The same at the end of the load, with each shared page counted once. It is known only of our own cluster.
+    pub(crate) proportional_bytes: Option<u64>,
 }
 
 impl Usage {
@@ -94,6 +96,11 @@ impl Usage {
             self.resident.insert(now.epoch(), resident);
         }
     }
+}
+
+/// A process's resident bytes, with its part of those that it shares. The kernel walks its pages to answer.
+pub(crate) fn proportional_bytes(pid: u32) -> Option<u64> {
+    Some(bytes(&fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?, "Pss:"))
 }
 
 fn cpu_seconds(pid: u32) -> Option<f64> {

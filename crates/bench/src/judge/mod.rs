@@ -36,7 +36,6 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     let records = truth.exported().records;
     let of_kind =
         |kind| (kind, Spread::of(blocked().filter(|(flood, _)| flood.kind == kind).map(|(_, ms)| ms)));
-    let a_record = |bytes: f64| bytes / records.max(1) as f64;
     let during = |outage: &Outage| {
         let times = blocked().filter(|(flood, _)| outage.touches(flood.onset)).map(|(_, ms)| ms);
         (outage.what.clone(), Spread::of(times))
@@ -65,8 +64,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         random_breakdown_failures: seen.random_breakdown_ms.iter().filter(|ms| ms.is_none()).count(),
         counts_ms: took_ms(true),
         cost: cost(&totals, seen),
-        delta_bytes_a_record: seen.delta_bytes.map(a_record),
-        alarm_bytes_a_record: seen.alarm_bytes.map(a_record),
+        lanes: seen.lanes.a_record(records),
         blocks,
         counts,
         floods,
@@ -102,6 +100,7 @@ fn cost(totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) -> Option<Cost> {
         roles,
         shard_cores: shard_cores(&seen.usage, seconds),
         resident_mib,
+        proportional_mib: seen.usage.proportional_bytes.map(mebibytes),
     })
 }
 
