@@ -19,7 +19,7 @@ import urllib.request
 
 binary, folder, floods = sys.argv[1], sys.argv[2], int(sys.argv[3])
 FLOOD_SECONDS, FLOOD_PPS, REPORTS = 40, 600_000, 25
-SCENARIO = f"""seconds = 60
+SCENARIO = f"""seconds = 180
 [routers]
 count = 16
 records_per_second = 30_000

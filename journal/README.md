@@ -33,6 +33,9 @@ the sketch. The files follow the data's path.
 - [Reading the customer file](customer-file.md)
 - [Hooks: where delivery is remembered](hooks.md)
 - [Feeding fifty dashboards](dashboard.md)
+- [Unknown is not zero](screens.md)
+- [A lasting record of each attack](attack-records.md)
+- [A month in a second](a-month.md)
 - [The baseline](baseline.md)
 - [Black-box checks](black-box-checks.md)
 - [Fuzzing](fuzzing.md)

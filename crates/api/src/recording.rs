@@ -122,6 +122,7 @@ impl Sources for LedgerAndWindows {
             .map(|by_class| by_class.into_iter().map(|(class, count)| (class, count.volume())).collect());
         Some(WindowCounts {
             is_complete: view.status == Status::Complete,
+            is_lacking: view.status == Status::Partial || !view.missing.is_empty(),
             targets: targets.into_iter().zip(volumes).collect(),
         })
     }

@@ -55,7 +55,9 @@ pub fn render(record: &Record, now: Time) -> String {
         (Source::Alert, _) => "The flood was reported and not blocked.".into(),
         (_, Mitigation::Blackhole) => "All traffic to the target was dropped at the edge (blackhole).".into(),
         (_, Mitigation::Divert) => "Traffic to the target was diverted to a scrubbing centre.".into(),
-        (_, Mitigation::Filter) => format!("The edge routers filtered this traffic: {}.", rule.matches()),
+        (_, Mitigation::Filter) => {
+            format!("The edge routers filtered this traffic: {}.", rule.matches().replace(',', ", "))
+        }
     };
     let limit =
         rule.crossed.filter(|_| matches!(rule.crossed_limit.as_deref(), Some("host" | "subnet" | "prefix")));
@@ -88,7 +90,13 @@ pub fn render(record: &Record, now: Time) -> String {
                             None => "no second was measured over the limit",
                         }
                     }
-                    dt { "Response" } dd { (action) }
+                    dt { "Response" }
+                    dd {
+                        (action)
+                        @for step in record.timeline.iter().filter(|step| step.mitigation.is_some()) {
+                            br; (moment(step.at)) ": " (step.what)
+                        }
+                    }
                     @if rule.origin != Source::Alert {
                         dt { "Dropped" } dd { (known(totals.dropped, amounts)) }
                     }
@@ -163,8 +171,8 @@ fn plot(record: &Record, title: &str, unit: &str, amount: fn(Volume) -> f64, lim
         h2 { (title) }
         svg viewBox={ "0 -10 " (LEFT + WIDTH + 30.0) " " (HEIGHT + 34.0) } role="img" aria-label=(title) {
             path.incomplete d=(columns(&|point| (!point.complete).then_some(top))) {}
-            path.seen d=(columns(&|point| point.seen.map(amount))) {}
             path.dropped d=(columns(&|point| point.dropped.map(amount))) {}
+            path.seen d=(columns(&|point| point.seen.map(amount))) {}
             @for value in (0..=ticks).map(|number| tick * f64::from(number)) {
                 path.grid d={ "M" (LEFT) " " (y(value)) "h" (WIDTH) } {}
                 text x=(LEFT - 6.0) y=(y(value) + 4.0) text-anchor="end" { (scaled(value, unit)) }

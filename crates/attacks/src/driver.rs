@@ -18,7 +18,7 @@ use crate::store;
 const LISTEN_EVERY: Duration = Duration::from_millis(100);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const TIDY_EVERY: Duration = Duration::from_secs(30);
-/// An alert's second is looked up at this age, and again at the second age if its window was not complete.
+/// A window is looked at at this age, and again at the second age if it was not complete.
 const WINDOW_AGES: [i64; 2] = [3, 7];
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
@@ -28,6 +28,8 @@ const MOST_BYTES: u64 = 2 << 30;
 /// Some targets' traffic in one window.
 pub struct WindowCounts {
     pub is_complete: bool,
+    /// Something is known to be missing from it.
+    pub is_lacking: bool,
     pub targets: Vec<(IpNet, Vec<(Class, Volume)>)>,
 }
 
@@ -47,7 +49,7 @@ pub async fn run(attacks: Arc<Attacks>, tap: Tap, sources: impl Sources) {
     }
     tokio::join!(
         listen(&attacks, tap, &sources),
-        count_alerts(&attacks, &sources),
+        follow_windows(&attacks, &sources),
         save(&attacks),
         tidy(&attacks)
     );
@@ -95,17 +97,24 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
     }
 }
 
-/// Aggregators send no readings of alerts, so their traffic comes from the windows. With no alert, none is loaded.
-async fn count_alerts(attacks: &Attacks, sources: &impl Sources) {
-    let look_at = async |epoch| {
-        let targets = attacks.recorder().unread_targets(epoch);
-        if targets.is_empty() {
-            return true;
-        }
-        let Some(WindowCounts { is_complete, targets }) = sources.count(epoch, targets).await else {
+/// Each window says whether its second lacks anything, and holds the alerts' traffic, of which aggregators send no
+/// readings. With no attack, none is asked about.
+async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
+    let look_at = async |epoch, is_first_look: bool| {
+        if attacks.recorder().is_idle() {
             return false;
-        };
+        }
+        let targets = attacks.recorder().unread_targets(epoch);
+        let window = sources.count(epoch, targets).await;
         let mut recorder = attacks.recorder();
+        if is_first_look {
+            recorder.is_lacking = window.as_ref().is_none_or(|window| window.is_lacking);
+        }
+        let Some(WindowCounts { is_complete, is_lacking, targets }) = window else { return false };
+        // Behind flow caches a window stays open for a minute, and the readings allow for what is yet to come.
+        if is_complete || !(is_first_look || is_lacking) {
+            recorder.handle_whole_window(epoch);
+        }
         targets
             .iter()
             .for_each(|(target, seen)| recorder.handle_seen((*target, false), epoch, seen, is_complete));
@@ -119,10 +128,10 @@ async fn count_alerts(attacks: &Attacks, sources: &impl Sources) {
             // Seconds that a slow answer made this loop skip get the second look too.
             again.extend((last + 1).max(now - WINDOW_AGES[1])..epoch);
             last = epoch;
-            again.extend((!look_at(epoch).await).then_some(epoch));
+            again.extend((!look_at(epoch, true).await).then_some(epoch));
             again.retain(|epoch| (now - 4 * WINDOW_AGES[1]..now).contains(epoch));
         } else if let Some(epoch) = again.pop_front_if(|epoch| now - *epoch >= WINDOW_AGES[1]) {
-            look_at(epoch).await;
+            look_at(epoch, false).await;
         } else {
             sleep(LISTEN_EVERY).await;
         }

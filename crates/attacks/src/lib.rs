@@ -1,8 +1,8 @@
 //! The lasting record of each attack: its curve by the second, its totals, its vectors and its edges.
 //!
 //! A curve is too much for the Raft log, and no block may wait for one. Every controller already hears all readings
-//! and drop reports, so each keeps a file of its own and agrees with nobody. Every figure in a record is a lower bound
-//! that only grows. Two records of one attack therefore merge by taking the larger of each figure, in any order and any
+//! and drop reports, so each keeps a file of its own and agrees with nobody. Every figure in a record can only grow
+//! with more news. Two records of one attack therefore merge by taking the larger of each figure, in any order and any
 //! number of times. That one operation saves new seconds, joins the controllers' answers, and refills a lost disk.
 //!
 //! [`recorder`] turns messages into records, [`store`] keeps them, [`peers`] asks the other controllers, and

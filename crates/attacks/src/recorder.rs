@@ -11,11 +11,13 @@ use crate::curve::{Curve, Figure, Second, larger};
 use crate::record::{AtEdge, Details, Head, Record, Totals};
 
 /// A curve begins this many seconds before the detection, to show the onset.
-pub(crate) const LEAD_SECONDS: i64 = 3;
+pub(crate) const LEAD_SECONDS: i64 = 2;
 /// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
 const DROP_AGES: Range<i64> = 2..6;
 /// A second older than this no longer describes the present.
 const PRESENT_SECONDS: i64 = 6;
+/// A second may be read again for as long as its window is kept.
+const REVISED_SECONDS: i64 = 140;
 /// An ended attack waits this long for the news of its last seconds.
 const LINGER_MS: i64 = 7000;
 /// How often a curve is saved, and how often the details, which name every edge.
@@ -60,6 +62,8 @@ struct Open {
     listening_from: Epoch,
     /// For each recent second, what the edges dropped, and how many of them could not count.
     drops: BTreeMap<Epoch, (Volume, usize)>,
+    /// The recent seconds whose readings named nothing missing, until their windows are known to agree.
+    unconfirmed: BTreeSet<Epoch>,
     /// The newest second that was seen, and its load.
     seen: (Epoch, Figure, Option<f64>),
     dropping: Figure,
@@ -77,18 +81,31 @@ impl Open {
         self.curve.merge([(epoch, second)]);
     }
 
-    fn add_seen(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
+    fn add_seen(
+        &mut self,
+        epoch: Epoch,
+        by_class: &[(Class, Volume)],
+        is_complete: bool,
+        is_confirmed: bool,
+    ) {
         let load = self.limit.map(|ClassLimit { classes, limit }| {
             let limited = by_class.iter().filter(|(class, _)| classes.contains(*class));
             limit.load(limited.map(|(_, volume)| *volume).sum())
         });
         let seen = Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete };
         let is_flood = load.is_some_and(|load| load >= 1.0);
+        if is_complete && !is_confirmed {
+            self.unconfirmed.insert(epoch);
+        }
         // Nothing is dropped without a filter, or before there is one.
         let is_unfiltered = !self.has_filter || epoch < self.head.began_at.epoch();
         self.add(
             epoch,
-            Second { seen, dropped: Figure { volume: None, is_complete: is_unfiltered }, is_flood },
+            Second {
+                seen: Figure { is_complete: is_complete && is_confirmed, ..seen },
+                dropped: Figure { volume: None, is_complete: is_unfiltered },
+                is_flood,
+            },
         );
         if is_flood {
             self.details.raise_vectors(by_class.iter().copied());
@@ -120,6 +137,10 @@ pub(crate) struct Recorder {
     reported: BTreeMap<Epoch, BTreeSet<NodeName>>,
     /// What the edges had dropped of unfinished attacks before this controller restarted.
     earlier_drops: HashMap<RuleId, BTreeMap<NodeName, AtEdge>>,
+    /// The recent windows that are known to lack nothing.
+    whole_windows: BTreeSet<Epoch>,
+    /// The newest window that was looked at lacked something, or could not be had.
+    pub(crate) is_lacking: bool,
     curves_saved_at: Time,
 }
 
@@ -145,6 +166,7 @@ impl Recorder {
                 limit,
                 listening_from: now.epoch(),
                 drops: BTreeMap::new(),
+                unconfirmed: BTreeSet::new(),
                 seen: Default::default(),
                 dropping: Figure::default(),
                 details_saved_at: None,
@@ -169,8 +191,22 @@ impl Recorder {
         by_class: &[(Class, Volume)],
         is_complete: bool,
     ) {
+        let is_confirmed = !has_filter || self.whole_windows.contains(&epoch);
         for open in self.on(target, epoch).filter(|open| open.has_filter == has_filter) {
-            open.add_seen(epoch, by_class, is_complete);
+            open.add_seen(epoch, by_class, is_complete, is_confirmed);
+        }
+    }
+
+    /// Takes word that a window lacks nothing. A reading cannot say that: it may be made before a router is missed.
+    pub(crate) fn handle_whole_window(&mut self, epoch: Epoch) {
+        self.whole_windows.insert(epoch);
+        for open in self.open.values_mut().flatten() {
+            if open.unconfirmed.remove(&epoch) {
+                open.add(
+                    epoch,
+                    Second { seen: Figure { volume: None, is_complete: true }, ..Second::default() },
+                );
+            }
         }
     }
 
@@ -196,10 +232,14 @@ impl Recorder {
 
     /// Adds up the recent seconds' drops. Call it at least once a second.
     pub(crate) fn handle_tick(&mut self, now: Epoch, enforcers: usize) {
-        let is_recent = |epoch: &Epoch| (now - 10 * DROP_AGES.end..=now + 1).contains(epoch);
+        let is_recent = |epoch: &Epoch| (now - REVISED_SECONDS..=now + 1).contains(epoch);
         self.reported.retain(|epoch, _| is_recent(epoch));
+        self.whole_windows.retain(is_recent);
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
+            while open.unconfirmed.first().is_some_and(|epoch| !is_recent(epoch)) {
+                open.unconfirmed.pop_first();
+            }
             open.dropping = Figure::default();
             for epoch in DROP_AGES.rev().map(|age| now - age) {
                 if epoch < open.listening_from || !open.covers(epoch) {
@@ -216,6 +256,10 @@ impl Recorder {
         }
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     /// The targets whose traffic must be looked up in the windows.
     pub(crate) fn unread_targets(&self, epoch: Epoch) -> Vec<IpNet> {
         let is_unread = |open: &Open| !open.has_filter && open.covers(epoch);
@@ -230,7 +274,11 @@ impl Recorder {
         let (_, seen, load) =
             Some(open.seen).filter(|seen| now - seen.0 <= PRESENT_SECONDS).unwrap_or_default();
         let load = [load, open.load_of_drops(open.dropping)].into_iter().flatten().reduce(f64::max);
-        Present { seen, dropping: open.dropping, load }
+        Present {
+            seen: Figure { is_complete: seen.is_complete && !self.is_lacking, ..seen },
+            dropping: open.dropping,
+            load,
+        }
     }
 
     /// What is known of an attack and may not be saved yet.

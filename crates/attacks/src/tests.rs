@@ -66,6 +66,7 @@ impl Controller {
                 self.recorder.handle_drops(&"edge-0".into(), &drops(epoch, flood));
                 self.recorder.handle_drops(&"edge-1".into(), &drops(epoch, flood));
             }
+            self.recorder.handle_whole_window(epoch);
             self.recorder.handle_tick(epoch + 2, 2);
             self.save(epoch + 2);
         }
@@ -101,12 +102,25 @@ fn throughout() -> Controller {
 #[test]
 fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
     let Record { head, details, curve } = throughout().get(1);
-    assert_eq!((head.totals.peak, head.totals.volume()), (packets(5000), packets(100_000)));
+    assert_eq!((head.totals.peak, head.totals.volume(1)), (packets(5000), packets(100_000)));
     assert_eq!(head.totals.flood, Some((START, START + 19)));
     assert!(head.is_complete());
     assert_eq!(details.unwrap().edges["edge-1"].dropped, packets(50_000));
     assert_eq!(curve.0.len(), 80);
     assert_eq!(curve.0[&(START + 15)].dropped, Figure { volume: Some(packets(5000)), is_complete: true });
+}
+
+#[test]
+fn a_flood_that_is_read_in_sliding_spans_is_not_counted_for_a_second_too_long() {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    // Four seconds of flood fill a span that ends in each of five seconds.
+    for epoch in START..START + 5 {
+        controller.recorder.handle_seen((target(), true), epoch, &[(Class::Udp, packets(3000))], true);
+    }
+    controller.end(START + 80);
+    let totals = controller.get(1).head.totals;
+    assert_eq!((totals.flood_seconds(1), totals.volume(1)), (Some(4), packets(12_000)));
 }
 
 #[test]
@@ -162,6 +176,22 @@ fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old
     );
     assert_eq!(recorder.present(target(), "a1", START + 3).load, Some(3.2));
     assert_eq!(recorder.present(target(), "a1", START + 10), Default::default());
+}
+
+#[test]
+fn a_reading_that_names_nothing_missing_is_complete_only_once_its_window_is() {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    controller.recorder.handle_whole_window(START);
+    for epoch in START..START + 3 {
+        controller.recorder.handle_seen((target(), true), epoch, &[], true);
+    }
+    controller.recorder.handle_whole_window(START + 1);
+    controller.recorder.is_lacking = true;
+    assert!(!controller.recorder.present(target(), "r1", START + 4).seen.is_complete);
+    controller.end(START + 3);
+    let seconds = controller.get(1).curve.0.into_values();
+    assert_eq!(seconds.map(|second| second.seen.is_complete).collect::<Vec<_>>(), [true, true, false]);
 }
 
 #[test]

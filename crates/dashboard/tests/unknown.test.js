@@ -71,6 +71,8 @@ test("behind a stopped collector, whether an address is flooded cannot be told, 
 
 test("a silent router makes figures lower bounds, and stays named when its collector restarts", async (t) => {
   const page = await signedIn("?customer=beta");
+  const { id } = await cluster.get(SERVER, "rules", { target: "198.19.0.9" });
+  await cluster.prints(/198\.19\.0\.9\/32 .*Z +\d+\.\d kpps/, "rules");
   await seeFigure(page, "Packets", /^\d.* kpps$/);
   second.isSilent = true;
   t.after(() => (second.isSilent = false));
@@ -78,6 +80,8 @@ test("a silent router makes figures lower bounds, and stays named when its colle
   await see(page, /router 127\.0\.0\.2 has sent collector-1 nothing/, "#banners");
   await page.locator("#freshness .state.warn", { hasText: "Incomplete" }).waitFor();
   await cluster.prints(/total ≥ [^]*missing exporter 127\.0\.0\.2/, "top");
+  await cluster.prints(/198\.19\.0\.9\/32 .*Z +≥ 0 pps/, "rules");
+  await cluster.output("rules", "withdraw", id);
 
   await cluster.kill("collector-1");
   await cluster.prints(/collector-1 is down/, "status");

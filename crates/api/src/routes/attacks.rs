@@ -39,8 +39,8 @@ pub struct Totals {
     pub dropped: Option<Volume>,
     /// The first second that was over the limit, if any was.
     pub flood_from: Option<i64>,
-    /// The seconds from that one to the last that was over the limit.
-    pub flood_seconds: Option<i64>,
+    /// For how long from then it was over the limit, any pauses included.
+    pub flood_seconds: Option<u64>,
     /// False if some second lacks a router or an edge, so that the figures are lower bounds.
     pub complete: bool,
 }
@@ -48,13 +48,14 @@ pub struct Totals {
 impl Totals {
     fn new(head: &Head, rule: &Rule) -> Self {
         let (totals, complete) = (&head.totals, head.is_complete());
+        let extra_seconds = u64::from(rule.origin != Source::Alert);
         let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
         Self {
             peak: known(totals.peak),
-            volume: known(totals.volume()),
+            volume: known(totals.volume(extra_seconds)),
             dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
             flood_from: totals.flood.map(|(first, _)| first),
-            flood_seconds: totals.flood.map(|(first, last)| last - first + 1),
+            flood_seconds: totals.flood_seconds(extra_seconds),
             complete,
         }
     }
@@ -225,7 +226,7 @@ fn note_still_dropped(api: &Api, attacks: &mut [Attack]) {
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CurveQuery {
-    /// The curve's first Unix second. By default three seconds before the detection.
+    /// The curve's first Unix second. By default two seconds before the detection.
     from: Option<Epoch>,
     /// The second after its last. By default the rule's end.
     to: Option<Epoch>,

@@ -3,7 +3,7 @@
 use floodwall_model::{
     Action, Class, ClassLimit, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume,
 };
-use floodwall_rules::{EdgeView, EndedBy, Origin, Unblocked};
+use floodwall_rules::{Change, EdgeView, EndedBy, Origin, Unblocked};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -266,6 +266,10 @@ pub struct Step {
     #[schema(value_type = i64)]
     pub at: Time,
     pub what: String,
+    /// Set if the rule moved to `filter`, `divert` or `blackhole` with this step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub mitigation: Option<Mitigation>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -284,7 +288,11 @@ impl Story {
             timeline: record
                 .timeline
                 .iter()
-                .map(|step| Step { at: step.at, what: step.change.to_string() })
+                .map(|step| Step {
+                    at: step.at,
+                    what: step.change.to_string(),
+                    mitigation: if let Change::Stepped { to, .. } = step.change { Some(to) } else { None },
+                })
                 .collect(),
             edges: Vec::new(),
             drops: Vec::new(),

@@ -233,7 +233,7 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Peak", total(({ peak }) => rate(peak, "packets")), "num"],
       ["", total(({ peak }) => rate(peak, "bytes")), "num"],
       ["Volume", total(({ volume }) => si(volume?.bytes, "B")), "num"],
-      ["Why it ended", (attack) => (attack.ended_at === null ? "It goes on." : outlook(attack)), "prose"],
+      ["Why it ended", (attack) => (attack.ended_at === null ? "not ended yet" : outlook(attack)), "prose"],
     ],
     (attack) => attack.id,
   );

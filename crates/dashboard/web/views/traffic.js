@@ -266,7 +266,7 @@ function rowsPanel(source, by, moment, palette) {
   const content = table(
     rows,
     [
-      [NOUNS[by], name, "fill"],
+      [NOUNS[by], name, "wrap"],
       source.isLive && ["Last two minutes", ({ key }) => sparkline(trend(span, key), palette.color(key))],
       ...rateColumns(source, moment),
       [
@@ -378,7 +378,7 @@ function attacksPanel(scope) {
     page?.rules.slice(0, SHOWN_RULES) ?? [],
     [
       ["Target", ruleLink],
-      ["Matches", (rule) => h("span.muted", null, matched(rule)), "fill"],
+      ["Matches", (rule) => h("span.muted", null, matched(rule)), "wrap"],
       ["Packets", (rule) => offered(rule, "packets"), "num"],
       ["Limit", load, "num"],
       ["State", ruleState],
