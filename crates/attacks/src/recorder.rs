@@ -1,10 +1,12 @@
 //! Turns readings and drop reports into records. It has no clock, disk or network.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use floodwall_model::{Class, ClassLimit, Epoch, NodeName, RuleId, Time, Volume};
 use floodwall_wire::edge::Drops;
+use foldhash::HashMap;
+use indexmap::IndexSet;
 use ipnet::IpNet;
 
 use crate::curve::{Curve, Figure, Second, larger};
@@ -53,7 +55,10 @@ pub struct Present {
 #[derive(Debug)]
 struct Open {
     head: Head,
+    /// Without its edges.
     details: Details,
+    /// By each edge's place in `Recorder::edges`. Hundreds of edges report on every rule each second.
+    edges: Vec<AtEdge>,
     /// The seconds that have yet to be saved.
     curve: Curve,
     has_filter: bool,
@@ -121,11 +126,20 @@ impl Open {
         Some(self.limit?.limit.load(dropped.volume?))
     }
 
-    fn record(&self, now: Time, has_details: bool) -> Record {
+    fn record(&self, now: Time, has_details: bool, names: &IndexSet<NodeName>) -> Record {
         let mut head = Head { updated_at: now, ..self.head.clone() };
-        head.totals.dropped = self.details.edges.values().map(|edge| edge.dropped).sum();
+        head.totals.dropped = self.edges.iter().map(|edge| edge.dropped).sum();
         head.totals.extend(&self.curve);
-        Record { head, details: has_details.then(|| self.details.clone()), curve: self.curve.clone() }
+        let edges = names
+            .iter()
+            .cloned()
+            .zip(self.edges.iter().copied())
+            .filter(|(_, edge)| *edge != AtEdge::default());
+        Record {
+            head,
+            details: has_details.then(|| Details { edges: edges.collect(), ..self.details.clone() }),
+            curve: self.curve.clone(),
+        }
     }
 }
 
@@ -133,8 +147,9 @@ impl Open {
 pub(crate) struct Recorder {
     /// A target has two for a moment when one follows the other.
     open: HashMap<IpNet, Vec<Open>>,
+    edges: IndexSet<NodeName>,
     /// The edges that have reported each recent second.
-    reported: BTreeMap<Epoch, BTreeSet<NodeName>>,
+    reported: BTreeMap<Epoch, BTreeSet<usize>>,
     /// What the edges had dropped of unfinished attacks before this controller restarted.
     earlier_drops: HashMap<RuleId, BTreeMap<NodeName, AtEdge>>,
     /// The recent windows that are known to lack nothing.
@@ -156,11 +171,15 @@ impl Recorder {
         let Attack { id, target, customer, began_at, ended_at, has_filter, limit, proof, story } = attack;
         let on_target = self.open.entry(target).or_default();
         let index = on_target.iter().position(|open| open.head.id == id).unwrap_or_else(|| {
-            let edges = self.earlier_drops.remove(&id).unwrap_or_default();
+            let mut edges = Vec::new();
+            for (name, earlier) in self.earlier_drops.remove(&id).unwrap_or_default() {
+                *at(&mut edges, self.edges.insert_full(name).0) = earlier;
+            }
             let (customer, totals) = (String::new(), Totals::default());
             on_target.push(Open {
                 head: Head { id, target, customer, began_at, ended_at, updated_at: now, totals },
-                details: Details { edges, ..Details::default() },
+                details: Details::default(),
+                edges,
                 curve: Curve::default(),
                 has_filter,
                 limit,
@@ -212,13 +231,14 @@ impl Recorder {
 
     /// A report that comes twice, directly and through another controller, counts once.
     pub(crate) fn handle_drops(&mut self, edge: &NodeName, drops: &Drops) {
-        if !self.reported.entry(drops.epoch).or_default().insert(edge.clone()) {
+        let (edge, _) = self.edges.insert_full(edge.clone());
+        if !self.reported.entry(drops.epoch).or_default().insert(edge) {
             return;
         }
         for dropped in &drops.filters {
             if let Some(open) = self.on(dropped.target, drops.epoch).rfind(|open| open.has_filter) {
                 open.drops.entry(drops.epoch).or_default().0 += dropped.rate;
-                let at_edge = open.details.edges.entry(edge.clone()).or_default();
+                let at_edge = at(&mut open.edges, edge);
                 *at_edge = AtEdge {
                     dropped: at_edge.dropped + dropped.added,
                     peak: larger(at_edge.peak, dropped.rate),
@@ -283,7 +303,11 @@ impl Recorder {
 
     /// What is known of an attack and may not be saved yet.
     pub(crate) fn unsaved(&self, id: &str, now: Time) -> Option<Record> {
-        self.open.values().flatten().find(|open| *open.head.id == *id).map(|open| open.record(now, true))
+        self.open
+            .values()
+            .flatten()
+            .find(|open| *open.head.id == *id)
+            .map(|open| open.record(now, true, &self.edges))
     }
 
     /// The parts of records that are due to be saved.
@@ -300,7 +324,7 @@ impl Recorder {
                 if is_over || are_curves_due || open.details_saved_at.is_none() {
                     let has_details =
                         is_over || open.details_saved_at.is_none_or(|at| is_due(at, SAVE_DETAILS_MS));
-                    records.push(open.record(now, has_details));
+                    records.push(open.record(now, has_details, &self.edges));
                     open.curve = Curve::default();
                     open.details_saved_at = if has_details { Some(now) } else { open.details_saved_at };
                 }
@@ -314,4 +338,11 @@ impl Recorder {
     fn on(&mut self, target: IpNet, epoch: Epoch) -> impl DoubleEndedIterator<Item = &mut Open> {
         self.open.get_mut(&target).into_iter().flatten().filter(move |open| open.covers(epoch))
     }
+}
+
+fn at(edges: &mut Vec<AtEdge>, place: usize) -> &mut AtEdge {
+    if edges.len() <= place {
+        edges.resize(place + 1, AtEdge::default());
+    }
+    &mut edges[place]
 }
