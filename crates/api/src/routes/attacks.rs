@@ -142,7 +142,7 @@ impl Record {
     }
 }
 
-fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Error> {
+pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Error> {
     let json = record.details.as_ref().map_or("", |details| &details.story);
     let mut story: Story = serde_json::from_str(json).map_err(|error| {
         Error::Unavailable(format!("the record of {} cannot be read: {error}", record.head.id))
