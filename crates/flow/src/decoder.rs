@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::field::Scratch;
 use crate::sessions::{Pass, Sessions};
 use crate::{Datagram, Format, Header, Skip, StreamId, sets, sflow, v5};
 
@@ -24,9 +25,8 @@ pub enum Refused {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Decoder {
     sessions: Sessions,
-    /// Room to lay out the records of a set.
     #[serde(skip)]
-    scratch: Vec<u8>,
+    scratch: Scratch,
     #[serde(skip)]
     skipped: [u64; Skip::ALL.len()],
 }

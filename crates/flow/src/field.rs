@@ -111,25 +111,56 @@ impl Number {
         if self.is_present() { self } else { other }
     }
 
-    /// `record` is one of [`Rows`], so eight bytes can be loaded at any field. One load then serves every width.
+    /// One load serves every width, and needs no check of its bounds.
     #[inline(always)]
-    pub(crate) fn read(&self, record: &[u8]) -> u64 {
-        let word = record[self.offset.into()..].first_chunk().expect("rows end in a word of padding");
-        u64::from_be_bytes(*word) >> self.shift & self.mask
+    pub(crate) fn read(&self, record: &Row) -> u64 {
+        u64::from_be_bytes(bytes_at(record, self.offset)) >> (self.shift % 64) & self.mask
     }
 
     #[inline]
-    pub(crate) fn get(&self, record: &[u8]) -> Option<u64> {
+    pub(crate) fn get(&self, record: &Row) -> Option<u64> {
         self.is_present().then(|| self.read(record))
     }
 
     /// Reads a float of four or eight bytes.
-    pub(crate) fn get_float(self, record: &[u8]) -> Option<f64> {
+    pub(crate) fn get_float(self, record: &Row) -> Option<f64> {
         match self.len {
             4 => Some(f32::from_bits(self.read(record) as u32).into()),
             8 => Some(f64::from_bits(self.read(record))),
             _ => None,
         }
+    }
+}
+
+/// A record's fixed fields, and whatever follows them for as far as any offset can reach.
+pub(crate) type Row = [u8; (1 << 16) + 16];
+
+#[inline(always)]
+pub(crate) fn bytes_at<const N: usize>(record: &Row, offset: u16) -> [u8; N] {
+    *record[offset.into()..].first_chunk().expect("a row has room for the longest field at any offset")
+}
+
+/// Room to lay out the records of a set. Only the start of it is ever touched.
+#[derive(Debug, Default)]
+pub(crate) struct Scratch {
+    bytes: Vec<u8>,
+    len: usize,
+}
+
+impl Scratch {
+    #[inline]
+    pub(crate) fn clear(&mut self) {
+        if self.bytes.is_empty() {
+            self.bytes = vec![0; 2 * size_of::<Row>()];
+        }
+        self.len = 0;
+    }
+
+    /// A set's length has 16 bits, so its records always fit.
+    #[inline]
+    pub(crate) fn push(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
     }
 }
 
@@ -143,41 +174,23 @@ pub(crate) struct Rows<'a> {
 }
 
 impl<'a> Rows<'a> {
-    pub(crate) fn new(bytes: &'a mut Vec<u8>, row_len: usize, count: usize, sections: Vec<&'a [u8]>) -> Self {
-        bytes.extend_from_slice(&[0; 8]);
-        Self { bytes, row_len, count, sections }
+    pub(crate) fn new(scratch: &'a Scratch, row_len: usize, count: usize, sections: Vec<&'a [u8]>) -> Self {
+        Self { bytes: &scratch.bytes, row_len, count, sections }
     }
 
     pub(crate) fn len(&self) -> usize {
         self.count
     }
 
-    /// Each row runs on for eight bytes past its end.
     #[inline(always)]
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &'a Row> + use<'a> {
         let (bytes, row_len) = (self.bytes, self.row_len);
-        (0..self.count).map(move |row| &bytes[row * row_len..][..row_len + 8])
+        (0..self.count)
+            .map(move |row| bytes[row * row_len..].first_chunk().expect("the scratch has room for two rows"))
     }
 
-    pub(crate) fn with_sections(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
-        self.iter().zip(self.sections.iter().copied())
-    }
-
-    /// Gives each record its value of a field, if the template has it.
-    #[inline(always)]
-    pub(crate) fn column<R>(&self, field: Number, records: &mut [R], set: impl Fn(&mut R, u64)) {
-        if field.is_present() {
-            let words = self
-                .bytes
-                .get(field.offset.into()..)
-                .unwrap_or_default()
-                .array_windows()
-                .step_by(self.row_len);
-            records
-                .iter_mut()
-                .zip(words)
-                .for_each(|(record, word)| set(record, u64::from_be_bytes(*word) >> field.shift));
-        }
+    pub(crate) fn sections(&self) -> &[&'a [u8]] {
+        &self.sections
     }
 }
 

@@ -1,16 +1,19 @@
 //! A flow template, compiled: where each part of a [`Record`] lies.
 //!
-//! A set is read a field at a time, through all its records. What the template lacks, or gives in one of
-//! several ways, is then decided once for the set and not for each record.
+//! The fields that most templates have are read in one pass over a set, with no branch: one that is absent reads as
+//! zero. Each rarer feature takes a pass of its own, and costs nothing where the template lacks it.
 
-use crate::field::{Number, Offsets, Placed, Rows, id};
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+
+use crate::field::{Number, Offsets, Placed, Row, Rows, bytes_at, id};
 use crate::packet::Link;
 use crate::rates::RateFields;
 use crate::record::looks_like_fragment;
 use crate::reverse::ReverseFields;
 use crate::sampled::{self, Transport};
 use crate::times::TimeFields;
-use crate::{Direction, FlowTimes, Format, Record, Skip, Skips};
+use crate::{Datagram, Direction, FlowTimes, Format, Record, Skip, Skips};
 
 /// The offsets of a source and destination of one family.
 #[derive(Clone, Copy, Debug)]
@@ -26,18 +29,11 @@ impl Pair {
     }
 
     #[inline(always)]
-    fn read(self, fields: &[u8], record: &mut Record) {
-        #[inline(always)]
-        fn bytes<const N: usize>(record: &[u8], offset: Option<u16>) -> [u8; N] {
-            offset.and_then(|offset| record.get(offset.into()..)?.first_chunk().copied()).unwrap_or([0; N])
-        }
-        if self.v6 {
-            record.src = bytes::<16>(fields, self.src).into();
-            record.dst = bytes::<16>(fields, Some(self.dst)).into();
-        } else {
-            record.src = bytes::<4>(fields, self.src).into();
-            record.dst = bytes::<4>(fields, Some(self.dst)).into();
-        }
+    fn read<const N: usize>(self, fields: &Row) -> [IpAddr; 2]
+    where
+        IpAddr: From<[u8; N]>,
+    {
+        [self.src.map_or([0; N], |src| bytes_at(fields, src)).into(), bytes_at(fields, self.dst).into()]
     }
 }
 
@@ -58,8 +54,10 @@ pub(crate) struct FlowLayout {
     protocol: Number,
     src_port: Number,
     dst_port: Number,
-    /// Some templates give UDP and TCP ports fields of their own: source and destination, for each.
-    ports_by_protocol: Option<[Number; 4]>,
+    /// Some templates give TCP's ports fields of their own. The two above are then UDP's.
+    tcp_ports: Option<[Number; 2]>,
+    /// It has none of the rarer features.
+    is_plain: bool,
     tcp_flags: Number,
     fragment_offset: Number,
     packets: Number,
@@ -71,7 +69,7 @@ pub(crate) struct FlowLayout {
     input: Number,
     output: Number,
     times: Option<TimeFields>,
-    rate: Option<RateFields>,
+    pub(crate) rate: Option<RateFields>,
     section_offset: Number,
     pub(crate) reverse: Option<ReverseFields>,
     pub(crate) has_field_34: bool,
@@ -147,28 +145,32 @@ impl FlowLayout {
         let is_counted = single_packet || (has(&[packets]) && (bytes.is_present() || section.is_some()));
         let is_event = !has_counters && has(&[id::NAT_EVENT, id::FIREWALL_EVENT, id::OLD_FIREWALL_EVENT]);
         let by_protocol = [id::UDP_SRC_PORT, id::UDP_DST_PORT, id::TCP_SRC_PORT, id::TCP_DST_PORT];
+        let by_protocol = !has(&[id::SRC_PORT, id::DST_PORT]) && has(&by_protocol);
+        let ports =
+            if by_protocol { [id::UDP_SRC_PORT, id::UDP_DST_PORT] } else { [id::SRC_PORT, id::DST_PORT] };
+        let (rate, has_out_packets) =
+            (RateFields::new(offsets), !is_outbound && !single_packet && has(&[id::OUT_PACKETS]));
         Self {
             headers,
+            is_plain: matches!(headers, Headers::Fields(_, None))
+                && !by_protocol
+                && rate.is_none()
+                && !has_out_packets,
             protocol: number(id::PROTOCOL),
-            src_port: number(id::SRC_PORT),
-            dst_port: number(id::DST_PORT),
-            ports_by_protocol: (!has(&[id::SRC_PORT, id::DST_PORT]) && has(&by_protocol))
-                .then(|| by_protocol.map(number)),
+            src_port: number(ports[0]),
+            dst_port: number(ports[1]),
+            tcp_ports: by_protocol.then(|| [id::TCP_SRC_PORT, id::TCP_DST_PORT].map(number)),
             tcp_flags: number(id::TCP_FLAGS),
             fragment_offset: number(id::FRAGMENT_OFFSET),
             packets: number(packets),
             bytes,
-            out_packets: if is_outbound || single_packet {
-                Number::default()
-            } else {
-                number(id::OUT_PACKETS)
-            },
+            out_packets: if has_out_packets { number(id::OUT_PACKETS) } else { Number::default() },
             single_packet,
             direction: if is_softflowd(offsets) { Number::default() } else { number(id::DIRECTION) },
             input: number(id::INPUT),
             output: number(id::OUTPUT),
             times: TimeFields::new(format, offsets),
-            rate: RateFields::new(offsets),
+            rate,
             section_offset: number(id::SECTION_OFFSET),
             reverse: ReverseFields::new(format, offsets).filter(|_| matches!(headers, Headers::Fields(..))),
             has_field_34: offsets.exact(id::SAMPLING_INTERVAL, 4).is_some(),
@@ -183,112 +185,115 @@ impl FlowLayout {
         }
     }
 
-    /// Adds a record for each row, and returns the numbers of those that describe no packet. A record's
-    /// sampling rate is set only if it has one itself.
-    pub(crate) fn read(
+    /// Adds a record for each row, and returns the numbers of those that describe no packet. A record that has no
+    /// sampling rate of its own gets `rate`.
+    #[inline]
+    pub(crate) fn read(&self, rows: &Rows, rate: Option<NonZeroU32>, out: &mut Datagram) -> Vec<usize> {
+        let (before, header_unix_ms) = (out.records.len(), out.header.unix_ms.unwrap_or(0));
+        let records = &mut out.records;
+        match self.headers {
+            Headers::Fields(pair @ Pair { v6: false, .. }, _) => {
+                self.flows(rows, rate, header_unix_ms, records, |fields| pair.read::<4>(fields))
+            }
+            Headers::Fields(pair, _) => {
+                self.flows(rows, rate, header_unix_ms, records, |fields| pair.read::<16>(fields))
+            }
+            _ => self.flows(rows, rate, header_unix_ms, records, |_| [Record::default().dst; 2]),
+        }
+        if self.is_plain {
+            Vec::new()
+        } else {
+            self.read_rarer_fields(rows, &mut out.records[before..], &mut out.skips)
+        }
+    }
+
+    #[inline(never)]
+    fn flows(
         &self,
         rows: &Rows,
+        sampling_rate: Option<NonZeroU32>,
         header_unix_ms: i64,
         records: &mut Vec<Record>,
-        skips: &mut Skips,
-    ) -> Vec<usize> {
-        let (before, mut void) = (records.len(), Vec::new());
-        records.resize(before + rows.len(), Record::default());
-        let records = &mut records[before..];
-        let mut skip = |row, reason| {
-            skips.add(reason, 1);
-            void.push(row);
+        addresses: impl Fn(&Row) -> [IpAddr; 2],
+    ) {
+        let untimed = if self.single_packet { FlowTimes::AtExport } else { FlowTimes::Unknown };
+        let has_offset = self.fragment_offset.is_present();
+        let goes_by_ports = !has_offset && self.src_port.is_present() && self.dst_port.is_present();
+        let directions = match self.direction.is_present() {
+            true => [Direction::Ingress, Direction::Egress, Direction::Unknown],
+            false => [Direction::Unknown; 3],
         };
-        match self.headers {
-            Headers::Fields(first, second) => self.flows(first, second, rows, records),
-            Headers::Section(link) => {
-                for (row, (record, (fields, section))) in
-                    records.iter_mut().zip(rows.with_sections()).enumerate()
-                {
-                    if let Err(reason) = self.packet_report(link, fields, section, record) {
-                        skip(row, reason);
-                    }
+        records.extend(rows.iter().map(|fields| {
+            let [src, dst] = addresses(fields);
+            let (protocol, src_port, dst_port) = (
+                self.protocol.read(fields) as u8,
+                self.src_port.read(fields) as u16,
+                self.dst_port.read(fields) as u16,
+            );
+            // Some exporters leave the header's three flag bits in the offset.
+            let later_fragment = (self.fragment_offset.read(fields) & 0x1fff != 0)
+                | (goes_by_ports & looks_like_fragment(protocol, src_port, dst_port));
+            Record {
+                src,
+                dst,
+                protocol,
+                // A flow mask without the protocol leaves it zero. So does a router that stops at IPv6's first extension.
+                protocol_unknown: protocol == 0,
+                src_port,
+                dst_port,
+                tcp_flags: self.tcp_flags.read(fields) as u8,
+                later_fragment,
+                packets: self.packets.read(fields) | u64::from(self.single_packet),
+                bytes: self.bytes.read(fields),
+                sampling_rate,
+                times: self.times.as_ref().map_or(untimed, |times| times.read(fields, header_unix_ms)),
+                direction: directions[self.direction.read(fields).min(2) as usize],
+                input: self.input.read(fields) as u32,
+                output: self.output.read(fields) as u32,
+                is_reverse: false,
+                is_suspect: false,
+            }
+        }));
+    }
+
+    fn read_rarer_fields(&self, rows: &Rows, records: &mut [Record], skips: &mut Skips) -> Vec<usize> {
+        let mut void = Vec::new();
+        for (row, (record, fields)) in records.iter_mut().zip(rows.iter()).enumerate() {
+            let read = match self.headers {
+                Headers::Fields(_, second) => {
+                    self.complete_flow(second, fields, record);
+                    Ok(())
                 }
+                Headers::Section(link) => self.packet_report(link, fields, rows.sections()[row], record),
+                Headers::Absent(reason) => Err(reason),
+            };
+            if let Err(reason) = read {
+                skips.add(reason, 1);
+                void.push(row);
             }
-            Headers::Absent(reason) => (0..rows.len()).for_each(|row| skip(row, reason)),
-        }
-        if self.single_packet {
-            records.iter_mut().for_each(|record| (record.packets, record.times) = (1, FlowTimes::AtExport));
-        }
-        rows.column(self.packets, records, |record, packets| record.packets = packets);
-        // Whether these went to the record's destination or came from it depends on the vendor.
-        if self.out_packets.is_present() {
-            let pairs = records.iter().zip(rows.iter());
-            let unread =
-                pairs.filter(|(record, fields)| record.packets == 0 && self.out_packets.read(fields) > 0);
-            skips.add(Skip::NoCounters, unread.count() as u32);
-        }
-        rows.column(self.input, records, |record, input| record.input = input as u32);
-        rows.column(self.output, records, |record, output| record.output = output as u32);
-        rows.column(self.direction, records, |record, direction| {
-            record.direction = match direction {
-                0 => Direction::Ingress,
-                1 => Direction::Egress,
-                _ => Direction::Unknown,
-            }
-        });
-        if let Some(times) = self.times {
-            for (record, fields) in records.iter_mut().zip(rows.iter()) {
-                record.times = times.read(fields, header_unix_ms);
-            }
-        }
-        if let Some(rate) = &self.rate {
-            for (record, fields) in records.iter_mut().zip(rows.iter()) {
-                record.sampling_rate = rate.read(fields);
+            // Whether these went to the record's destination or came from it depends on the vendor.
+            skips.add(Skip::NoCounters, u32::from(record.packets == 0 && self.out_packets.read(fields) > 0));
+            if let Some(rate) = &self.rate {
+                record.sampling_rate = rate.read(fields).or(record.sampling_rate);
             }
         }
         void
     }
 
-    fn flows(&self, first: Pair, second: Option<Pair>, rows: &Rows, records: &mut [Record]) {
-        for (record, fields) in records.iter_mut().zip(rows.iter()) {
-            first.read(fields, record);
+    #[inline]
+    fn complete_flow(&self, second: Option<Pair>, fields: &Row, record: &mut Record) {
+        if let Some(pair) = second.filter(|_| record.dst.is_unspecified() && record.src.is_unspecified()) {
+            [record.src, record.dst] = if pair.v6 { pair.read::<16>(fields) } else { pair.read::<4>(fields) };
         }
-        if let Some(second) = second {
-            let pairs = records.iter_mut().zip(rows.iter());
-            let blank =
-                pairs.filter(|(record, _)| record.dst.is_unspecified() && record.src.is_unspecified());
-            blank.for_each(|(record, fields)| second.read(fields, record));
+        if let Some([src, dst]) = self.tcp_ports.filter(|_| record.protocol == 6) {
+            (record.src_port, record.dst_port) = (src.read(fields) as u16, dst.read(fields) as u16);
         }
-        // A flow mask without the protocol leaves it zero. So does a router that stops at IPv6's first extension.
-        for (record, fields) in records.iter_mut().zip(rows.iter()) {
-            record.protocol = self.protocol.read(fields) as u8;
-            record.protocol_unknown = record.protocol == 0;
-        }
-        rows.column(self.tcp_flags, records, |record, flags| record.tcp_flags = flags as u8);
-        rows.column(self.bytes, records, |record, bytes| record.bytes = bytes);
-
-        let [src, dst] =
-            self.ports_by_protocol.map_or([self.src_port, self.dst_port], |[src, dst, ..]| [src, dst]);
-        let has_ports = src.is_present() && dst.is_present();
-        rows.column(src, records, |record, port| record.src_port = port as u16);
-        rows.column(dst, records, |record, port| {
-            record.dst_port = port as u16;
-            record.later_fragment =
-                has_ports & looks_like_fragment(record.protocol, record.src_port, port as u16);
-        });
-        if let Some([.., src, dst]) = &self.ports_by_protocol {
-            for (record, fields) in
-                records.iter_mut().zip(rows.iter()).filter(|(record, _)| record.protocol == 6)
-            {
-                (record.src_port, record.dst_port) = (src.read(fields) as u16, dst.read(fields) as u16);
-            }
-        }
-        // Some exporters leave the header's three flag bits in.
-        rows.column(self.fragment_offset, records, |record, offset| {
-            record.later_fragment = offset & 0x1fff != 0
-        });
     }
 
     fn packet_report(
         &self,
         link: Link,
-        fields: &[u8],
+        fields: &Row,
         section: &[u8],
         record: &mut Record,
     ) -> Result<(), Skip> {

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use crate::field::{Number, Offsets, id};
+use crate::field::{Number, Offsets, Row, id};
 use crate::rates::{RateFields, Rates, Scope};
 use crate::sessions::{Announced, Pass};
 use crate::{RateChange, Timeouts};
@@ -60,7 +60,7 @@ impl OptionsLayout {
     /// Notes what a record announces. Returns whether any of it is news.
     pub(crate) fn apply(
         &self,
-        record: &[u8],
+        record: &Row,
         domain: u32,
         announced: &mut Announced,
         pass: Pass,
@@ -86,7 +86,7 @@ impl OptionsLayout {
     }
 
     /// Notes what a record says of a selection sequence or a filter (RFC 5476, section 6.5).
-    fn apply_selection(&self, record: &[u8], rates: &mut Rates, pass: Pass) -> bool {
+    fn apply_selection(&self, record: &Row, rates: &mut Rates, pass: Pass) -> bool {
         let rate = self.rate.and_then(|rate| rate.read(record));
         let (id, scope, rate) = match (self.sequence.get(record), self.sampler.get(record)) {
             (Some(sequence), _) if !self.stages.is_empty() && (self.stages.len() > 1 || rate.is_none()) => {
@@ -106,13 +106,13 @@ impl OptionsLayout {
     }
 
     /// One number for all the parts that a record names together, such as a line card and a port on it.
-    fn part(&self, record: &[u8]) -> Option<u32> {
+    fn part(&self, record: &Row) -> Option<u32> {
         let parts = self.parts.iter().map(|part| part.read(record) as u32);
         parts.reduce(|all, part| all.wrapping_mul(0x9e37_79b9).wrapping_add(part))
     }
 
     /// No interface, template or domain has the number zero, so that value speaks for all of them.
-    fn scope(&self, record: &[u8], own_domain: u32) -> Scope {
+    fn scope(&self, record: &Row, own_domain: u32) -> Scope {
         let domain = self.domain.read(record) as u32;
         match (self.interface.read(record) as u32, self.template.read(record) as u16) {
             (0, 0) if domain != 0 && domain != own_domain => Scope::Domain(domain),
@@ -126,6 +126,6 @@ impl OptionsLayout {
 
 /// The boot time in a record, unless it is absent, zero or beyond any calendar.
 #[inline]
-pub(crate) fn boot_unix_ms(field: Number, record: &[u8]) -> Option<i64> {
+pub(crate) fn boot_unix_ms(field: Number, record: &Row) -> Option<i64> {
     field.get(record).filter(|ms| (1..1 << 48).contains(ms)).map(|ms| ms as i64)
 }

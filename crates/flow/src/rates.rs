@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use crate::field::{Number, Offsets, id};
+use crate::field::{Number, Offsets, Row, id};
 
 /// The most rates kept for one session.
 const MAX_RATES: usize = 4096;
@@ -56,7 +56,7 @@ impl RateFields {
     }
 
     /// The first usable statement. An interval (305) without its space (306) is not one.
-    pub(crate) fn read(&self, record: &[u8]) -> Option<NonZeroU32> {
+    pub(crate) fn read(&self, record: &Row) -> Option<NonZeroU32> {
         let whole = |rate: u64| NonZeroU32::new(rate.try_into().ok()?);
         let rounded = |rate: f64| {
             whole(rate.round() as u64).filter(|it| (f64::from(it.get()) / rate - 1.0).abs() <= ROUNDING)

@@ -5,12 +5,15 @@
 //! a session borrows only from one that sends no flows itself, as some routers announce their samplers that way, and
 //! only if nothing shows that they are two routers.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::rates::{Rates, Scope};
+use crate::layout::FlowLayout;
+use crate::rates::{Rates, Scope, Selection};
 use crate::template::{Definition, Layout, Template, Unusable};
 use crate::{Format, Header, StreamId, Timeouts};
 
@@ -94,10 +97,13 @@ impl Announced {
     }
 }
 
+/// The rates that were last looked up.
+pub(crate) type FoundRates = [Cell<Option<(Selection, Option<NonZeroU32>)>>; 8];
+
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Session {
+pub(crate) struct Session {
     templates: BTreeMap<u16, Template>,
-    announced: Announced,
+    pub(crate) announced: Announced,
     /// The value of `Sessions::datagrams` when it was last heard.
     heard: u64,
     #[serde(skip)]
@@ -118,9 +124,21 @@ struct Run {
     port: Option<u16>,
     /// The sessions that it borrows from, as of this value of `Sessions::shape`.
     lenders: (Vec<Key>, u64),
+    /// Its own rates, as of this value of `Sessions::revision`.
+    found: (Box<FoundRates>, u64),
 }
 
 impl Session {
+    #[inline]
+    pub(crate) fn flow_template(&self, id: u16) -> Option<(&Template, &FlowLayout)> {
+        let template = self.templates.get(&id)?;
+        if let Layout::Flow(layout) = &template.layout { Some((template, layout)) } else { None }
+    }
+
+    pub(crate) fn found_rates(&self) -> &FoundRates {
+        &self.run.found.0
+    }
+
     fn carries_flows(&self) -> bool {
         self.templates.values().any(|template| matches!(template.layout, Layout::Flow(_)))
     }
@@ -156,6 +174,22 @@ impl Sessions {
 
     pub(crate) fn templates(&self) -> usize {
         self.sessions.values().map(|session| session.templates.len()).sum()
+    }
+
+    /// Does as [`Self::heard`] and gives the session, if it is sending flows and is known to borrow nothing.
+    #[inline]
+    pub(crate) fn settled(&mut self, key: Key, header: &Header) -> Option<&Session> {
+        let session = self.sessions.get_mut(&key)?;
+        let run = &mut session.run;
+        if !run.has_data || run.is_replaced || run.lenders.1 != self.shape || !run.lenders.0.is_empty() {
+            return None;
+        }
+        if run.found.1 != self.revision {
+            (*run.found.0, run.found.1) = (FoundRates::default(), self.revision);
+        }
+        self.datagrams = self.datagrams.wrapping_add(1);
+        (session.heard, run.boot) = (self.datagrams, header.boot());
+        Some(session)
     }
 
     /// Notes that a datagram of this session is about to be read.

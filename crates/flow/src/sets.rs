@@ -6,11 +6,11 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
-use crate::field::Rows;
+use crate::field::{Rows, Scratch};
 use crate::layout::FlowLayout;
 use crate::options::boot_unix_ms;
 use crate::rates::Selection;
-use crate::sessions::{Announced, Key, Pass, Sessions};
+use crate::sessions::{FoundRates, Key, Pass, Sessions};
 use crate::template::{Definition, Layout, Template};
 use crate::{Datagram, Direction, Format, Header, Record, Skip, StreamId};
 
@@ -19,13 +19,33 @@ const FIRST_TEMPLATE_ID: u16 = 256;
 
 pub(crate) fn decode(
     sessions: &mut Sessions,
-    scratch: &mut Vec<u8>,
+    scratch: &mut Scratch,
     payload: &[u8],
     out: &mut Datagram,
     pass: Pass,
 ) {
     let (header, key) = (out.header, Key::from(out.header.stream));
     let mut sets = Cursor(sets_of(payload).unwrap_or_default());
+    // Nearly every datagram has only flows, for a session that borrows nothing, and needs one look-up.
+    if let Some(session) = sessions.settled(key, &header) {
+        let mut rest = sets;
+        while let Some((id, body)) = next_set(&mut rest)
+            && let Some((template, layout)) = session.flow_template(id)
+        {
+            let (announced, found) = (&session.announced, session.found_rates());
+            let (by_interface, look_up) =
+                (announced.rates.vary_by_interface(), |selection| announced.rates.find(selection));
+            let rates = RateFinder { look_up, found, template: id, domain: key.domain, by_interface };
+            flows(template, layout, rates, body, scratch, out)
+                .unwrap_or_else(|reason| out.skips.add(reason, 1));
+            sets = rest;
+        }
+        if sets.0.is_empty() {
+            out.boot_unix_ms = out.boot_unix_ms.or(session.announced.boot_unix_ms);
+            out.timeouts = session.announced.timeouts;
+            return;
+        }
+    }
     let before = sessions.growth();
     sessions.heard(key, &header);
 
@@ -82,7 +102,7 @@ fn next_set<'a>(sets: &mut Cursor<'a>) -> Option<(u16, &'a [u8])> {
 
 struct Reader<'a> {
     sessions: &'a mut Sessions,
-    scratch: &'a mut Vec<u8>,
+    scratch: &'a mut Scratch,
     key: Key,
     format: Format,
     out: &'a mut Datagram,
@@ -153,7 +173,17 @@ impl Reader<'_> {
         let template = self.sessions.template(self.key, id).ok_or(Skip::UnknownTemplate)?;
         match &template.layout {
             Layout::Flow(layout) => {
-                let rates = RateFinder::new(self.sessions, self.key, id);
+                let announcements = || self.sessions.announcements(self.key);
+                let by_interface = announcements().any(|announced| announced.rates.vary_by_interface());
+                let look_up =
+                    |selection| announcements().find_map(|announced| announced.rates.find(selection));
+                let rates = RateFinder {
+                    look_up,
+                    found: &FoundRates::default(),
+                    template: id,
+                    domain: self.key.domain,
+                    by_interface,
+                };
                 flows(template, layout, rates, body, self.scratch, self.out)
             }
             Layout::Options(layout) => {
@@ -176,18 +206,21 @@ impl Reader<'_> {
 fn flows(
     template: &Template,
     layout: &FlowLayout,
-    mut rates: RateFinder,
+    rates: RateFinder<impl Fn(Selection) -> Option<NonZeroU32>>,
     body: &[u8],
-    scratch: &mut Vec<u8>,
+    scratch: &mut Scratch,
     out: &mut Datagram,
 ) -> Result<(), Skip> {
-    let header_unix_ms = out.header.unix_ms.unwrap_or(0);
     let before = out.records.len();
     let (rows, result) = template.rows(body, scratch);
     out.flow_records += rows.len() as u32;
-    let void = layout.read(&rows, header_unix_ms, &mut out.records, &mut out.skips);
-    out.rate_from_options |= out.records[before..].iter().any(|record| record.sampling_rate.is_none());
-    rates.fill(&rows, layout, &mut out.records[before..]);
+    let is_uniform = !(layout.sampler.is_present()
+        || layout.sequence.is_present()
+        || rates.by_interface
+        || layout.rate.is_some());
+    let void = layout.read(&rows, is_uniform.then(|| rates.find(None, None, 0)).flatten(), out);
+    out.rate_from_options |=
+        if is_uniform { rows.len() > 0 } else { rates.fill(&rows, layout, &mut out.records[before..]) };
     if !void.is_empty() {
         let mut rows = 0..;
         let is_void = |_: &mut Record| rows.next().is_some_and(|row| void.binary_search(&row).is_ok());
@@ -211,54 +244,44 @@ fn flows(
 }
 
 /// Finds announced rates for one set. Its records share a few samplers and interfaces, so answers are kept.
-struct RateFinder<'a> {
-    sessions: &'a Sessions,
-    key: Key,
+struct RateFinder<'a, F> {
+    look_up: F,
+    found: &'a FoundRates,
     template: u16,
+    domain: u32,
     by_interface: bool,
-    found: [Option<(Selection, Option<NonZeroU32>)>; 4],
 }
 
-impl<'a> RateFinder<'a> {
-    fn new(sessions: &'a Sessions, key: Key, template: u16) -> Self {
-        let by_interface = sessions.announcements(key).any(|announced| announced.rates.vary_by_interface());
-        Self { sessions, key, template, by_interface, found: [None; _] }
-    }
-
-    /// Gives the announced rate to each record that has none of its own.
-    fn fill(&mut self, rows: &Rows, layout: &FlowLayout, records: &mut [Record]) {
-        let (sampler, sequence) = (layout.sampler, layout.sequence);
-        if !sampler.is_present() && !sequence.is_present() && !self.by_interface {
-            let rate = self.find(None, None, 0);
-            return records
-                .iter_mut()
-                .for_each(|record| record.sampling_rate = record.sampling_rate.or(rate));
-        }
-        for (record, fields) in records.iter_mut().zip(rows.iter()) {
+impl<F: Fn(Selection) -> Option<NonZeroU32>> RateFinder<'_, F> {
+    /// Gives the announced rate to each record that has none of its own. Returns whether there was any.
+    fn fill(&self, rows: &Rows, layout: &FlowLayout, records: &mut [Record]) -> bool {
+        let mut any = false;
+        for (record, fields) in
+            records.iter_mut().zip(rows.iter()).filter(|(record, _)| record.sampling_rate.is_none())
+        {
             let interface = if record.direction == Direction::Egress { record.output } else { record.input };
-            record.sampling_rate = record
-                .sampling_rate
-                .or_else(|| self.find(sampler.get(fields), sequence.get(fields), interface));
+            record.sampling_rate =
+                self.find(layout.sampler.get(fields), layout.sequence.get(fields), interface);
+            any = true;
         }
+        any
     }
 
     #[inline(always)]
-    fn find(&mut self, sampler: Option<u64>, sequence: Option<u64>, interface: u32) -> Option<NonZeroU32> {
+    fn find(&self, sampler: Option<u64>, sequence: Option<u64>, interface: u32) -> Option<NonZeroU32> {
         let interface = if self.by_interface { interface } else { 0 };
         let selection =
-            Selection { sampler, sequence, interface, template: self.template, domain: self.key.domain };
-        let slot = (sampler.or(sequence).unwrap_or(0) as usize ^ interface as usize) % self.found.len();
-        match self.found[slot] {
+            Selection { sampler, sequence, interface, template: self.template, domain: self.domain };
+        let slot =
+            sampler.or(sequence).unwrap_or(0) as usize ^ interface as usize ^ usize::from(self.template) << 1;
+        let slot = &self.found[slot % self.found.len()];
+        match slot.get() {
             Some((known, rate)) if known == selection => rate,
-            _ => self.look_up(selection, slot),
+            _ => {
+                let rate = (self.look_up)(selection);
+                slot.set(Some((selection, rate)));
+                rate
+            }
         }
-    }
-
-    #[inline(never)]
-    fn look_up(&mut self, selection: Selection, slot: usize) -> Option<NonZeroU32> {
-        let find = |announced: &Announced| announced.rates.find(selection);
-        let rate = self.sessions.announcements(self.key).find_map(find);
-        self.found[slot] = Some((selection, rate));
-        rate
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::Cursor;
-use crate::field::{Offsets, Placed, Rows, id};
+use crate::field::{Offsets, Placed, Rows, Scratch, id};
 use crate::layout::FlowLayout;
 use crate::options::OptionsLayout;
 use crate::packet::Link;
@@ -166,7 +166,7 @@ fn section_link(element: u16) -> Option<Link> {
 impl Template {
     /// Cuts a data set into records. After a fault, those before it are still given.
     #[inline]
-    pub(crate) fn rows<'a>(&self, set: &'a [u8], scratch: &'a mut Vec<u8>) -> (Rows<'a>, Result<(), Skip>) {
+    pub(crate) fn rows<'a>(&self, set: &'a [u8], scratch: &'a mut Scratch) -> (Rows<'a>, Result<(), Skip>) {
         // Padding may be longer than a record, so no record starts in the set's tail of zeros.
         let zeros = set.iter().rev().take_while(|byte| **byte == 0).count();
         let tail = zeros.min(set.len().saturating_sub(1));
@@ -174,8 +174,11 @@ impl Template {
         let (mut cursor, mut count, mut sections, mut is_cut) = (Cursor(set), 0, Vec::new(), false);
         scratch.clear();
         if let [Piece::Fixed(_)] = self.pieces[..] {
-            count = set.len().checked_sub(least_left).map_or(0, |more| 1 + more / self.row_len);
-            scratch.extend_from_slice(cursor.take(count * self.row_len).unwrap_or_default());
+            count = set
+                .len()
+                .checked_sub(least_left)
+                .map_or(0, |more| 1 + (more as u32 / self.row_len as u32) as usize);
+            scratch.push(cursor.take(count * self.row_len).unwrap_or_default());
         }
         while cursor.0.len() >= least_left && !is_cut {
             is_cut = self.gather(&mut cursor, scratch, &mut sections).is_none();
@@ -193,12 +196,12 @@ impl Template {
     fn gather<'a>(
         &self,
         cursor: &mut Cursor<'a>,
-        scratch: &mut Vec<u8>,
+        scratch: &mut Scratch,
         sections: &mut Vec<&'a [u8]>,
     ) -> Option<()> {
         for piece in &self.pieces {
             match *piece {
-                Piece::Fixed(len) => scratch.extend_from_slice(cursor.take(len.into())?),
+                Piece::Fixed(len) => scratch.push(cursor.take(len.into())?),
                 Piece::Variable => _ = variable(cursor)?,
                 Piece::Section(VARIABLE) => sections.push(variable(cursor)?),
                 Piece::Section(len) => sections.push(cursor.take(len.into())?),

@@ -1,6 +1,6 @@
 //! The many ways in which a template can give a flow's times.
 
-use crate::field::{Number, Offsets, id};
+use crate::field::{Number, Offsets, Row, id};
 use crate::{FlowTimes, Format};
 
 /// Seconds from 1900, where NTP time starts, to 1970.
@@ -79,7 +79,7 @@ impl TimeFields {
     }
 
     #[inline(always)]
-    pub(crate) fn read(&self, record: &[u8], header_unix_ms: i64) -> FlowTimes {
+    pub(crate) fn read(&self, record: &Row, header_unix_ms: i64) -> FlowTimes {
         let raw = [self.start.read(record), self.end.read(record)];
         // Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
         let signed = |value: u64| value.min(1 << 48) as i64;
