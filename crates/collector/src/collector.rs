@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_alarm::Forwarder;
 use floodwall_exporters::{Exporters, Flows, Refusal, Roster};
-use floodwall_flow::{Decoder, Record};
+use floodwall_flow::Decoder;
 use floodwall_model::{Class, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::Alarm;
@@ -75,43 +75,38 @@ impl Sink {
     fn count(&mut self, flows: &Flows, arrived: Instant) {
         let (records, start, end, rate) = (flows.records, flows.start, flows.end, flows.rate);
         if flows.first {
-            self.forwarder.begin(flows.sending.source, flows.sending.latest, self.now.time_at(arrived));
-            self.counting.apart.begin(flows.stream.source.ip(), flows.sending);
-            self.examine_due(arrived);
-            self.sightings.begin(flows.stream.source.ip(), arrived, end.epoch());
+            self.begin(flows, arrived);
         }
-        let is_trusted = |record: &Record| self.trusted.contains(record.src);
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
-        let samples = records.iter().map(
-            #[inline(always)]
-            |record| {
-                let class =
-                    Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
-                let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-                Sample {
-                    dst,
-                    class,
-                    treatment: if is_trusted(record) { Treatment::Trusted } else { untrusted },
-                    protocol_unknown: record.protocol_unknown,
-                    is_rest: flows.is_rest,
-                    start,
-                    end,
-                    packets,
-                    bytes,
-                    rate,
-                }
-            },
-        );
         let place = self.counting.apart.place(flows);
-        self.counting.add(place, samples.inspect(|sample| self.forwarder.add(sample)));
-        self.sightings.add(records.iter().filter(|record| !is_trusted(record)), start, end, rate);
+        for record in records {
+            let is_trusted = self.trusted.contains(record.src);
+            let sample = Sample {
+                dst: record.dst,
+                class: Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
+                treatment: if is_trusted { Treatment::Trusted } else { untrusted },
+                protocol_unknown: record.protocol_unknown,
+                is_rest: flows.is_rest,
+                start,
+                end,
+                packets: record.packets,
+                bytes: record.bytes,
+                rate,
+            };
+            self.forwarder.add(&sample);
+            self.counting.add(place, &sample);
+            if !is_trusted {
+                self.sightings.add(record, start, end, rate);
+            }
+        }
     }
 
     #[inline(never)]
-    fn examine_due(&mut self, now: Instant) {
-        while let Some(due) = self.sightings.poll_due(now) {
-            self.sightings.reuse(due.examine());
-        }
+    fn begin(&mut self, flows: &Flows, arrived: Instant) {
+        let exporter = flows.stream.source.ip();
+        self.forwarder.begin(flows.sending.source, flows.sending.latest, self.now.time_at(arrived));
+        self.counting.apart.begin(exporter, flows.sending);
+        self.sightings.begin(exporter, arrived, flows.end);
     }
 }
 
@@ -161,7 +156,7 @@ impl Collector {
 
     /// Sets the targets whose traffic is described in sightings. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
-        self.sink.sightings.set_targets(targets, self.plans.newest());
+        self.sink.sightings.set_targets(targets, self.plans.newest(), self.read_through);
     }
 
     /// `shared` lists the sources that a replica also has from another collector.
@@ -222,9 +217,8 @@ impl Collector {
     /// milliseconds, so the tick's alarms should have left first.
     pub(crate) fn count(&mut self) {
         let (through, read_at) = (self.ticked_through, self.now.time_at(self.ticked_through));
-        self.sink.examine_due(through);
         let Sink { counting, sightings, .. } = &mut self.sink;
-        sightings.poll_sightings(read_at, |shard, sighting| counting.add_sighting(shard, sighting));
+        sightings.poll_sightings(through, read_at, |shard, sighting| counting.add_sighting(shard, sighting));
         counting.handle_tick(&mut self.exporters, through, read_at);
     }
 

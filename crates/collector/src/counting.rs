@@ -81,19 +81,19 @@ impl Counting {
 
     /// `place` is that of their source, if it is kept apart.
     #[inline(always)]
-    pub(crate) fn add(&mut self, place: Option<Place>, samples: impl Iterator<Item = Sample>) {
+    pub(crate) fn add(&mut self, place: Option<Place>, sample: &Sample) {
         match place {
-            None => samples.for_each(
-                #[inline(always)]
-                |sample| self.common.add(&sample),
-            ),
-            Some(place) => {
-                let unparcelled = self.unparcelled.entry(place).or_default();
-                unparcelled.samples.extend(samples);
-                if unparcelled.samples.len() >= MOST_APART {
-                    unparcelled.sketch(&mut self.for_parcels);
-                }
-            }
+            None => self.common.add(sample),
+            Some(place) => self.keep_apart(place, *sample),
+        }
+    }
+
+    #[inline(never)]
+    fn keep_apart(&mut self, place: Place, sample: Sample) {
+        let unparcelled = self.unparcelled.entry(place).or_default();
+        unparcelled.samples.push(sample);
+        if unparcelled.samples.len() >= MOST_APART {
+            unparcelled.sketch(&mut self.for_parcels);
         }
     }
 

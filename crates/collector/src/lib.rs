@@ -24,6 +24,7 @@ mod socket;
 mod store;
 mod streams;
 mod tallies;
+mod tally;
 mod trusted;
 mod udp;
 

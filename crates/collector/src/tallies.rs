@@ -1,25 +1,77 @@
 //! Sums, for each ruled target and second, the records that `sightings` kept.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
 use std::net::IpAddr;
-use std::ops::{BitAnd, Range};
+use std::ops::BitAnd;
 
-use floodwall_model::{Epoch, Plan, ShardId, Volume, subnet_of};
-use floodwall_wire::delta::{Detail, Sighting};
+use floodwall_model::{Epoch, Plan, ShardId};
+use floodwall_wire::delta::Sighting;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
-use crate::sightings::{Family, Page, Rest};
+use crate::tally::{Seen, Tally};
 
 /// The most pairs of second and target being summed. Past it, all are sent early.
 const MAX_TALLIES: usize = 16_384;
-/// How many ports or networks are followed for a target, and how many of those are sent.
-const FOLLOWED: usize = 16;
-const SENT: usize = 4;
-/// Past this many records in a target's second, ports and networks are taken from one record in so many.
-/// Exporters' volumes never are: a rule's withdrawal rests on them.
-const THINNED: (u32, u32) = (1024, 8);
+const SPARE_TALLIES: usize = 2_048;
+/// A table's filter has two to the power of this many bits.
+const FILTER_BITS: u32 = 15;
+
+/// The records of some datagrams in a row.
+#[derive(Default)]
+pub(crate) struct Page {
+    pub(crate) epoch: Epoch,
+    pub(crate) runs: Vec<Run>,
+    pub(crate) v4: Family<u32, 3>,
+    pub(crate) v6: Family<u128, 6>,
+}
+
+/// The records of one family, whose subnets have `N` bytes.
+#[derive(Default)]
+pub(crate) struct Family<A, const N: usize> {
+    pub(crate) destinations: Vec<A>,
+    /// Each source's subnet, and the rest.
+    pub(crate) rests: Vec<([u8; N], Rest)>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(Rust, packed)]
+pub(crate) struct Rest {
+    /// Both zero for a protocol without ports.
+    pub(crate) ports: [u16; 2],
+    /// Seconds from the page's epoch to the flow's last.
+    pub(crate) epoch_offset: i16,
+    /// Scaled, and for a long flow one second's share.
+    pub(crate) packets: f32,
+    pub(crate) bytes: f32,
+}
+
+/// The records of one datagram.
+pub(crate) struct Run {
+    pub(crate) exporter: IpAddr,
+    /// The place of its first, for IPv4 and IPv6.
+    pub(crate) starts: [u32; 2],
+}
+
+impl Page {
+    pub(crate) fn len(&self) -> usize {
+        self.runs.len() + self.v4.rests.len() + self.v6.rests.len()
+    }
+
+    /// Room for more than `room` records, which only a very long datagram needs, is not kept.
+    pub(crate) fn clear(&mut self, room: usize) {
+        fn clear<T>(list: &mut Vec<T>, room: usize) {
+            list.clear();
+            list.shrink_to(room);
+        }
+        self.runs.clear();
+        clear(&mut self.v4.destinations, room);
+        clear(&mut self.v4.rests, room);
+        clear(&mut self.v6.destinations, room);
+        clear(&mut self.v6.rests, room);
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Tallies {
@@ -27,6 +79,10 @@ pub(crate) struct Tallies {
     /// How many seconds all the targets have between them.
     len: usize,
     sent_through: Epoch,
+    spare: Vec<Tally>,
+    /// Buffers for finding and for summing up.
+    places: Vec<u32>,
+    sorted: Vec<(u64, u32)>,
 }
 
 impl Tallies {
@@ -35,28 +91,24 @@ impl Tallies {
         self.len = self.targets.all.iter().map(|target| target.seconds.len()).sum();
     }
 
-    pub(crate) fn has_targets(&self) -> bool {
-        !self.targets.all.is_empty()
+    pub(crate) fn sent_through(&self) -> Epoch {
+        self.sent_through
     }
 
     pub(crate) fn add(&mut self, page: &Page) {
-        let (Targets { all, v4, v6, .. }, mut starts) = (&mut self.targets, [0; 2]);
-        for run in &page.runs {
-            let mut tally = |target: u32, source, rest: Rest| {
-                let (seconds, epoch) =
-                    (&mut all[target as usize].seconds, run.epoch + Epoch::from(rest.epoch_offset));
-                let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
-                    self.len += 1;
-                    seconds.push((epoch, Tally::default()));
-                    seconds.len() - 1
-                });
-                seconds[second].1.add(run.exporter, source, rest);
-            };
-            let ends = [0, 1].map(|family| starts[family] + usize::from(run.lens[family]));
-            v4.find::<3, 4>(&page.v4, starts[0]..ends[0], &mut tally);
-            v6.find::<6, 16>(&page.v6, starts[1]..ends[1], &mut tally);
-            starts = ends;
-        }
+        let Targets { all, v4, v6, .. } = &mut self.targets;
+        let mut tally = |target: u32, exporter, epoch_offset: i16, record| {
+            let (seconds, epoch) =
+                (&mut all[target as usize].seconds, page.epoch + Epoch::from(epoch_offset));
+            let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
+                self.len += 1;
+                seconds.push((epoch, self.spare.pop().unwrap_or_default()));
+                seconds.len() - 1
+            });
+            seconds[second].1.add(exporter, record);
+        };
+        v4.find(&page.v4, &page.runs, &mut self.places, &mut tally);
+        v6.find(&page.v6, &page.runs, &mut self.places, &mut tally);
     }
 
     /// Gives out the seconds up to `through`.
@@ -66,18 +118,51 @@ impl Tallies {
             return;
         }
         for Target { net, shard, seconds } in &mut self.targets.all {
-            for (epoch, tally) in seconds.extract_if(.., |(epoch, _)| *epoch <= through) {
+            for (epoch, mut tally) in seconds.extract_if(.., |(epoch, _)| *epoch <= through) {
                 self.len -= 1;
-                send(*shard, Sighting { target: *net, epoch, detail: tally.into_detail() });
+                send(
+                    *shard,
+                    Sighting {
+                        target: *net,
+                        epoch,
+                        detail: tally.take_detail(net.addr().is_ipv6(), &mut self.sorted),
+                    },
+                );
+                self.spare.extend((self.spare.len() < SPARE_TALLIES).then_some(tally));
             }
         }
     }
 }
 
 /// An address as a number.
-trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {}
-impl Bits for u32 {}
-impl Bits for u128 {}
+trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {
+    /// Zero for IPv4, and one for IPv6.
+    const FAMILY: usize;
+
+    fn folded(self) -> u64;
+
+    /// Its bit in a filter.
+    #[inline]
+    fn bit(self) -> usize {
+        (self.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - FILTER_BITS)) as usize
+    }
+}
+
+impl Bits for u32 {
+    const FAMILY: usize = 0;
+
+    fn folded(self) -> u64 {
+        self.into()
+    }
+}
+
+impl Bits for u128 {
+    const FAMILY: usize = 1;
+
+    fn folded(self) -> u64 {
+        self as u64 ^ ((self >> 64) as u64).rotate_right(16)
+    }
+}
 
 /// The ruled targets.
 #[derive(Default)]
@@ -96,10 +181,16 @@ struct Target {
     seconds: Vec<(Epoch, Tally)>,
 }
 
-/// A mask and a hash table of targets' numbers for each prefix length. There are few lengths, and a miss reads only a table's
-/// control bytes, so the cost does not grow with the number of rules.
+/// A table for each prefix length. There are few lengths, so the cost does not grow with the number of rules.
 #[derive(Default)]
-struct Tables<A>(Vec<(A, HashMap<A, u32, FixedState>)>);
+struct Tables<A>(Vec<Table<A>>);
+
+struct Table<A> {
+    mask: A,
+    /// Rules out most other networks without a branch.
+    filter: Box<[u64; 1 << (FILTER_BITS - 6)]>,
+    targets: HashMap<A, u32, FixedState>,
+}
 
 impl Targets {
     fn renew(mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) -> Self {
@@ -122,133 +213,42 @@ impl Targets {
 }
 
 impl<A: Bits> Tables<A> {
-    /// Tells of each target that holds one of some records. Addresses have `LEN` bytes.
-    fn find<const N: usize, const LEN: usize>(
+    /// Tells of each target that holds one of a page's records. `places` is only a buffer.
+    fn find<const N: usize>(
         &self,
         family: &Family<A, N>,
-        records: Range<usize>,
-        mut each: impl FnMut(u32, IpAddr, Rest),
-    ) where
-        IpAddr: From<[u8; LEN]>,
-    {
-        for (mask, table) in &self.0 {
-            for (destination, rest) in
-                family.destinations[records.clone()].iter().zip(&family.rests[records.clone()])
-            {
-                if let Some(target) = table.get(&(*destination & *mask)) {
-                    let source = std::array::from_fn(|at| rest.0.get(at).copied().unwrap_or(0));
-                    each(*target, source.into(), rest.1);
+        runs: &[Run],
+        places: &mut Vec<u32>,
+        mut each: impl FnMut(u32, IpAddr, i16, Seen),
+    ) {
+        places.resize(places.len().max(family.destinations.len()), 0);
+        for Table { mask, filter, targets } in &self.0 {
+            let (mut count, mut run) = (0, 0);
+            for (destination, place) in family.destinations.iter().zip(0..) {
+                let bit = (*destination & *mask).bit();
+                places[count] = place;
+                count += (filter[bit / 64] >> (bit % 64) & 1) as usize;
+            }
+            for &place in &places[..count] {
+                let Some(target) = targets.get(&(family.destinations[place as usize] & *mask)) else {
+                    continue;
+                };
+                while runs.get(run + 1).is_some_and(|next| next.starts[A::FAMILY] <= place) {
+                    run += 1;
                 }
+                let (subnet, Rest { ports, epoch_offset, packets, bytes }) = family.rests[place as usize];
+                let subnet = std::array::from_fn(|at| subnet.get(at).copied().unwrap_or(0));
+                each(*target, runs[run].exporter, epoch_offset, Seen { subnet, ports, packets, bytes });
             }
         }
     }
 
     fn insert(&mut self, network: A, mask: A, target: u32) {
-        let table = match self.0.iter().position(|(other, _)| *other == mask) {
-            Some(index) => &mut self.0[index].1,
-            None => &mut self.0.push_mut((mask, HashMap::default())).1,
+        let table = match self.0.iter().position(|table| table.mask == mask) {
+            Some(index) => &mut self.0[index],
+            None => self.0.push_mut(Table { mask, filter: Box::new([0; _]), targets: HashMap::default() }),
         };
-        table.insert(network, target);
-    }
-}
-
-/// One target's second.
-#[derive(Default)]
-struct Tally {
-    records: u32,
-    exporters: BTreeMap<IpAddr, Volume>,
-    source_ports: Heaviest<u16>,
-    destination_ports: Heaviest<u16>,
-    source_networks: Heaviest<IpNet>,
-}
-
-impl Tally {
-    fn add(&mut self, exporter: IpAddr, source: IpAddr, record: Rest) {
-        let weighed = |weight: f32| Volume {
-            packets: (record.packets * weight + 0.5) as u64,
-            bytes: (record.bytes * weight + 0.5) as u64,
-        };
-        *self.exporters.entry(exporter).or_default() += weighed(1.0);
-        self.records = self.records.wrapping_add(1);
-        // Multiples of the golden ratio fall in step with no period of the traffic.
-        let one_in = if self.records > THINNED.0 { THINNED.1 } else { 1 };
-        if self.records.wrapping_mul(0x9e37_79b9) > u32::MAX / one_in {
-            return;
-        }
-        let volume = weighed(one_in as f32);
-        self.source_networks.add(subnet_of(source), volume);
-        if let ports @ [source, destination] = record.ports
-            && ports != [0, 0]
-        {
-            self.source_ports.add(source, volume);
-            self.destination_ports.add(destination, volume);
-        }
-    }
-
-    fn into_detail(self) -> Detail {
-        Detail {
-            exporters: self.exporters.into_iter().collect(),
-            source_ports: self.source_ports.into_top(),
-            destination_ports: self.destination_ports.into_top(),
-            source_networks: self.source_networks.into_top(),
-        }
-    }
-}
-
-/// The Space-Saving algorithm. A new key takes the lightest one's place and inherits its rank, so any key
-/// with more than one part in `FOLLOWED` of the packets stays. Only a key's own traffic is reported.
-#[derive(Default)]
-struct Heaviest<K>(Vec<Followed<K>>);
-
-struct Followed<K> {
-    key: K,
-    own: Volume,
-    inherited_packets: u64,
-}
-
-impl<K: PartialEq> Heaviest<K> {
-    fn add(&mut self, key: K, volume: Volume) {
-        let rank = |followed: &Followed<K>| followed.own.packets.saturating_add(followed.inherited_packets);
-        if let Some(followed) = self.0.iter_mut().find(|followed| followed.key == key) {
-            followed.own += volume;
-        } else if self.0.len() < FOLLOWED {
-            self.0.push(Followed { key, own: volume, inherited_packets: 0 });
-        } else if let Some(lightest) = self.0.iter_mut().min_by_key(|followed| rank(followed)) {
-            *lightest = Followed { key, own: volume, inherited_packets: rank(lightest) };
-        }
-    }
-
-    fn into_top(mut self) -> Vec<(K, Volume)> {
-        self.0.sort_by_key(|followed| std::cmp::Reverse(followed.own.packets));
-        self.0.into_iter().take(SENT).map(|followed| (followed.key, followed.own)).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_large_flood_keeps_its_exact_volume_and_the_shares_of_ports_that_take_turns() {
-        let (mut tally, router) = (Tally::default(), IpAddr::from([192, 0, 2, 1]));
-        for port in [53, 123, 389, 1900].into_iter().cycle().take(100_000) {
-            tally.add(router, router, Rest { ports: [port, 80], epoch_offset: 0, packets: 1.0, bytes: 9.0 });
-        }
-        let detail = tally.into_detail();
-        assert_eq!(detail.exporters, [(router, Volume { packets: 100_000, bytes: 900_000 })]);
-        assert_eq!(detail.source_ports.len(), 4);
-        assert!(detail.source_ports.iter().all(|(_, volume)| volume.packets.abs_diff(25_000) < 250));
-    }
-
-    #[test]
-    fn a_heavy_port_that_comes_late_survives_a_spray_of_light_ones() {
-        let (mut ports, one) = (Heaviest::default(), Volume { packets: 1, bytes: 1 });
-        for light in 1000..9000u16 {
-            ports.add(light, one);
-            if light > 5000 && light % 4 == 0 {
-                ports.add(123, one);
-            }
-        }
-        assert_eq!(ports.into_top()[0], (123, Volume { packets: 999, bytes: 999 }));
+        table.filter[network.bit() / 64] |= 1 << (network.bit() % 64);
+        table.targets.insert(network, target);
     }
 }

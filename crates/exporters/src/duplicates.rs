@@ -8,6 +8,7 @@
 //! new. Nearly all are, and they are only appended to a log.
 
 use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::net::IpAddr;
 
 use floodwall_flow::Header;
@@ -60,7 +61,8 @@ impl Duplicates {
         };
         let (domain, sequence) = (header.stream.domain, header.sequence);
         let stream = address ^ u64::from(domain) << 32;
-        let print = Print { sequence, hash: xxh3_64(payload) ^ address, port: source.port() };
+        let print =
+            Print { sequence, hash: FixedState::default().hash_one(payload) ^ address, port: source.port() };
         match self.current.insert(stream, print).or_else(|| self.previous.port_of(stream, print)) {
             None => Seen::Never,
             Some(port) if port == source.port() => Seen::FromThisPort,

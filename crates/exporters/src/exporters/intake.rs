@@ -36,9 +36,12 @@ impl Exporters {
             .name(address, header.stream.agent, &self.settings, arrived)
             .ok_or(Refusal::NotAllowed)?;
         header.stream.source.set_ip(name);
-        let exporter = match self.exporters.get_mut(&name) {
+        let mut exporter = match self.exporters.get_mut(&name) {
             Some(exporter) => exporter,
-            None => self.admit(name, address, arrived)?,
+            None => {
+                self.admit(name, address, arrived)?;
+                self.exporters.get_mut(&name).expect("it has just been admitted")
+            }
         };
         exporter.source = address;
         let is_stale = arrived - exporter.last_heard > TEMPLATES_LAST;
@@ -54,10 +57,13 @@ impl Exporters {
                 self.decoder.note_port(id, source.port());
                 id
             }
-            Identity::New(id) if seen == Seen::Never => self.begin_stream(id, &header, address, arrived)?,
+            Identity::New(id) if seen == Seen::Never => {
+                self.begin_stream(id, &header, address, arrived)?;
+                exporter = self.exporters.get_mut(&name).expect("it was admitted above");
+                id
+            }
             Identity::New(id) => id,
         };
-        let exporter = self.exporters.get_mut(&name).expect("it was admitted above");
         let datagram = &mut self.datagram;
         if seen != Seen::FromThisPort {
             self.decoder.decode_as(header, payload, datagram);
@@ -97,13 +103,14 @@ impl Exporters {
 
     /// Makes an exporter of a new name, if it is allowed.
     #[cold]
-    fn admit(&mut self, name: IpAddr, source: IpAddr, arrived: Ms) -> Result<&mut Exporter, Refusal> {
+    fn admit(&mut self, name: IpAddr, source: IpAddr, arrived: Ms) -> Result<(), Refusal> {
         let router = settings_of(name, source, None, &self.settings).ok_or(Refusal::NotAllowed)?;
         if self.exporters.len() >= MAX_EXPORTERS || self.streams >= MAX_STREAMS {
             self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
             return Err(Refusal::TooManyExporters);
         }
-        Ok(self.exporters.entry(name).or_insert(Exporter::new(router, source, arrived)))
+        self.exporters.insert(name, Exporter::new(router, source, arrived));
+        Ok(())
     }
 
     /// Makes room for a new stream, and notes which others it may be carrying on.
@@ -114,7 +121,7 @@ impl Exporters {
         header: &Header,
         source: IpAddr,
         arrived: Ms,
-    ) -> Result<StreamId, Refusal> {
+    ) -> Result<(), Refusal> {
         if self.streams >= MAX_STREAMS {
             self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
             return Err(Refusal::TooManyExporters);
@@ -131,7 +138,7 @@ impl Exporters {
             self.exporters.values().flat_map(|exporter| exporter.senders.carried_on_by(header, arrived));
         let room = MAX_STREAMS.saturating_sub(self.moves.len());
         self.moves.extend(olds.take(room).map(|old| Move { old, new, began: arrived }));
-        Ok(new)
+        Ok(())
     }
 
     /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.

@@ -1,0 +1,152 @@
+//! One ruled target's second: each exporter's exact volume, and the heaviest ports and source networks.
+
+use std::net::IpAddr;
+
+use floodwall_model::{Volume, subnet_of};
+use floodwall_wire::delta::Detail;
+
+/// How many of the heaviest ports or networks are sent.
+const SENT: usize = 4;
+/// Ports and networks are taken from at most this many records, evenly spread over the second's. Exporters' volumes
+/// are taken from all: a rule's withdrawal rests on them.
+const KEPT: usize = 2048;
+
+/// What is kept of a record.
+#[derive(Clone, Copy)]
+pub(crate) struct Seen {
+    /// The first bytes of its source address.
+    pub(crate) subnet: [u8; 6],
+    /// Both zero for a protocol without ports.
+    pub(crate) ports: [u16; 2],
+    pub(crate) packets: f32,
+    pub(crate) bytes: f32,
+}
+
+impl Seen {
+    #[inline]
+    fn volume(&self, weight: f32) -> Volume {
+        Volume { packets: (self.packets * weight + 0.5) as u64, bytes: (self.bytes * weight + 0.5) as u64 }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    /// In order, with the place of the last one added to.
+    exporters: Vec<(IpAddr, Volume)>,
+    last: usize,
+    /// The last record's lot. Multiples of the golden ratio fall in step with no period of the traffic.
+    lot: u32,
+    /// A record is kept if this many of its lot's top bits are zero.
+    halvings: u32,
+    kept: Vec<(u32, Seen)>,
+}
+
+impl Tally {
+    #[inline]
+    pub(crate) fn add(&mut self, exporter: IpAddr, record: Seen) {
+        if self.exporters.get(self.last).is_none_or(|(last, _)| *last != exporter) {
+            self.last =
+                self.exporters.binary_search_by_key(&exporter, |(other, _)| *other).unwrap_or_else(|place| {
+                    self.exporters.insert(place, (exporter, Volume::default()));
+                    place
+                });
+        }
+        self.exporters[self.last].1 += record.volume(1.0);
+        self.lot = self.lot.wrapping_add(0x9e37_79b9);
+        if self.lot.leading_zeros() >= self.halvings {
+            self.kept.push((self.lot, record));
+            if self.kept.len() > KEPT {
+                self.halvings += 1;
+                self.kept.retain(|(lot, _)| lot.leading_zeros() >= self.halvings);
+            }
+        }
+    }
+
+    /// Sums it up, and leaves it empty for another second. `scratch` is only a buffer.
+    pub(crate) fn take_detail(&mut self, is_ipv6: bool, scratch: &mut Vec<(u64, u32)>) -> Detail {
+        let port =
+            |which: usize| move |seen: &Seen| (seen.ports != [0, 0]).then_some(u64::from(seen.ports[which]));
+        let subnet =
+            |seen: &Seen| Some(seen.subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)));
+        let network = |number: u64| match is_ipv6 {
+            true => subnet_of((u128::from(number) << 80).to_be_bytes().into()),
+            false => subnet_of(((number >> 16) as u32).to_be_bytes().into()),
+        };
+        let detail = Detail {
+            exporters: self.exporters.clone(),
+            source_ports: self.heaviest(port(0), |port| port as u16, scratch),
+            destination_ports: self.heaviest(port(1), |port| port as u16, scratch),
+            source_networks: self.heaviest(subnet, network, scratch),
+        };
+        self.exporters.clear();
+        self.kept.clear();
+        self.kept.shrink_to(KEPT / 32);
+        (self.lot, self.halvings) = (0, 0);
+        detail
+    }
+
+    fn heaviest<K>(
+        &self,
+        number: impl Fn(&Seen) -> Option<u64>,
+        key: impl Fn(u64) -> K,
+        scratch: &mut Vec<(u64, u32)>,
+    ) -> Vec<(K, Volume)> {
+        scratch.clear();
+        scratch
+            .extend(self.kept.iter().zip(0..).filter_map(|((_, seen), place)| Some((number(seen)?, place))));
+        scratch.sort_unstable_by_key(|(number, _)| *number);
+        let (weight, mut top) = ((1u64 << self.halvings) as f32, Vec::<(K, Volume)>::with_capacity(SENT + 1));
+        for same in scratch.chunk_by(|one, other| one.0 == other.0) {
+            let mut volume = Volume::default();
+            same.iter().for_each(|(_, place)| volume += self.kept[*place as usize].1.volume(weight));
+            if top.get(SENT - 1).is_none_or(|(_, lightest)| lightest.packets < volume.packets) {
+                top.insert(
+                    top.partition_point(|(_, other)| other.packets >= volume.packets),
+                    (key(same[0].0), volume),
+                );
+                top.truncate(SENT);
+            }
+        }
+        top
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn detail(ports: impl Iterator<Item = u16>) -> Detail {
+        let mut tally = Tally::default();
+        for port in ports {
+            tally.add(
+                [192, 0, 2, 1].into(),
+                Seen { subnet: [203, 0, 113, 0, 0, 0], ports: [port, 80], packets: 1.0, bytes: 9.0 },
+            );
+        }
+        tally.take_detail(false, &mut Vec::new())
+    }
+
+    #[test]
+    fn a_large_flood_keeps_its_exact_volume_and_the_shares_of_ports_that_take_turns() {
+        let detail = detail([53, 123, 389, 1900].into_iter().cycle().take(100_000));
+        assert_eq!(detail.exporters, [([192, 0, 2, 1].into(), Volume { packets: 100_000, bytes: 900_000 })]);
+        assert_eq!(detail.source_ports.len(), 4);
+        assert!(detail.source_ports.iter().all(|(_, volume)| volume.packets.abs_diff(25_000) < 250));
+        assert_eq!(detail.source_networks[0].0.to_string(), "203.0.113.0/24");
+    }
+
+    #[test]
+    fn a_heavy_port_that_comes_late_survives_a_spray_of_light_ones() {
+        let spray = |lights: std::ops::Range<u16>, from| {
+            lights.flat_map(move |light| {
+                [light].into_iter().chain((light > from && light % 4 == 0).then_some(123))
+            })
+        };
+        assert_eq!(
+            detail(spray(1000..1800, 1400)).source_ports[0],
+            (123, Volume { packets: 99, bytes: 891 })
+        );
+        let (port, volume) = detail(spray(1000..9000, 5000)).source_ports[0];
+        assert!(port == 123 && volume.packets.abs_diff(999) < 50, "{port} {volume:?}");
+    }
+}
