@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
-use floodwall_model::{Instant, Plans, Role};
+use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN};
 use floodwall_wire::Message;
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
-use crate::pace::Pace;
+use crate::publisher::{Publisher, Writes};
 use crate::state::{Change, Proposal, State};
 use crate::{Base, Handle, PackedTexts, files};
 
@@ -90,10 +90,10 @@ struct Driver {
     /// It started with files that had been edited.
     has_new_files: bool,
     has_served: bool,
-    /// The version of the rule set that was last handed out.
-    published: Option<u64>,
-    pace: Pace,
-    /// Set while there may be news for the edges that waits for this controller's turn.
+    publisher: Publisher,
+    /// The leader as of the last tick, if that is another controller.
+    followed: Option<NodeName>,
+    /// Set while there is news for other nodes that is not due yet.
     write_at: Option<Instant>,
     backlog: Backlog,
     overdue_at: Instant,
@@ -118,8 +118,8 @@ impl Driver {
             replaying: JoinSet::new(),
             has_new_files: false,
             has_served: false,
-            published: None,
-            pace: Pace::default(),
+            publisher: Publisher::default(),
+            followed: None,
             write_at: None,
             backlog: Backlog::default(),
             overdue_at: Instant::default(),
@@ -145,7 +145,7 @@ impl Driver {
             return false;
         };
         tracing::warn!("not voting yet, but in touch with a majority: blocking floods ahead of their commit");
-        self.pace.handle_plan(plans.newest(), self.handle.name());
+        self.publisher.handle_plan(plans.newest());
         self.tentative = state;
         self.handle_tick()
     }
@@ -156,7 +156,7 @@ impl Driver {
         let newest = plans.newest();
         if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
             tracing::info!(version = newest.version, from = newest.from, "plan committed");
-            self.pace.handle_plan(newest, self.handle.name());
+            self.publisher.handle_plan(newest);
             self.metrics.plan_version.set(newest.version as i64);
             self.handle.0.plans.send_replace(Some(plans.clone()));
             self.downlink.publish_plans(plans.clone());
@@ -192,6 +192,7 @@ impl Driver {
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
+        self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.node_plan = self.handle.0.roster.newest_plan();
         self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
@@ -246,9 +247,10 @@ impl Driver {
         handle.0.listener.handle_event(&event);
         match event {
             Event::Up(peer) if peer.role == Role::Enforcer => {
-                self.decide(|decider, _| decider.handle_new_edge());
+                self.decide(Decider::handle_new_edge);
             }
             Event::Down(peer) if peer.role == Role::Controller => {
+                self.followed.take_if(|leader| *leader == peer.name);
                 self.decide(Decider::handle_lost_controller);
             }
             Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
@@ -261,6 +263,9 @@ impl Driver {
             Event::Message(peer, Message::Edge(report)) => {
                 self.edge_version =
                     self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
+                if self.followed.as_ref().is_some_and(|leader| report.pass_to.contains(leader)) {
+                    self.publisher.stand_in(handle.0.clock.instant());
+                }
                 let net = &self.downlink.env.net;
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
@@ -291,7 +296,7 @@ impl Driver {
     }
 
     fn act(&mut self) {
-        self.write_to_edges();
+        self.write_to_nodes();
         if !self.caught_up || !self.committing.is_empty() {
             return;
         }
@@ -319,26 +324,14 @@ impl Driver {
         });
     }
 
-    fn write_to_edges(&mut self) {
-        let (instant, now) = (self.handle.0.clock.instant(), self.handle.now());
-        if *self.write_at.get_or_insert_with(|| self.pace.due(instant, now)) > instant {
-            return;
-        }
-        self.write_at = None;
-        let is_in_touch = self.in_touch_at.is_some_and(|at| instant - at < IN_TOUCH_FOR);
-        let news = self.decide(|decider, context| {
-            let is_committed = !context.is_tentative && self.published != Some(context.ledger.version());
-            if is_committed {
-                // The state may have moved on since it was last looked at.
-                decider.handle_commit(context);
-            }
-            let provisional = is_in_touch.then(|| decider.poll_provisional(context)).flatten();
-            (provisional, is_committed.then(|| context.ledger.update(self.published)))
-        });
-        let (provisional, update) = news.unwrap_or_default();
-        if provisional.is_some() || update.is_some() {
-            self.pace.handle_write(instant);
-        }
+    fn write_to_nodes(&mut self) {
+        let is_in_touch =
+            self.in_touch_at.is_some_and(|at| self.handle.0.clock.instant() - at < IN_TOUCH_FOR);
+        let follows = self.followed.is_some() && self.leadership.is_none();
+        let mut publisher = std::mem::take(&mut self.publisher);
+        let writes = self.decide(|decider, context| publisher.poll(decider, context, is_in_touch, follows));
+        let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
+        (self.publisher, self.write_at) = (publisher, next_at);
         // Provisional filters go first, so that one for a flood that is back is there as its last rule's filter goes.
         if let Some(provisional) = provisional {
             self.metrics
@@ -346,10 +339,7 @@ impl Driver {
                 .inc_by((provisional.filters.len() + provisional.large.len()) as u64);
             self.downlink.env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
         }
-        if let Some(update) = update {
-            self.published = Some(update.version);
-            self.downlink.publish_rules(update);
-        }
+        updates.into_iter().for_each(|(roles, update)| self.downlink.publish_rules_to(roles, update));
     }
 
     fn poll_change(&self) -> Option<Change> {

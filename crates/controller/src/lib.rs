@@ -13,6 +13,7 @@ mod metrics;
 mod operating;
 mod pace;
 mod plans;
+mod publisher;
 mod released;
 mod state;
 mod tap;

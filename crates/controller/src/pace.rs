@@ -1,49 +1,83 @@
-//! How often a controller writes to the edges.
+//! When a controller writes to the other nodes.
 //!
-//! A write to 400 edges wakes 400 processes, whether it carries one filter or a hundred. When floods come by the
-//! thousand, writing at each proof and each commit keeps the edges too busy to install anything. So a controller
-//! may write a few times at once, and after that only in its turn. The controllers' turns alternate by true time,
-//! and each sends all that it knows, so together they are as prompt as one that wrote three times as often.
+//! A write to 400 edges wakes 400 processes, whether it carries one filter or a hundred, and that is most of what a flood
+//! costs the cluster. So one write for each flood is the aim, where three controllers that each sent the provisional
+//! filter and then the commit would make six.
+//!
+//! The leader sends a provisional filter at once, and commits ride along with the next one. A follower holds its filter
+//! for a moment, and drops it when the commit arrives, which shows that the leader has sent it. If no commit comes, the
+//! follower sends at once for a while. Followers pass commits on only now and then, for a node whose connection to the
+//! leader has silently failed.
+//!
+//! All waits grow with the number of nodes, so a small cluster hardly has any. `journal/fan-out.md` has the measurements.
 
 use std::time::Duration;
 
-use floodwall_model::{Instant, Plan, Role, Time};
+use floodwall_model::Instant;
 
-/// The time between one controller's turns, for each edge.
-const ROUND_PER_EDGE: Duration = Duration::from_micros(150);
-const LONGEST_ROUND: Duration = Duration::from_millis(150);
-/// How many writes may go out of turn after a lull.
-const BURST: u32 = 6;
+/// For each node: the least time between writes, and between those that carry only commits.
+const GAP: Duration = Duration::from_micros(20);
+const COMMIT_GAP: Duration = Duration::from_micros(400);
+/// For each node: how long a follower holds a provisional filter, and the time between its commits.
+const HOLD: Duration = Duration::from_micros(100);
+const FOLLOWER_GAP: Duration = Duration::from_micros(1500);
+/// The waits grow no further past this many nodes.
+const MOST_NODES: usize = 500;
+/// For how long a follower stands in for a leader that has been slow, or that some edge cannot reach.
+const STAND_IN_FOR: Duration = Duration::from_millis(1500);
 
+/// The writes to one group of nodes.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
-    round: Duration,
-    /// Where in each round this controller's turn comes.
-    turn: Duration,
-    /// Each write costs one round, and this is when all are paid for.
-    paid_at: Instant,
+    nodes: u32,
+    /// The version of the rule set that they were last sent.
+    pub(crate) published: Option<u64>,
+    written_at: Option<Instant>,
+    published_at: Option<Instant>,
+    stand_in_until: Option<Instant>,
 }
 
 impl Pace {
-    pub(crate) fn handle_plan(&mut self, plan: &Plan, me: &str) {
-        self.round = (ROUND_PER_EDGE * plan.with_role(Role::Enforcer).count() as u32).min(LONGEST_ROUND);
-        let controllers = || plan.with_role(Role::Controller);
-        let place = controllers().position(|member| *member.name == *me).unwrap_or(0);
-        self.turn = self.round * place as u32 / controllers().count().max(1) as u32;
+    pub(crate) fn set_nodes(&mut self, nodes: usize) {
+        self.nodes = nodes.min(MOST_NODES) as u32;
     }
 
-    /// When something that has come up now may be written.
-    pub(crate) fn due(&self, instant: Instant, now: Time) -> Instant {
-        if self.paid_at <= instant + self.round * (BURST - 1) {
-            return instant;
+    /// When to write next, given the committed `version` and the time of the oldest unsent provisional filter.
+    /// `follows` is set if another controller leads.
+    pub(crate) fn due(
+        &self,
+        version: Option<u64>,
+        unsent_since: Option<Instant>,
+        follows: bool,
+        now: Instant,
+    ) -> Option<Instant> {
+        let after = |at: Option<Instant>, wait: Duration| at.map_or(now, |at| at + wait * self.nodes);
+        let (hold, commit_gap) =
+            if self.holds(follows, now) { (HOLD, FOLLOWER_GAP) } else { (Duration::ZERO, COMMIT_GAP) };
+        let provisional = unsent_since.map(|since| after(Some(since), hold));
+        let committed = (version > self.published).then(|| after(self.published_at, commit_gap));
+        Some(provisional.into_iter().chain(committed).min()?.max(after(self.written_at, GAP)))
+    }
+
+    /// A provisional filter that had waited since then has been sent.
+    pub(crate) fn handle_provisional(&mut self, since: Instant, follows: bool, now: Instant) {
+        if self.holds(follows, now) && now - since >= HOLD * self.nodes {
+            self.stand_in(now);
         }
-        let round_us = (self.round.as_micros() as i64).max(1);
-        let past_turn_us = (now.0 * 1000 - self.turn.as_micros() as i64).rem_euclid(round_us);
-        Instant(instant.0 + round_us - past_turn_us)
+        self.written_at = Some(now);
     }
 
-    pub(crate) fn handle_write(&mut self, instant: Instant) {
-        self.paid_at = (self.paid_at.max(instant) + self.round).min(instant + self.round * (BURST + 1));
+    pub(crate) fn handle_published(&mut self, version: u64, now: Instant) {
+        (self.published, self.published_at, self.written_at) = (Some(version), Some(now), Some(now));
+    }
+
+    pub(crate) fn stand_in(&mut self, now: Instant) {
+        self.stand_in_until = Some(now + STAND_IN_FOR);
+    }
+
+    /// Whether the controller leaves new filters to the leader.
+    pub(crate) fn holds(&self, follows: bool, now: Instant) -> bool {
+        follows && self.stand_in_until.is_none_or(|until| until <= now)
     }
 }
 
@@ -51,27 +85,37 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The milliseconds at which a controller writes, when something comes up at each of `wanted`.
-    fn writes(turn_ms: u64, wanted: impl Iterator<Item = i64>) -> Vec<i64> {
-        let (round, turn) = (Duration::from_millis(30), Duration::from_millis(turn_ms));
-        let (mut pace, mut writes) = (Pace { round, turn, ..Pace::default() }, Vec::new());
-        for ms in wanted {
-            if writes.last().is_none_or(|last| *last < ms) {
-                let due = pace.due(Instant(ms * 1000), Time(ms));
-                pace.handle_write(due);
-                writes.push(due.0 / 1000);
+    /// The milliseconds at which a controller of 400 edges writes, when floods are proved at these times and each is
+    /// committed so much later.
+    fn writes(follows: bool, floods: &[i64], commit_ms: i64) -> Vec<i64> {
+        let (mut pace, mut writes) = (Pace { published: Some(0), ..Pace::default() }, Vec::<i64>::new());
+        pace.set_nodes(400);
+        for ms in 0..1000 {
+            let now = Instant(ms * 1000);
+            let version = floods.iter().filter(|proved| **proved + commit_ms <= ms).count() as u64;
+            let is_unsent =
+                |proved: &&i64| (ms - commit_ms + 1..=ms).contains(proved) && writes.last() < Some(*proved);
+            let unsent_since = floods.iter().find(is_unsent).map(|proved| Instant(proved * 1000));
+            if pace.due(Some(version), unsent_since, follows, now).is_some_and(|due| due <= now) {
+                unsent_since.inspect(|since| pace.handle_provisional(*since, follows, now));
+                if pace.published < Some(version) {
+                    pace.handle_published(version, now);
+                }
+                writes.push(ms);
             }
         }
         writes
     }
 
     #[test]
-    fn a_few_floods_go_at_once_and_a_storm_goes_in_alternating_turns() {
-        assert_eq!(writes(10, [1, 2, 3, 4, 500, 501].into_iter()), [1, 2, 3, 4, 500, 501]);
-        for turn in [0, 10, 20] {
-            let storm = writes(turn, 1..1000);
-            let late: Vec<_> = storm.into_iter().filter(|ms| (300..390).contains(ms)).collect();
-            assert_eq!(late, [300, 330, 360].map(|ms| ms + turn as i64));
-        }
+    fn a_leader_sends_each_flood_at_once_and_commits_ride_along() {
+        assert_eq!(writes(false, &[100, 150, 200], 5), [100, 108, 150, 200, 360]);
+        assert_eq!(writes(false, &[100, 150, 153, 200], 900), [100, 150, 158, 200]);
+    }
+
+    #[test]
+    fn a_follower_sends_no_flood_that_is_committed_promptly_and_stands_in_once_one_is_not() {
+        assert_eq!(writes(true, &[100, 150, 200], 5), [105, 705]);
+        assert_eq!(writes(true, &[100, 150, 200], 900), [140, 150, 200]);
     }
 }

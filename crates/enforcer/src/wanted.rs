@@ -59,6 +59,8 @@ pub(crate) struct Wanted {
     authority: Authority,
     /// The connected controllers that have sent their set.
     sources: BTreeSet<NodeName>,
+    /// How many controllers are a majority.
+    majority: usize,
     provisional: Provisionals,
     filters: ByTarget<Arc<Filter>>,
     refused: BTreeMap<IpNet, Forbidden>,
@@ -78,6 +80,7 @@ impl Wanted {
             settled_at: Time::default(),
             authority: Authority::Saved,
             sources: BTreeSet::new(),
+            majority: 1,
             provisional: Provisionals::default(),
             filters: ByTarget::default(),
             changes: Vec::new(),
@@ -91,6 +94,7 @@ impl Wanted {
 
     pub(crate) fn handle_plan(&mut self, plan: Arc<Plan>) {
         self.is_retired = plan.members.iter().all(|member| member.name != self.me);
+        self.majority = plan.with_role(Role::Controller).count() / 2 + 1;
         self.plan = plan;
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
@@ -112,11 +116,15 @@ impl Wanted {
         instant: Instant,
     ) -> bool {
         let (before, follows_on) = (self.authority, update.follows_on(self.version));
-        if update.since.is_none() {
-            self.sources.insert(from.clone());
+        if update.since.is_none()
+            && self.sources.insert(from.clone())
+            && [1, self.majority].contains(&self.sources.len())
+        {
+            // The controller that sent a filter may be getting back in touch just now too, and needs time to propose it.
+            self.provisional.by_target.values_mut().for_each(|awaiting| awaiting.since = instant);
         }
         if before != Authority::Current && (follows_on || before == Authority::Heard) {
-            let is_majority = 2 * self.sources.len() > self.plan.with_role(Role::Controller).count();
+            let is_majority = self.sources.len() >= self.majority;
             self.authority = if is_majority { Authority::Current } else { Authority::Heard };
             self.changed |= self.authority != before;
         }

@@ -13,6 +13,9 @@ use crate::reporter::Reporter;
 use crate::time::{Council, Notebook};
 use crate::{Env, Event, Frame, Peer, RuleSet};
 
+/// Enforcers come first: they are the ones that a block waits for.
+const NODES: [Role; 3] = [Role::Enforcer, Role::Aggregator, Role::Collector];
+
 /// What a controller knows of a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeHealth {
@@ -118,7 +121,14 @@ impl Downlink {
     pub fn publish_rules(&mut self, update: impl Into<RuleUpdate>) {
         let update = update.into();
         if RuleSet::is_advanced_by(self.rules.as_ref(), &update) {
-            self.tell_nodes(&Message::Rules(update.clone()));
+            self.publish_rules_to(&NODES, update);
+        }
+    }
+
+    /// Sends the nodes of some roles the committed rule set, or a change from the version that they were last sent.
+    pub fn publish_rules_to(&mut self, roles: &[Role], update: RuleUpdate) {
+        self.tell(roles, &Message::Rules(update.clone()));
+        if RuleSet::is_advanced_by(self.rules.as_ref(), &update) {
             self.rules.get_or_insert_default().apply(update);
             self.whole_rules = None;
         }
@@ -132,7 +142,7 @@ impl Downlink {
                 () = self.reporter.due() => self.report(),
                 () = self.publisher.changed() => {
                     if let Some(offer) = self.publisher.offer() {
-                        self.tell_nodes(&offer);
+                        self.tell(&NODES, &offer);
                     }
                 }
                 event = self.env.inbox.recv() => {
@@ -144,10 +154,8 @@ impl Downlink {
         }
     }
 
-    /// Enforcers come first: they are the ones that a block waits for.
-    fn tell_nodes(&self, message: &Message) {
-        let roles = [Role::Enforcer, Role::Aggregator, Role::Collector];
-        self.env.net.broadcast(roles.into_iter().flat_map(|role| self.env.net.connected(role)), message);
+    fn tell(&self, roles: &[Role], message: &Message) {
+        self.env.net.broadcast(roles.iter().flat_map(|role| self.env.net.connected(*role)), message);
     }
 
     fn report(&mut self) {

@@ -61,6 +61,7 @@ pub struct Decider {
     /// The first second that this decider listened to, or the first since true time stepped.
     pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
+    followed_version: u64,
     next_recount: Instant,
     pub(crate) recounted: bool,
     /// As the leader, it does not settle the edges' provisional filters before this.
@@ -155,11 +156,19 @@ impl Decider {
     }
 
     /// An enforcer has connected, and may have lost its provisional filters.
-    pub fn handle_new_edge(&mut self) {
-        self.pending.resend();
+    pub fn handle_new_edge(&mut self, context: Context<'_>) {
+        self.pending.resend(context.instant);
+    }
+
+    /// As `handle_commit`, unless it has already seen this version of the rule set.
+    pub fn follow_ledger(&mut self, context: Context<'_>) {
+        if self.followed_version != context.ledger.version() {
+            self.handle_commit(context);
+        }
     }
 
     pub fn handle_commit(&mut self, context: Context<'_>) {
+        self.followed_version = context.ledger.version();
         let mut watches = self.watches.iter_mut().peekable();
         let is_new =
             |rule: &&Arc<Rule>| seek(&mut watches, rule.target()).is_none_or(|watch| watch.id != *rule.id());
@@ -185,6 +194,16 @@ impl Decider {
             }
             self.recount(context);
         }
+    }
+
+    /// Whether, since the last `poll_provisional`, a commit has answered a flood whose filter this controller had not sent.
+    pub fn has_unannounced_rule(&self) -> bool {
+        self.pending.has_unannounced()
+    }
+
+    /// Since when `poll_provisional` may have had something.
+    pub fn unsent_since(&self, now: Instant) -> Option<Instant> {
+        self.pending.unsent_since(now)
     }
 
     /// The filters that are to be committed as things stand, and that the edges may lack.

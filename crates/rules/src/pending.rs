@@ -32,10 +32,12 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     floods: BTreeMap<IpNet, Flood>,
-    /// The floods whose filters the edges may lack.
-    unsent: BTreeSet<IpNet>,
+    /// The floods whose filters the edges may lack, and since when.
+    unsent: BTreeMap<IpNet, Instant>,
     /// The rules whose filters the edges may lack.
     unconfirmed: BTreeSet<IpNet>,
+    /// A flood has been given a rule without having had its provisional filter sent.
+    has_unannounced: bool,
     /// The places in the budget that provisional filters hold.
     places: usize,
     /// The ledger's barrier when the floods were last judged.
@@ -76,7 +78,7 @@ impl Pending {
         };
         if is_news {
             self.has_news = true;
-            self.unsent.insert(target);
+            self.unsent.entry(target).or_insert(context.instant);
         }
     }
 
@@ -90,16 +92,16 @@ impl Pending {
     }
 
     /// Has every provisional filter sent again.
-    pub(crate) fn resend(&mut self) {
+    pub(crate) fn resend(&mut self, now: Instant) {
         let provisional = self.floods.values().filter(|flood| flood.provisional_since.is_some());
-        self.unsent.extend(provisional.map(Flood::target));
+        self.unsent.extend(provisional.map(|flood| (flood.target(), now)));
     }
 
     /// Stops answering for the provisional filters. Those that no other controller commits are removed.
     pub(crate) fn disown(&mut self) {
         for flood in self.floods.values_mut() {
             if flood.provisional_since.take().is_some() {
-                self.unsent.insert(flood.target());
+                self.unsent.insert(flood.target(), flood.tried_at);
             }
         }
     }
@@ -109,7 +111,11 @@ impl Pending {
         let ledger = context.ledger;
         self.places = 0;
         self.floods.retain(|target, flood| match judge(flood, context) {
-            Verdict::Nothing => false,
+            Verdict::Nothing => {
+                let is_unsent = flood.provisional_since.is_none() || self.unsent.contains_key(target);
+                self.has_unannounced |= is_unsent && ledger.answering(*target).is_some();
+                false
+            }
             Verdict::Start(_)
                 if ledger.has_alert(*target, Unblocked::Budget) && !has_room(flood, 0, context) =>
             {
@@ -125,22 +131,31 @@ impl Pending {
                 true
             }
         });
-        self.unsent.retain(|target| self.floods.contains_key(target));
+        self.unsent.retain(|target, _| self.floods.contains_key(target));
         // Edges refuse what was judged before a barrier.
         if std::mem::replace(&mut self.barrier, ledger.barrier()) != ledger.barrier() {
-            self.unsent.extend(self.floods.keys());
+            self.unsent.extend(self.floods.keys().map(|target| (*target, context.instant)));
         }
         self.has_news = !self.floods.is_empty();
     }
 
+    pub(crate) fn has_unannounced(&self) -> bool {
+        self.has_unannounced
+    }
+
+    pub(crate) fn unsent_since(&self, now: Instant) -> Option<Instant> {
+        self.unsent.values().copied().min().or((!self.unconfirmed.is_empty()).then_some(now))
+    }
+
     pub(crate) fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
         let Context { ledger, instant, now, .. } = context;
+        self.has_unannounced = false;
         let mut message =
             Provisional { version: ledger.version(), arrived_at: now, ..Provisional::default() };
         let rules =
             std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|target| ledger.rule(target));
         message.filters.extend(rules.map(|rule| rule.filter.clone()));
-        for target in std::mem::take(&mut self.unsent) {
+        for target in std::mem::take(&mut self.unsent).into_keys() {
             let Some(flood) = self.floods.get_mut(&target) else { continue };
             flood.tried_at = instant;
             let is_first = flood.provisional_since.is_none();

@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use floodwall_controller::{Error, Unavailable};
-use floodwall_model::{Class, ClassSet};
-use floodwall_node::memory::{Conditions, DiskImage};
+use floodwall_model::{Class, ClassSet, Role};
+use floodwall_node::memory::{Conditions, DiskImage, member};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
 
-use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host};
+use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host, plan};
 
 fn block(last: u8) -> Command {
     let (by, comment) = Default::default();
@@ -266,5 +266,38 @@ async fn a_flood_that_switches_vector_as_the_leader_dies_is_covered_without_wait
     for wait_ms in [10, 15_000] {
         sleep(Duration::from_millis(wait_ms)).await;
         assert!(classes(&cluster).contains(Class::Icmp) && classes(&cluster).contains(Class::Udp));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_many_edges_only_the_leader_sends_a_flood_unless_it_fails_and_no_flood_waits_for_long() {
+    let mut cluster = Cluster::running(1).await;
+    let mut plan = plan("acme");
+    plan.members.extend((1..400).map(|n| member(&format!("edge-{n}"), Role::Enforcer, None)));
+    cluster.files.values_mut().for_each(|files| files.plan = plan.clone());
+    cluster.restart_controllers().await;
+    let [leader, first, second] = cluster.roles();
+    let sent = |cluster: &Cluster, name| {
+        let metrics = cluster.monitors[name].metrics();
+        let line = metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("floodwall_controller_provisional_filters_total "));
+        line.unwrap().parse::<u8>().unwrap()
+    };
+    for last in 0..50 {
+        cluster.flood(host(last));
+        assert!(cluster.time_to_filter(host(last)).await <= Duration::from_millis(12), "flood {last}");
+        sleep(Duration::from_millis(u64::from(last % 5) * 7)).await;
+    }
+    assert_eq!((sent(&cluster, first), sent(&cluster, second)), (0, 0));
+
+    // An edge that silently stops hearing the leader, and then a leader that dies.
+    cluster.world.cut(leader, EDGE);
+    cluster.flood(host(100));
+    assert!(cluster.time_to_filter(host(100)).await <= Duration::from_millis(610));
+    cluster.kill(leader);
+    for (last, most_ms) in [(101, 45), (102, 12)] {
+        cluster.flood(host(last));
+        assert!(cluster.time_to_filter(host(last)).await <= Duration::from_millis(most_ms), "flood {last}");
     }
 }

@@ -313,3 +313,19 @@ async fn provisional_filters_that_the_leader_had_no_place_for_leave_the_last_ten
     wait_ms(100).await;
     assert_eq!((rig.targets().len(), &*rig.targets()[8]), (9, "10.0.3.0/32"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_is_back_in_reach_gives_its_provisional_filters_time_to_be_committed() {
+    let rig = holding(1, &[]).await;
+    rig.push(1, 0, filter(A, &[]));
+    wait_ms(100).await;
+    rig.world.isolate(ENFORCER);
+    wait_ms(20_000).await;
+    rig.world.heal();
+    for (version, wait, targets) in [(1, 1500, &[A][..]), (2, 3500, &[])] {
+        wait_ms(wait).await;
+        rig.change(version..version + 1, &[], &[], rig.world.now());
+        until(Some(version + 1), || rig.reported().0).await;
+        assert_eq!(rig.targets(), targets);
+    }
+}

@@ -1,0 +1,84 @@
+//! What a controller has to tell the other nodes about rules.
+
+use floodwall_model::{Instant, Plan, Role};
+use floodwall_rules::{Context, Decider};
+use floodwall_wire::rules::{Provisional, RuleUpdate};
+
+use crate::pace::Pace;
+
+const EDGES: &[Role] = &[Role::Enforcer];
+/// These nodes only watch the targets that have rules. No block waits for them.
+const WATCHERS: &[Role] = &[Role::Aggregator, Role::Collector];
+/// A watcher goes through the whole set at each change, so for pacing it counts as this many edges.
+const WATCHER_COST: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub(crate) provisional: Option<Provisional>,
+    pub(crate) updates: Vec<(&'static [Role], RuleUpdate)>,
+    /// When more is due.
+    pub(crate) next_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    edges: Pace,
+    watchers: Pace,
+}
+
+impl Publisher {
+    pub(crate) fn handle_plan(&mut self, plan: &Plan) {
+        let count =
+            |roles: &[Role]| plan.members.iter().filter(|member| roles.contains(&member.role)).count();
+        self.edges.set_nodes(count(EDGES));
+        self.watchers.set_nodes(count(WATCHERS) * WATCHER_COST);
+    }
+
+    /// Some edge cannot reach the leader.
+    pub(crate) fn stand_in(&mut self, now: Instant) {
+        self.edges.stand_in(now);
+    }
+
+    /// `follows` is set if another controller leads.
+    pub(crate) fn poll(
+        &mut self,
+        decider: &mut Decider,
+        context: Context<'_>,
+        is_in_touch: bool,
+        follows: bool,
+    ) -> Writes {
+        let (mut writes, now) = (Writes::default(), context.instant);
+        let version = (!context.is_tentative).then(|| context.ledger.version());
+        let leaves_to_leader = self.edges.holds(follows, now);
+        // A commit that overtook its provisional filter, or made a cover, is as urgent as that filter.
+        let unsent_since = |decider: &Decider| {
+            let overtaken = (decider.has_unannounced_rule() && !leaves_to_leader).then_some(now);
+            decider.unsent_since(now).or(overtaken).filter(|_| is_in_touch)
+        };
+        let mut publish = |pace: &mut Pace, roles| {
+            if version > pace.published {
+                writes.updates.push((roles, context.ledger.update(pace.published)));
+                pace.handle_published(context.ledger.version(), now);
+            }
+        };
+        let is_due = |due: Option<Instant>| due.is_some_and(|due| due <= now);
+
+        // A commit may have come since the decider last looked, and have ended a rule whose flood is back.
+        decider.follow_ledger(context);
+        if is_due(self.edges.due(version, unsent_since(decider), follows, now)) {
+            if let Some(since) = unsent_since(decider) {
+                writes.provisional = decider.poll_provisional(context);
+                if writes.provisional.is_some() {
+                    self.edges.handle_provisional(since, follows, now);
+                }
+            }
+            publish(&mut self.edges, EDGES);
+        }
+        if is_due(self.watchers.due(version, None, follows, now)) {
+            publish(&mut self.watchers, WATCHERS);
+        }
+        let edges_at = self.edges.due(version, unsent_since(decider), follows, now);
+        writes.next_at = edges_at.into_iter().chain(self.watchers.due(version, None, follows, now)).min();
+        writes
+    }
+}
