@@ -23,6 +23,7 @@ const EXERCISED: &[&str] = &[
     "P2: a complete window's counts keep the bound",
     "P2: an undisturbed window is complete within 4 s",
     "P2: complete windows owed after a stall",
+    "P2: a window lists a silent router at once",
     "P2: a window names a shard that lacks its majority",
     "P2: windows that were low, and said so",
     "P3: an edge keeps a filter while its rule must stand",

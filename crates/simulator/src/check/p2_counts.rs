@@ -23,6 +23,8 @@ const SETTLE_MS: i64 = 4000;
 const LEARNING_MS: i64 = 10_100;
 /// A window waits this long beyond its exporters' lag.
 const SLACK_MS: i64 = 1000;
+/// A router that is otherwise never silent for a tenth of a second is known to be missing after this long.
+const SILENT_MS: i64 = 2500;
 
 pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     let totals = record.truth.totals(&script.traffic);
@@ -166,6 +168,12 @@ fn names_what_is_missing(
             shown.missing
         )
     };
+    let is_silent = |silence: Span| {
+        silence.from < start && silence.from.plus_ms(SILENT_MS) <= asked.from && asked.to < silence.to
+    };
+    if script.silences().any(is_silent) {
+        outcome.require("P2: a window lists a silent router at once", !shown.missing.is_empty(), about);
+    }
     let is_down = |name: &NodeName| {
         let mut crashes = record.faults.iter().filter(|(_, fault)| matches!(fault, Fault::Crash { .. }));
         crashes.any(|(span, fault)| fault.disables(name) && span.from < start && asked.to < span.to)
