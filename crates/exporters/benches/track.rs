@@ -38,10 +38,14 @@ fn tick(format: Format, routers: u32, per_tick: u32, tick: i64) -> Vec<(SocketAd
     (0..per_tick).map(datagram).collect()
 }
 
+/// A number among the arguments runs only the load with that many routers.
 fn main() {
+    let only = std::env::args().find_map(|argument| argument.parse::<u32>().ok());
     println!("format      routers  records/s  decode ns  decode and track ns");
     for format in [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow] {
-        for (routers, per_tick) in [(7, 134), (400, 6_667)] {
+        for (routers, per_tick) in
+            [(7, 134), (400, 6_667)].into_iter().filter(|load| only.is_none_or(|only| only == load.0))
+        {
             let mut exporters =
                 Exporters::new(Settings::default(), Decoder::default(), Instant(0), Time(START));
             let (mut decoder, mut decoded) = (Decoder::default(), Datagram::default());

@@ -1,47 +1,73 @@
 //! Gives each record of a datagram the stretch of time in which its traffic passed. This runs for every record.
 
-use floodwall_flow::{Datagram, FlowTimes};
+use floodwall_flow::{Datagram, FlowTimes, Record};
 
 use crate::clock::{BELIEVABLE, Fence, Scale, Stamp};
-use crate::span::{Ms, SECOND, Span};
-use crate::timeline::{UPTIME, WALL};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
 
+/// Which of a router's clocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Uptime,
+    Wall,
+}
+
 /// How a datagram's flow times relate to its header.
 #[derive(Clone, Copy)]
 pub(crate) struct Dating {
-    /// The uptime at the header, and the clock that it was read from. IPFIX has only the time of day and a boot time.
-    uptime: Option<(usize, u32)>,
-    unix_ms: Option<i64>,
+    /// The clock that dates uptimes, and the uptime at the header. IPFIX has only the time of day and a boot time.
+    uptimes: Option<Kind>,
+    uptime_ms: u32,
+    /// The same for times of day.
+    unix_times: Option<Kind>,
+    unix_ms: i64,
 }
 
 impl Dating {
+    #[inline]
     pub(crate) fn of(datagram: &Datagram) -> Self {
-        let header = &datagram.header;
-        let since_boot = || Some((WALL, header.unix_ms?.wrapping_sub(datagram.boot_unix_ms?) as u32));
-        Self {
-            uptime: header.uptime_ms.map(|uptime| (UPTIME, uptime)).or_else(since_boot),
-            unix_ms: header.unix_ms,
+        let (header, unix_ms) = (&datagram.header, datagram.header.unix_ms.unwrap_or(0));
+        let unix_times = header.unix_ms.map(|_| Kind::Wall);
+        let (uptimes, uptime_ms) = match (header.uptime_ms, datagram.boot_unix_ms) {
+            (Some(uptime), _) => (Some(Kind::Uptime), uptime),
+            (None, Some(boot)) => (unix_times, unix_ms.wrapping_sub(boot) as u32),
+            (None, None) => (None, 0),
+        };
+        Self { uptimes, uptime_ms, unix_times, unix_ms }
+    }
+
+    /// The clock that stamped a flow, if any, and the flow's start and end relative to that clock's header.
+    #[inline(always)]
+    fn read(self, times: FlowTimes) -> (Option<Kind>, Span) {
+        match times {
+            FlowTimes::Uptime { start_ms, end_ms } => {
+                let to = length(self.uptime_ms, end_ms);
+                (self.uptimes, Span { from: to - length(start_ms, end_ms), to })
+            }
+            FlowTimes::Unix { start_ms, end_ms } => {
+                // A time that is long past belief loses its top bits, so that no sum overflows.
+                let since = |stamp: i64| (stamp << 8 >> 8) - self.unix_ms;
+                (self.unix_times, Span { from: since(start_ms), to: since(end_ms) })
+            }
+            FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => (None, Span::at(0)),
         }
     }
 
-    /// The clock that stamped a flow, and the flow's start and end relative to that clock's header.
     #[inline(always)]
-    pub(crate) fn read(self, times: FlowTimes) -> Option<(usize, Span)> {
-        match times {
-            FlowTimes::Uptime { start_ms, end_ms } => self.uptime.map(|(which, header)| {
-                let to = Ms::from(end_ms.wrapping_sub(header).cast_signed());
-                (which, Span { from: to - length(start_ms, end_ms), to })
-            }),
-            FlowTimes::Unix { start_ms, end_ms } => self.unix_ms.map(|header| {
-                // Times are cut where they are long past belief, so that no sum overflows.
-                let since = |stamp: i64| stamp.saturating_sub(header).clamp(-(1 << 50), 1 << 50);
-                (WALL, Span { from: since(start_ms), to: since(end_ms) })
-            }),
-            FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => None,
-        }
+    pub(crate) fn kind_of(self, times: FlowTimes) -> Option<Kind> {
+        self.read(times).0
+    }
+
+    /// The end and the packets of each flow. One that another clock stamped ended long ago.
+    #[inline(always)]
+    pub(crate) fn ends(self, kind: Kind, records: &[Record]) -> impl Iterator<Item = (Ms, u64)> {
+        records.iter().map(move |record| {
+            let (by, flow) = self.read(record.times);
+            (if by == Some(kind) { flow.to } else { LONG_AGO }, record.packets)
+        })
     }
 }
 
@@ -54,8 +80,10 @@ fn length(start_ms: u32, end_ms: u32) -> Ms {
 /// Places the records of one datagram.
 pub(crate) struct Placer {
     pub(crate) dating: Dating,
-    pub(crate) scales: [Scale; 2],
-    pub(crate) main: usize,
+    /// The main clock, and the other if that stamps records too.
+    pub(crate) kind: Kind,
+    pub(crate) main: Scale,
+    pub(crate) other: Option<Scale>,
     pub(crate) sent: Span,
     pub(crate) arrived: Ms,
     /// The main clock's reading, if it is finer than a second.
@@ -77,23 +105,43 @@ pub(crate) struct Placed<'a> {
 impl Placer {
     /// The time of records that have none but their datagram's.
     pub(crate) fn datagram_time(&self) -> Ms {
-        if self.reading.is_some() && !self.is_astray() { self.scales[self.main].header } else { self.arrived }
+        if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
     /// Whether the header was written before a step back, and has been overtaken.
     fn is_astray(&self) -> bool {
-        self.scales[self.main].header > self.arrived + BELIEVABLE.to
+        self.main.header > self.arrived + BELIEVABLE.to
+    }
+
+    /// Places a flow of the usual kind, which the main clock stamped finely and believably, and which lies beyond the fence.
+    #[inline(always)]
+    pub(crate) fn place_usual(&self, times: FlowTimes) -> Option<Span> {
+        let (kind, flow) = self.dating.read(times);
+        let (from, to) = (self.main.header + flow.from, self.main.header + flow.to);
+        let is_usual = kind == Some(self.kind)
+            && self.fine_stamps
+            && self.main.fence.through < from
+            && from <= to
+            && self.is_believable(to);
+        is_usual.then_some(Span { from, to })
     }
 
     #[inline(always)]
+    fn is_believable(&self, end: Ms) -> bool {
+        (self.sent.to + BELIEVABLE.from..=self.arrived + BELIEVABLE.to).contains(&end)
+    }
+
+    /// Places any record.
     pub(crate) fn place(&self, times: FlowTimes) -> Placed<'_> {
-        let Some((which, flow)) = self.dating.read(times) else {
+        let (kind, flow) = self.dating.read(times);
+        let scale =
+            kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
+        let Some(Scale { header, lateness, fence }) = scale else {
             return self.ending_now(self.length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
-        let Scale { header, lateness, fence } = &self.scales[which];
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
-        if to < from || to < self.sent.to + BELIEVABLE.from || to > self.arrived + BELIEVABLE.to {
+        if to < from || !self.is_believable(to) {
             let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
             return self.ending_now(to - from, true, fence.stands() || is_too_late);
         }
@@ -122,11 +170,6 @@ impl Placer {
     #[inline(always)]
     fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed<'_> {
         let to = self.datagram_time();
-        Placed {
-            span: Span { from: to - length.max(0), to },
-            fence: &self.scales[self.main].fence,
-            is_untimed,
-            is_astray,
-        }
+        Placed { span: Span { from: to - length.max(0), to }, fence: &self.main.fence, is_untimed, is_astray }
     }
 }

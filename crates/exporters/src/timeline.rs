@@ -1,23 +1,55 @@
 //! The clocks of one stream.
 //!
 //! A router has up to two, its uptime and its time of day. They step independently, so each has its own estimate, and
-//! a record is placed by the one that stamped it.
+//! a record is placed by the one that stamped it. Nearly every stream uses only one, which is its main clock.
+
+use std::cmp::Reverse;
 
 use floodwall_flow::{Datagram, FlowTimes, Header};
 
-use crate::clock::{Arrival, Clock, Fence, Scale, Stamp};
-use crate::placer::{Dating, Placer, TOLERANCE};
+use crate::clock::{Arrival, Clock, Stamp};
+use crate::placer::{Dating, Kind, Placer, TOLERANCE};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
-pub(crate) const UPTIME: usize = 0;
-pub(crate) const WALL: usize = 1;
+
+struct Watch {
+    kind: Kind,
+    /// It has stamped records.
+    stamps: bool,
+    clock: Clock,
+}
+
+impl Watch {
+    fn new(kind: Kind, header: &Header, arrived: Ms) -> Self {
+        let reading = if kind == Kind::Uptime { header.uptime_ms.map(i64::from) } else { header.unix_ms };
+        Self { kind, stamps: false, clock: Clock::new(Stamp(reading.unwrap_or(0)), arrived) }
+    }
+
+    #[inline]
+    fn reading(&self, header: &Header) -> Stamp {
+        match self.kind {
+            Kind::Uptime => self.clock.unwrap(header.uptime_ms.unwrap_or(0)),
+            Kind::Wall => Stamp(header.unix_ms.unwrap_or(0)),
+        }
+    }
+
+    fn observe(&mut self, datagram: &Datagram, dating: Dating, arrival: Arrival) -> bool {
+        let records = if self.stamps { &datagram.records[..] } else { &[] };
+        let flows = dating.ends(self.kind, records);
+        self.clock.observe(self.reading(&datagram.header), flows, arrival)
+    }
+}
 
 pub(crate) struct Timeline {
-    /// By [`UPTIME`] and [`WALL`], as is which of them have stamped records.
-    clocks: [Option<Clock>; 2],
-    stamps: [bool; 2],
+    /// The clock that says when a datagram was sent.
+    main: Watch,
+    other: Option<Box<Watch>>,
+    /// The other clock stamps records too. If not, it is only shown in health, and its steps are of no account.
+    uses_other: bool,
+    /// The second in which the other clock was last observed.
+    other_second: i64,
     /// Some flow time was not a whole second.
     fine_stamps: bool,
     on_time_through: Ms,
@@ -26,69 +58,61 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     pub(crate) fn new(header: &Header, arrived: Ms) -> Self {
-        let readings = [header.uptime_ms.map(i64::from), header.unix_ms];
+        let has_both = header.uptime_ms.is_some() && header.unix_ms.is_some();
         Self {
-            clocks: readings.map(|reading| Some(Clock::new(Stamp(reading?), arrived))),
-            stamps: [false; 2],
+            main: Watch::new(
+                if header.uptime_ms.is_some() { Kind::Uptime } else { Kind::Wall },
+                header,
+                arrived,
+            ),
+            other: has_both.then(|| Box::new(Watch::new(Kind::Wall, header, arrived))),
+            uses_other: false,
+            other_second: 0,
             fine_stamps: false,
             on_time_through: LONG_AGO,
             delayed_at: LONG_AGO,
         }
     }
 
-    fn reading(&self, which: usize, header: &Header) -> Option<(&Clock, Stamp)> {
-        let clock = self.clocks[which].as_ref()?;
-        Some((clock, if which == UPTIME { clock.unwrap(header.uptime_ms?) } else { Stamp(header.unix_ms?) }))
-    }
-
-    /// The clock that says when a datagram was sent.
-    fn main(&self) -> usize {
-        if self.clocks[UPTIME].is_some() && (self.stamps[UPTIME] || !self.stamps[WALL]) {
-            UPTIME
-        } else {
-            WALL
+    /// The greatest of something over the clocks that records depend on.
+    #[inline(always)]
+    fn most<T: Ord>(&self, of: impl Fn(&Clock) -> T) -> T {
+        match &self.other {
+            Some(other) if self.uses_other => of(&self.main.clock).max(of(&other.clock)),
+            _ => of(&self.main.clock),
         }
     }
 
-    /// Whether records depend on a clock. A step of the other is of no account.
-    fn uses(&self, which: usize) -> bool {
-        which == self.main() || self.stamps[which]
-    }
-
-    fn used(&self) -> impl Iterator<Item = &Clock> {
-        [UPTIME, WALL]
-            .into_iter()
-            .filter(|which| self.uses(*which))
-            .filter_map(|which| self.clocks[which].as_ref())
-    }
-
     /// How far behind the newest header this one is.
+    #[inline]
     pub(crate) fn age(&self, header: &Header) -> Ms {
-        self.reading(self.main(), header).map_or(0, |(clock, reading)| clock.age(reading))
+        self.main.clock.age(self.main.reading(header))
     }
 
     /// See [`Clock::jumps`].
     pub(crate) fn jumps(&self, header: &Header, arrival: Arrival) -> bool {
-        self.reading(self.main(), header).is_some_and(|(clock, reading)| clock.jumps(reading, arrival))
+        self.main.clock.jumps(self.main.reading(header), arrival)
     }
 
     /// Whether records must wait beyond the next tick.
+    #[inline]
     pub(crate) fn is_unsure(&self) -> bool {
-        self.used().any(|clock| clock.is_unsure(self.has_stamps()))
+        self.most(|clock| clock.is_unsure(self.has_stamps()))
     }
 
     /// By how much the later datagrams of a burst may yet correct the estimate.
+    #[inline]
     pub(crate) fn coarseness(&self) -> Ms {
-        self.used().map(Clock::coarseness).max().filter(|_| self.has_stamps()).unwrap_or(0)
+        if self.has_stamps() { self.most(Clock::coarseness) } else { 0 }
     }
 
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
-        self.used().filter_map(Clock::doubted_since).min()
+        self.most(|clock| clock.doubted_since().map(Reverse)).map(|Reverse(since)| since)
     }
 
     /// Whether its records have times of their own.
     pub(crate) fn has_stamps(&self) -> bool {
-        self.stamps != [false; 2]
+        self.main.stamps
     }
 
     pub(crate) fn precision(&self) -> Ms {
@@ -96,66 +120,86 @@ impl Timeline {
         stamps.max(self.clock_precision())
     }
 
+    #[inline]
     pub(crate) fn clock_precision(&self) -> Ms {
-        self.used().map(Clock::precision).max().unwrap_or(0)
+        self.most(Clock::precision)
     }
 
     /// Monotonic time less the router's time of day.
     pub(crate) fn wall_offset(&self) -> Option<Ms> {
-        Some(self.clocks[WALL].as_ref()?.offset().moment_of(Stamp(0)))
+        let wall =
+            [&self.main].into_iter().chain(self.other.as_deref()).find(|watch| watch.kind == Kind::Wall);
+        wall.map(|wall| wall.clock.offset().moment_of(Stamp(0)))
     }
 
     /// When the datagrams were sent that steps have affected since this was last asked.
+    #[inline]
     pub(crate) fn take_step(&mut self) -> Option<Span> {
-        let steps = [UPTIME, WALL]
-            .map(|which| self.clocks[which].as_mut()?.stepped.take().filter(|_| self.uses(which)));
-        steps.into_iter().flatten().reduce(Span::cover)
+        let main = self.main.clock.stepped.take();
+        let Some(other) = self.other.as_mut().filter(|_| self.uses_other) else { return main };
+        main.into_iter().chain(other.clock.stepped.take()).reduce(Span::cover)
     }
 
     pub(crate) fn handle_time(&mut self, now: Ms) {
-        self.clocks.iter_mut().flatten().for_each(|clock| clock.handle_time(now));
+        self.main.clock.handle_time(now);
+        self.other.iter_mut().filter(|_| self.uses_other).for_each(|other| other.clock.handle_time(now));
     }
 
     /// Learns how the records of a datagram are stamped.
+    #[inline]
     pub(crate) fn observe_stamps(&mut self, datagram: &Datagram) {
+        let (Some(first), Some(last)) = (datagram.records.first(), datagram.records.last()) else { return };
         let dating = Dating::of(datagram);
-        for record in [datagram.records.first(), datagram.records.last()].into_iter().flatten() {
-            if let Some((which, _)) = dating.read(record.times) {
-                self.stamps[which] = true;
+        for kind in [dating.kind_of(first.times), dating.kind_of(last.times)] {
+            if kind == Some(self.main.kind) {
+                self.main.stamps = true;
+            } else if kind.is_some() && !self.uses_other {
+                self.use_other();
             }
         }
         self.fine_stamps = self.fine_stamps
-            || datagram.records.iter().any(|record| match record.times {
-                FlowTimes::Uptime { end_ms, .. } => end_ms % 1000 != 0,
-                FlowTimes::Unix { end_ms, .. } => end_ms % SECOND != 0,
-                FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => false,
-            });
+            || self.has_stamps()
+                && datagram.records.iter().any(|record| match record.times {
+                    FlowTimes::Uptime { end_ms, .. } => end_ms % 1000 != 0,
+                    FlowTimes::Unix { end_ms, .. } => end_ms % SECOND != 0,
+                    FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => false,
+                });
+    }
+
+    /// The other clock has stamped a record. It becomes the main one, unless that stamps records too.
+    #[cold]
+    fn use_other(&mut self) {
+        let Some(other) = &mut self.other else { return };
+        other.stamps = true;
+        other.clock.stepped = None;
+        self.uses_other = self.main.stamps;
+        if !self.uses_other {
+            std::mem::swap(&mut self.main, other);
+        }
     }
 
     /// Takes in a datagram, and returns whether its records may be evidence.
     pub(crate) fn observe(&mut self, datagram: &Datagram, arrival: Arrival) -> bool {
         self.observe_stamps(datagram);
-        let (dating, mut is_evidence) = (Dating::of(datagram), true);
-        for which in [UPTIME, WALL] {
-            let reading = self.reading(which, &datagram.header).map(|(_, reading)| reading);
-            let Some((clock, header)) = self.clocks[which].as_mut().zip(reading) else { continue };
-            let records = if self.stamps[which] { &datagram.records[..] } else { &[] };
-            let flows = records.iter().filter_map(|record| {
-                let (by, flow) = dating.read(record.times)?;
-                (by == which).then_some((flow.to, record.packets))
-            });
-            is_evidence &= clock.observe(header, flows, arrival);
+        let (dating, second) = (Dating::of(datagram), datagram.header.unix_ms.unwrap_or(0) / SECOND);
+        let mut is_evidence = self.main.observe(datagram, dating, arrival);
+        // The first datagram of each second says the most about a time of day.
+        if (std::mem::replace(&mut self.other_second, second) != second || self.uses_other)
+            && let Some(other) = &mut self.other
+        {
+            is_evidence &= other.observe(datagram, dating, arrival);
         }
         is_evidence
     }
 
     /// When a datagram was sent: a moment, unless its header has whole seconds and it was delayed.
+    #[inline]
     pub(crate) fn sent(&self, header: &Header, arrived: Ms) -> Span {
-        let Some((clock, reading)) = self.reading(self.main(), header).filter(|(clock, _)| clock.runs())
-        else {
+        let clock = &self.main.clock;
+        if !clock.runs() {
             return Span::at(arrived);
-        };
-        let from = clock.offset().moment_of(reading).min(arrived);
+        }
+        let from = clock.offset().moment_of(self.main.reading(header)).min(arrived);
         let to = from + clock.grain();
         if to == from {
             Span::at(from)
@@ -169,6 +213,7 @@ impl Timeline {
     }
 
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
+    #[inline]
     pub(crate) fn placer(
         &mut self,
         datagram: &Datagram,
@@ -176,40 +221,31 @@ impl Timeline {
         timeout: Option<Ms>,
         lag: Ms,
     ) -> Placer {
-        let sent = self.sent(&datagram.header, arrived);
+        let header = &datagram.header;
+        let (sent, reading) = (self.sent(header, arrived), self.main.reading(header));
         if sent.to < arrived {
             self.delayed_at = arrived;
         } else if sent.from == sent.to {
             self.on_time_through = self.on_time_through.max(arrived);
         }
-        let scales = [UPTIME, WALL].map(|which| {
-            let reading = self
-                .reading(which, &datagram.header)
-                .filter(|_| self.uses(which))
-                .map(|(_, reading)| reading);
-            let placed = self.clocks[which]
-                .as_mut()
-                .zip(reading)
-                .map(|(clock, header)| clock.place(header, arrived, lag));
-            placed.unwrap_or(Scale { header: sent.to, lateness: 0, fence: Fence::NONE })
-        });
-        let main = self.main();
-        let fine =
-            self.reading(main, &datagram.header).filter(|(clock, _)| clock.runs() && clock.grain() == 0);
+        let other = self.other.as_mut().filter(|_| self.uses_other);
         Placer {
             dating: Dating::of(datagram),
-            scales,
-            main,
+            kind: self.main.kind,
+            main: self.main.clock.place(reading, arrived, lag),
+            other: other.map(|other| other.clock.place(other.reading(header), arrived, lag)),
             sent,
             arrived,
-            reading: fine.map(|(_, reading)| reading),
+            reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
             unknown_span: timeout.unwrap_or(0),
             fine_stamps: self.fine_stamps,
         }
     }
 
     /// Records have been placed up to this moment.
+    #[inline]
     pub(crate) fn fill(&mut self, moment: Ms) {
-        self.clocks.iter_mut().flatten().for_each(|clock| clock.fill(moment));
+        self.main.clock.fill(moment);
+        self.other.iter_mut().filter(|_| self.uses_other).for_each(|other| other.clock.fill(moment));
     }
 }

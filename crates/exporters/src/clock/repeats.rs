@@ -81,11 +81,11 @@ impl Repeats {
 
     #[inline]
     pub(super) fn read(&self, flows: impl Iterator<Item = (Stamp, u64)>) -> Option<Ends> {
-        let (mut ends, before) = (Ends::of(Stamp(LONG_AGO), 0, 0), self.front.unwrap_or(Stamp(LONG_AGO)));
+        let (mut ends, mut front) = (Ends::of(Stamp(LONG_AGO), 0, 0), self.front.unwrap_or(Stamp(LONG_AGO)));
         for (end, packets) in flows {
-            ends.recession = ends.recession.max(before.max(ends.latest) - end);
-            (ends.latest, ends.records) = (ends.latest.max(end), ends.records + 1);
-            ends.packets = ends.packets.saturating_add(packets);
+            (front, ends.latest) = (front.max(end), ends.latest.max(end));
+            (ends.recession, ends.records) = (ends.recession.max(front - end), ends.records + 1);
+            ends.packets = ends.packets.wrapping_add(packets);
         }
         (ends.records > 0).then_some(ends)
     }

@@ -29,59 +29,102 @@ pub(super) struct Extent {
     /// The earliest start and end that say something of the stream's lag.
     pub(super) oldest: Span,
     pub(super) latest_end: Ms,
-    /// Some record was for a window that had closed as complete.
-    pub(super) was_late: bool,
+    /// How many were for a window that had closed as complete.
+    pub(super) late: u64,
+}
+
+impl Extent {
+    #[inline(always)]
+    fn add(&mut self, span: Span) {
+        self.oldest = Span { from: self.oldest.from.min(span.from), to: self.oldest.to.min(span.to) };
+        self.latest_end = self.latest_end.max(span.to);
+    }
 }
 
 impl Batch<'_> {
     /// Records with the same times have the same place, unless they are a backlog, which is judged by address.
     #[inline(always)]
     pub(super) fn emit<F: FnMut(&Flows<'_>)>(mut self, cx: &mut Context<'_, '_, F>) -> Extent {
-        let (datagram, sending, placer) = (self.datagram, self.sending, self.placer);
-        let (stream, sending, shift) = (&datagram.header.stream, &sending, cx.outlet.windows.shift());
-        let (mut oldest, mut latest_end) = (Span::at(placer.sent.to), LONG_AGO);
-        let (mut counted, mut untimed, mut late) = (0, 0, 0);
+        let (datagram, sending, placer, shift) =
+            (self.datagram, self.sending, self.placer, cx.outlet.windows.shift());
+        let mut extent = Extent { oldest: Span::at(placer.sent.to), latest_end: LONG_AGO, late: 0 };
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
         let is_backlog = self.stall.is_some();
         let are_alike = |a: &Record, b: &Record| {
-            (a.times, a.sampling_rate, a.is_suspect) == (b.times, b.sampling_rate, b.is_suspect)
+            a.times == b.times && a.sampling_rate == b.sampling_rate && a.is_suspect == b.is_suspect
         };
+        let (stream, sending, is_usual, mut counted) =
+            (&datagram.header.stream, &sending, !is_backlog && !may_have_changed, 0);
         for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
-            let Some(mut rate) = records[0].sampling_rate else { continue };
-            let (mut placed, mut is_evidence) =
-                (placer.place(records[0].times), self.is_evidence && !records[0].is_suspect);
-            let stamped = placed.span;
-            if let Some(stall) = &mut self.stall {
-                let judged = stall.judge(records[0].dst);
-                is_evidence &= judged.is_some();
-                if let Some(silence) = judged.filter(|span| span.from < span.to) {
-                    placed.span = Span { from: silence.from - (stamped.to - stamped.from), ..silence };
+            let (record, first) = (&records[0], counted == 0);
+            let Some(rate) = record.sampling_rate else { continue };
+            let (is_evidence, count) = (self.is_evidence && !record.is_suspect, records.len() as u64);
+            let flows = |span: Span| {
+                let (start, end) = (Time(span.from + shift), Time(span.to + shift));
+                Flows {
+                    stream,
+                    sending,
+                    first,
+                    records,
+                    start,
+                    end,
+                    rate: rate.get(),
+                    is_evidence,
+                    is_rest: false,
                 }
-            }
-            if may_have_changed && let Some(lowest) = cx.rate_changes.lowest(rate, placed.span.from) {
-                self.marks.add(Reason::RateChange, placed.span, 1.0);
-                rate = lowest;
-            }
-            let (start, end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
-            let (rate, count, first) = (rate.get(), records.len() as u64, counted == 0);
-            let flows =
-                Flows { stream, sending, first, records, start, end, rate, is_evidence, is_rest: false };
-            let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
+            };
             counted += count;
-            untimed += count * u64::from(placed.is_untimed || is_fenced);
-            latest_end = latest_end.max(placed.span.to);
-            if is_fenced {
-                late += self.divide(&flows, &placed, cx);
+            if let Some(span) = placer.place_usual(record.times).filter(|_| is_usual) {
+                extent.late += count * u64::from(cx.outlet.emit(&flows(span)));
+                extent.add(span);
             } else {
-                late += count * u64::from(cx.outlet.emit(&flows));
-                oldest = Span { from: oldest.from.min(stamped.from), to: oldest.to.min(stamped.to) };
+                self.emit_unusual(flows(Span::at(0)), may_have_changed, &mut extent, cx);
             }
         }
         cx.counters.records += counted;
-        cx.counters.untimed_records += untimed;
-        cx.counters.late_records += late;
-        Extent { oldest, latest_end, was_late: late > 0 }
+        cx.counters.late_records += extent.late;
+        extent
+    }
+
+    /// Gives their times to flows that have none of their own, or whose clock or sampling rate is in doubt.
+    #[inline(never)]
+    fn emit_unusual<F: FnMut(&Flows<'_>)>(
+        &mut self,
+        mut flows: Flows<'_>,
+        may_have_changed: bool,
+        extent: &mut Extent,
+        cx: &mut Context<'_, '_, F>,
+    ) {
+        let (record, count, shift) =
+            (&flows.records[0], flows.records.len() as u64, cx.outlet.windows.shift());
+        let mut placed = self.placer.place(record.times);
+        let stamped = placed.span;
+        if let Some(stall) = &mut self.stall {
+            let judged = stall.judge(record.dst);
+            flows.is_evidence &= judged.is_some();
+            if let Some(silence) = judged.filter(|span| span.from < span.to) {
+                placed.span = Span { from: silence.from - (stamped.to - stamped.from), ..silence };
+            }
+        }
+        if let Some(lowest) = record
+            .sampling_rate
+            .filter(|_| may_have_changed)
+            .and_then(|rate| cx.rate_changes.lowest(rate, placed.span.from))
+        {
+            self.marks.add(Reason::RateChange, placed.span, 1.0);
+            flows.rate = lowest.get();
+        }
+        (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
+        let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
+        cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);
+        if is_fenced {
+            extent.late += self.divide(&flows, &placed, cx);
+            extent.latest_end = extent.latest_end.max(stamped.to);
+        } else {
+            extent.late += count * u64::from(cx.outlet.emit(&flows));
+            extent.add(stamped);
+        }
     }
 
     /// Counts flows that reach behind the fence. The part beyond it is evidence, at the least rate that the flow can

@@ -43,7 +43,9 @@ impl Stream {
             let place = self.waiting.iter().rposition(follows).map_or(0, |place| place + 1);
             self.waiting.insert(place, Waiting { datagram: datagram.clone(), arrived, is_evidence });
         } else {
-            self.release(cx);
+            if !self.waiting.is_empty() {
+                self.release(cx);
+            }
             self.place(datagram, arrived, is_evidence, cx);
         }
     }
@@ -118,7 +120,7 @@ impl Stream {
         };
         let marks = &mut self.marks;
         let batch = Batch { datagram, sending, placer: &placer, is_evidence, stall, lag, marks };
-        let Extent { oldest, latest_end, was_late } = batch.emit(cx);
+        let Extent { oldest, latest_end, late } = batch.emit(cx);
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
         let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;
         self.timeline.fill(
@@ -126,7 +128,7 @@ impl Stream {
                 - 1,
         );
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
-        let unforeseen = was_late && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
+        let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
         let lag = if unforeseen { arrived } else { sent.to } - oldest.from;
         self.lags.observe(lag, sent.to - oldest.to, arrived);
     }

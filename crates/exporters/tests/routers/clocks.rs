@@ -367,3 +367,21 @@ fn a_delay_that_builds_up_with_no_pause_and_then_drains_is_not_taken_for_a_step(
         }
     }
 }
+
+#[test]
+fn netflow_v9_flows_with_times_of_day_follow_that_clock_and_not_the_uptime() {
+    for idle_until in [430, 6_500] {
+        let mut rig = Rig::with(Format::NetflowV9, |router| {
+            (router.head.times, router.wall, router.sampling) =
+                (Some((152, 153, 8)), router.wall + 7_300, false);
+        });
+        rig.run_to(idle_until).router().sampling = true;
+        rig.run_to(12_000).router().uptime += 3_000;
+        rig.run_to(20_300).router().wall -= 3_000;
+        rig.run_to(32_000).assert_innocent();
+        rig.assert_never_silently_wrong(50);
+        rig.assert_undisturbed(8..17);
+        rig.assert_partial(20..21, "stepped");
+        rig.assert_undisturbed(26..28);
+    }
+}
