@@ -10,6 +10,15 @@ use ipnet::IpNet;
 pub(crate) const HOST_LIMIT: f64 = 200.0;
 pub(crate) const SUBNET_LIMIT: f64 = 1_000.0;
 pub(crate) const PREFIX_LIMIT: f64 = 20_000.0;
+/// Evenly paced traffic at this part of a limit is never blocked, in any disturbance of its routers.
+pub(crate) const DISTURBED: f64 = 0.75;
+
+/// When an evenly paced flood at `load` times a limit of `worth` samples a second has crossed it and passed the test of
+/// chance: a log-likelihood ratio of 20 against 0.75 times the limit, or against 0.9 times over a worth of 100.
+pub(crate) fn seconds_to_prove(load: f64, worth: f64) -> f64 {
+    let innocent = if worth > 100.0 { 0.9 } else { 0.75 };
+    (20.0 / (worth * (load * (load / innocent).ln() - load + innocent))).max(1.0 / load)
+}
 
 /// Parses a network or a plain address.
 pub(crate) fn parse_net(text: &str) -> Option<IpNet> {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use crate::plan::{Format, Look, Router, SCALE, Sample, TCP, TICKS, UDP};
+use crate::plan::{Format, Look, Router, Sample, TCP, TICKS, UDP};
 
 /// Appends each value in network order.
 macro_rules! put {
@@ -21,7 +21,8 @@ const TEMPLATE_OPTIONS: u16 = 258;
 #[derive(Clone, Copy)]
 pub(crate) struct Flow {
     pub sample: Sample,
-    pub weight: u64,
+    /// Its packets on the wire.
+    pub packets: u64,
     pub start_ms: i64,
     pub end_ms: i64,
 }
@@ -93,7 +94,7 @@ impl Encoder {
     }
 
     fn counters(&self, flow: &Flow) -> (u32, u32) {
-        let packets = (flow.weight * SCALE) as u32 / self.sampling(flow);
+        let packets = flow.packets as u32 / self.sampling(flow);
         (packets, packets * u32::from(flow.sample.size))
     }
 
@@ -208,7 +209,7 @@ impl Encoder {
             let (input, output) = if egress { (2u32, 1u32) } else { (1, 2) };
             let header: u32 = if to.is_ipv4() { 56 } else { 76 };
             self.samples = self.samples.wrapping_add(1);
-            let rate = (flow.weight * SCALE) as u32;
+            let rate = flow.packets as u32;
             let pool = self.samples.wrapping_mul(rate);
             put!(self.out; 1u32, header + 56, self.samples, 1u32, rate, pool, 0u32);
             put!(self.out; input, output, 1u32);

@@ -12,6 +12,7 @@ mod routers;
 mod run;
 mod scenarios;
 mod truth;
+mod untidy;
 mod watch;
 
 use std::fs::{self, File};
@@ -38,7 +39,7 @@ struct Options {
     /// The floodwall binary.
     #[arg(required = true)]
     floodwall: Option<PathBuf>,
-    /// Scenarios by name. The default is all but `soak`, `ten-minutes` and `long-hold`.
+    /// Scenarios by name. The default is all but those that take many minutes.
     scenarios: Vec<String>,
     #[arg(long, default_value_t = 1)]
     seed: u64,

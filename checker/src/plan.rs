@@ -7,6 +7,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use rand::rngs::StdRng;
@@ -15,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use crate::customers::{Customers, HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
 
 pub(crate) const TICKS: i64 = 100;
-/// The packets on the wire that a record of weight 1 stands for.
+/// The packets on the wire that a record of weight 1 stands for, unless its stream has a `scale` of its own.
 pub(crate) const SCALE: u64 = 1000;
 /// The ticks of a second that are over 50 ms from both its ends.
 const INNER: Range<i64> = 6..95;
@@ -24,7 +25,9 @@ pub(crate) const ICMP: u8 = 1;
 pub(crate) const TCP: u8 = 6;
 pub(crate) const UDP: u8 = 17;
 /// How many /24s, each its own customer's, `Plan::victim` draws from.
-const VICTIM_ROWS: usize = 2048;
+pub(crate) const VICTIM_ROWS: usize = 2048;
+/// The seconds after which random traffic repeats itself.
+const LONGEST_DRAW: f64 = 660.0;
 
 pub(crate) fn tick(seconds: f64) -> i64 {
     (seconds * TICKS as f64).round() as i64
@@ -59,7 +62,7 @@ pub(crate) struct Router {
     pub collectors: Vec<usize>,
     /// When it turns to another collector, and which.
     pub moves: Option<(f64, usize)>,
-    /// Divides `SCALE`. A flow record's counters are multiplied to match. An sFlow sample states its own weight.
+    /// Divides its streams' `scale`. A flow record's counters are multiplied to match. An sFlow sample states its own weight.
     pub sampling: u32,
     pub new_sampling: Option<NewSampling>,
     pub clock_error_ms: i64,
@@ -143,17 +146,25 @@ pub(crate) struct Stream {
     pub routers: Vec<usize>,
     /// Whether it keeps 50 ms clear of each boundary, so that every record has one right window.
     pub inner: bool,
-    /// Each record's packets, in units of `SCALE`, and the ticks that its flow lasted.
+    /// Each record's packets, in units of `scale`, and the ticks that its flow lasted.
     pub weight: u64,
+    pub scale: u64,
     pub span: i64,
     /// The ticks for which its records are held, while the router's others are not.
     pub held: i64,
+    /// For traffic that is sampled at random, how many records come before each tick. The draw repeats after its end.
+    pub drawn: Option<Arc<[u32]>>,
 }
 
 impl Stream {
     pub(crate) fn looks(&mut self, look: Look) -> &mut Self {
         self.table.iter_mut().for_each(|sample| sample.look = look);
         self
+    }
+
+    /// The packets on the wire that each record stands for.
+    pub(crate) fn packets(&self) -> u64 {
+        self.weight * self.scale
     }
 
     /// How many of its records end before tick `at`.
@@ -166,7 +177,24 @@ impl Stream {
         } else {
             (at.clamp(from, until) - from, TICKS)
         };
-        (ticks as f64 * self.rate / pace as f64).ceil() as u64
+        let Some(drawn) = &self.drawn else { return (ticks as f64 * self.rate / pace as f64).ceil() as u64 };
+        let (ticks, period) = (ticks as usize, drawn.len() - 1);
+        (ticks / period) as u64 * u64::from(drawn[period]) + u64::from(drawn[ticks % period])
+    }
+
+    /// Makes it a Poisson process, as random sampling of steady traffic is.
+    pub(crate) fn sample_at_random(&mut self, random: &mut StdRng) {
+        let pace = if self.inner { INNER.end - INNER.start } else { TICKS };
+        let mut gap = || -(1.0 - random.random::<f64>()).ln() * pace as f64 / self.rate;
+        let (mut next, mut count) = (gap(), 0);
+        let before = |at: i64| {
+            while next < at as f64 {
+                (next, count) = (next + gap(), count + 1);
+            }
+            count
+        };
+        let ticks = tick((self.during.end - self.during.start).min(LONGEST_DRAW)).max(1);
+        self.drawn = Some((0..=ticks).map(before).collect());
     }
 }
 
@@ -184,6 +212,10 @@ pub(crate) struct Block {
     /// What it must match and spare in the end.
     pub protocols: Vec<&'static str>,
     pub except: Vec<IpNet>,
+    /// For a flood of several protocols at once, how many of them a filter must match to stop it.
+    pub enough: Option<usize>,
+    /// Whether chance decides when its seconds are quiet, so that no time is set for its end.
+    pub lingers: bool,
     /// When an operator ends it.
     pub ended: Option<f64>,
 }
@@ -203,6 +235,8 @@ pub(crate) struct Plan {
     pub blocks: Vec<Block>,
     /// A network whose rules the scenario judges by itself.
     pub exempt: Option<IpNet>,
+    /// The most filters that an edge may hold. A scenario that changes it in `settings` says so here.
+    pub budget: usize,
     /// Replacements in `floodwall.toml`.
     pub settings: Vec<(&'static str, &'static str)>,
     /// Nodes' clock errors at the start, in milliseconds.
@@ -249,6 +283,7 @@ impl Plan {
             streams: Vec::new(),
             blocks: Vec::new(),
             exempt: None,
+            budget: 3000,
             settings: Vec::new(),
             skews: Vec::new(),
             small_disks: Vec::new(),
@@ -334,10 +369,22 @@ impl Plan {
         self.stream(table, rate, during)
     }
 
-    fn stream(&mut self, table: Vec<Sample>, rate: f64, during: Range<f64>) -> &mut Stream {
+    pub(crate) fn stream(&mut self, table: Vec<Sample>, rate: f64, during: Range<f64>) -> &mut Stream {
         let carries = |&index: &usize| table[0].to.is_ipv4() || self.routers[index].format != Format::V5;
         let routers = (0..self.routers.len()).filter(carries).collect();
-        self.streams.push(Stream { table, rate, during, routers, inner: false, weight: 1, span: 0, held: 0 });
+        let (inner, weight, scale, drawn) = (false, 1, SCALE, None);
+        self.streams.push(Stream {
+            table,
+            rate,
+            during,
+            routers,
+            inner,
+            weight,
+            scale,
+            span: 0,
+            held: 0,
+            drawn,
+        });
         self.last_stream()
     }
 
@@ -357,6 +404,8 @@ impl Plan {
             prompt: false,
             protocols,
             except,
+            enough: None,
+            lingers: false,
             ended: None,
         });
         self.blocks.last_mut().expect("just added")

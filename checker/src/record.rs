@@ -133,6 +133,9 @@ pub(crate) struct Breakdown {
     /// Stands in for the rows once they have been held against the truth, and dropped to save room.
     #[serde(default)]
     pub audited: Option<u64>,
+    /// Whether the audit found it within its bound only with the records of the windows next door.
+    #[serde(default)]
+    pub spilled: bool,
 }
 
 impl Breakdown {

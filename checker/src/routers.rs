@@ -81,7 +81,7 @@ fn hand_out(stream: &Stream, now: i64, exporters: &mut [Option<Exporter>]) {
         if let Some(exporter) = &mut exporters[stream.routers[start as usize % turn]] {
             exporter.waiting.extend((start..end).step_by(turn).map(|index| Flow {
                 sample: stream.table[index as usize % stream.table.len()],
-                weight: stream.weight,
+                packets: stream.packets(),
                 start_ms: (now - stream.span) * TICK_MS,
                 end_ms: now * TICK_MS,
             }));

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use ipnet::IpNet;
 
 use crate::customers::{around, parse_net};
-use crate::plan::{Plan, SCALE, Sample, Stream, TICKS, protocol_name};
+use crate::plan::{Plan, Sample, Stream, TICKS, protocol_name, tick};
 use crate::record::{By, Query};
 
 /// Records, packets and bytes.
@@ -93,7 +93,10 @@ fn each_sample(plan: &Plan, seconds: Range<i64>, mut add: impl FnMut(&Sample, Bo
     let (start, end) = (seconds.start * TICKS, seconds.end * TICKS);
     let must = start + plan.margin + 1..(end - plan.margin).max(start + plan.margin + 1);
     let may = start - plan.margin..end + plan.margin + 1;
-    for stream in &plan.streams {
+    let is_near = |stream: &&Stream| {
+        tick(stream.during.start) - stream.span <= may.end && may.start <= tick(stream.during.end)
+    };
+    for stream in plan.streams.iter().filter(is_near) {
         if stream.span == 0 {
             short_flows(stream, &must, &may, &mut add);
         } else {
@@ -111,7 +114,7 @@ fn short_flows(stream: &Stream, must: &Range<i64>, may: &Range<i64>, add: &mut i
         let count = |indexes: &Range<u64>| {
             let before = |index: u64| (index + length - 1 - entry) / length;
             let records = before(indexes.end) - before(indexes.start);
-            let packets = records * stream.weight * SCALE;
+            let packets = records * stream.packets();
             [records, packets, packets * u64::from(sample.size)]
         };
         add(sample, Bounds { least: count(&must), most: count(&may) });
@@ -124,8 +127,7 @@ fn long_flows(stream: &Stream, must: &Range<i64>, may: &Range<i64>, add: &mut im
             let sample = &stream.table[index as usize % stream.table.len()];
             let share = |ticks: &Range<i64>, round: fn(f64) -> f64| {
                 let inside = (end.min(ticks.end) - (end - stream.span).max(ticks.start)).max(0);
-                let packets =
-                    round((stream.weight * SCALE) as f64 * inside as f64 / stream.span as f64) as u64;
+                let packets = round(stream.packets() as f64 * inside as f64 / stream.span as f64) as u64;
                 [u64::from(ticks.contains(&end)), packets, packets * u64::from(sample.size)]
             };
             add(sample, Bounds { least: share(must, f64::floor), most: share(may, f64::ceil) });

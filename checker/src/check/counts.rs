@@ -9,11 +9,12 @@ use ipnet::IpNet;
 use super::{Kind, Report};
 use crate::customers::parse_net;
 use crate::plan::{Plan, TICKS};
-use crate::record::{Answer, Breakdown, By, Period, Query, Record, Status, overlap};
+use crate::record::{Answer, Breakdown, By, Fault, Harm, Period, Query, Record, Status, overlap};
 use crate::truth::{Bounds, Key, Truth, total, truth};
 use crate::watch::SUMMARY;
 
 const THREADS: usize = 8;
+const OVER: &str = "P2: no count is over its bound";
 
 type Finding = (&'static str, String);
 
@@ -27,6 +28,11 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         if body.revised && length == 1 {
             revised.insert(start);
         }
+        if body.spilled && !is_warming(plan, &record.faults, start..start + length) {
+            let text = format!("total {:?}, or a row, is over it", body.total.units());
+            let (promise, evidence) = placed(answer, body, (OVER, text));
+            report.add(Kind::Wrong, promise, evidence);
+        }
         let misplaced = || body.status != Status::Complete && times_are_wrong(plan, start..start + length);
         if body.audited.is_none() && !misplaced() {
             groups.entry((start, start + length, answer.query)).or_default().push((answer, body));
@@ -37,7 +43,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
         let mut found = Vec::new();
         for ((start, end, query), answers) in groups.iter().skip(part).step_by(THREADS) {
             let truth = truth(plan, *start..*end, *query, &record.targets);
-            let warming = is_warming(plan, *start..*end)
+            let warming = is_warming(plan, &record.faults, *start..*end)
                 .then(|| self::truth(plan, start - 1..end + 1, *query, &record.targets));
             // A revised window was low until its last record came, and a superseded minute stays so.
             let settled_from = revised.range(start..end).next().map_or(0.0, |_| plan.seconds - 1.0);
@@ -62,6 +68,7 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
     });
     exactly_once(plan, record, report);
     once_while_warming(plan, record, report);
+    once_while_partial(plan, record, report);
 }
 
 /// Judges answers as they come, for a run whose rows are too many to keep.
@@ -82,14 +89,17 @@ impl<'a> Auditor<'a> {
     pub(crate) fn audit(&self, answer: &mut Answer) -> Option<Finding> {
         let body = answer.body.as_ref().ok()?;
         let (start, whole) = (body.epoch - self.origin, body.status == Status::Complete);
-        let mut seconds = start..start + length(answer.period);
-        if !whole && is_warming(self.plan, seconds.clone()) {
-            seconds = seconds.start - 1..seconds.end + 1;
+        let (end, query) = (start + length(answer.period), answer.query);
+        let mut finding = numbers(&self.truth(start..end, query), body, query, whole);
+        // Only the whole record tells whether a collector had just started, so the judge decides on these.
+        let spilled = finding.is_some() && !whole && end == start + 1;
+        if spilled {
+            finding = numbers(&self.truth(start - 1..end + 1, query), body, query, whole);
         }
-        let finding = numbers(&self.truth(seconds, answer.query), body, answer.query, whole)
-            .or_else(|| order(self.targets, body, answer.query))
-            .map(|finding| placed(answer, body, finding));
+        let finding =
+            finding.or_else(|| order(self.targets, body, query)).map(|finding| placed(answer, body, finding));
         let body = answer.body.as_mut().ok()?;
+        body.spilled = spilled;
         body.audited = Some(body.digest_of_rows());
         body.rows = Vec::new();
         finding
@@ -113,9 +123,13 @@ fn length(period: Period) -> i64 {
     if matches!(period, Period::Minute(_)) { 60 } else { 1 }
 }
 
-/// Until a router's clock is measured its records may land next door, in windows that are not complete.
-fn is_warming(plan: &Plan, seconds: Range<i64>) -> bool {
-    seconds.start < plan.warm && seconds.end - seconds.start == 1
+/// For five seconds after a collector first hears a router, its records may land next door, in windows that are not
+/// complete.
+fn is_warming(plan: &Plan, faults: &[Fault], seconds: Range<i64>) -> bool {
+    let restarts = faults.iter().filter(|f| f.node.starts_with("collector") && f.harm == Harm::Down);
+    let mut first_seconds = restarts.map(|fault| fault.during.end - 1.0..fault.during.end + 5.0);
+    seconds.end - seconds.start == 1
+        && (seconds.start < plan.warm || first_seconds.any(|time| time.contains(&(seconds.start as f64))))
 }
 
 fn placed(answer: &Answer, body: &Breakdown, (promise, text): Finding) -> Finding {
@@ -138,7 +152,7 @@ fn times_are_wrong(plan: &Plan, seconds: Range<i64>) -> bool {
 
 fn within(count: [u64; 3], bounds: &Bounds, slack: [u64; 3], whole: bool) -> Result<(), &'static str> {
     if (0..3).any(|unit| count[unit] > bounds.most[unit] + slack[unit]) {
-        Err("P2: no count is over its bound")
+        Err(OVER)
     } else if whole && (0..3).any(|unit| count[unit] < bounds.least[unit]) {
         Err("P2: no complete count is low")
     } else {
@@ -221,5 +235,25 @@ fn once_while_warming(plan: &Plan, record: &Record, report: &mut Report) {
     if within(sum, &bounds, [0; 3], false).is_err() {
         let evidence = format!("the windows through {} add up to {sum:?}, truth {bounds:?}", plan.warm);
         report.add(Kind::Wrong, "a record lands in exactly one window", evidence);
+    }
+}
+
+/// Nothing counts twice in a disturbance either: the windows between two complete ones hold no more than was sent.
+fn once_while_partial(plan: &Plan, record: &Record, report: &mut Report) {
+    let (mut last, mut complete) = (BTreeMap::new(), BTreeSet::new());
+    for answer in &record.answers {
+        if let (Period::Window(second), Ok(body)) = (answer.period, &answer.body) {
+            last.insert(second, body.total.units());
+            complete.extend(Some(second).filter(|_| body.status == Status::Complete));
+        }
+    }
+    for (before, after) in complete.iter().zip(complete.iter().skip(1)).filter(|(a, b)| *a + 1 < **b) {
+        let seconds = before + 1..*after;
+        let sum = std::array::from_fn(|unit| last.range(seconds.clone()).map(|(_, it)| it[unit]).sum());
+        let bounds = total(plan, seconds.clone());
+        if within(sum, &bounds, [0; 3], false).is_err() {
+            let evidence = format!("windows {seconds:?} add up to {sum:?}, truth {bounds:?}");
+            report.add(Kind::Wrong, "nothing counts twice over a stretch of partial windows", evidence);
+        }
     }
 }

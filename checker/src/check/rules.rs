@@ -10,7 +10,7 @@ use ipnet::IpNet;
 
 use super::periods::troubled;
 use super::{Kind, Report, lateness};
-use crate::plan::{Block, Plan};
+use crate::plan::{Block, PROTOCOLS, Plan};
 use crate::record::{Clock, Harm, Listings, Record, Sighting, overlap};
 
 /// Sixty quiet seconds, of which the first may be the flood's last, if that holds less than the limit.
@@ -22,10 +22,6 @@ const RECONCILING: f64 = 10.0;
 const CLOCK_DOUBT: f64 = 0.05;
 /// How far `acknowledged_at` may be from the commit.
 const COMMIT_DOUBT: f64 = 0.1;
-/// The time that news of a commit may take to reach an edge.
-const SPREADING: f64 = 0.5;
-/// The least time from seeing a filter that is never committed to its lapse.
-const PROVISIONAL: f64 = 8.0;
 /// The longest that a healthy node may leave its client without a listing: one timeout, and the next request.
 const LONGEST_SILENCE: f64 = 5.0;
 /// With so many collectors, no one of them carries enough of a flood to hold its rule.
@@ -112,9 +108,19 @@ fn check_listings(plan: &Plan, record: &Record, report: &mut Report) {
                 report.add(Kind::Late, "a healthy node lists its rules", evidence);
             }
         }
+        let mut matched = BTreeMap::new();
         for Sighting { rule, polls } in &listings.sightings {
             let evidence =
                 || format!("{} at {:.2}: {rule:?}", listings.node, listings.polls[polls.start].end);
+            // An edge that comes back on an old disk, and a blackhole that is lifted, may match less than before.
+            if let Some((before, until)) = matched.insert(&rule.id, (&rule.protocols, polls.end))
+                && !before.iter().all(|name| rule.protocols.contains(name))
+                && before.len() < PROTOCOLS.len()
+                && !troubled(record, &listings.node, &listings.polls[until - 1])
+                && !troubled(record, &listings.node, &listings.polls[polls.start])
+            {
+                report.add(Kind::Wrong, "only an operator narrows a rule", evidence());
+            }
             if !wanted.contains(&rule.target) && !plan.exempt.is_some_and(|net| net.contains(&rule.target)) {
                 report.add(Kind::Wrong, "no false or over-wide block", evidence());
             }
@@ -125,8 +131,25 @@ fn check_listings(plan: &Plan, record: &Record, report: &mut Report) {
     }
 }
 
+fn check_budget(plan: &Plan, edge: &Listings, report: &mut Report) {
+    let mut changes = vec![0i64; edge.polls.len() + 1];
+    for Sighting { polls, .. } in &edge.sightings {
+        changes[polls.start] += 1;
+        changes[polls.end] -= 1;
+    }
+    let mut held = 0;
+    for (poll, change) in edge.polls.iter().zip(changes) {
+        held += change;
+        if held > plan.budget as i64 {
+            let evidence = format!("{} had {held} filters at {:.2}", edge.node, poll.start);
+            report.add(Kind::Wrong, "the budget holds at every edge at every moment", evidence);
+        }
+    }
+}
+
 pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Blocked> {
     check_listings(plan, record, report);
+    record.filters.iter().for_each(|edge| check_budget(plan, edge, report));
     let nodes = record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
     let nodes: Vec<_> = nodes.map(|(of, is_edge)| (of, is_edge, by_target(of))).collect();
     let (mut times, mut holds) = (Vec::new(), Vec::new());
@@ -141,7 +164,9 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
         times.extend(judge.installed().filter(|_| block.prompt));
         judge.matches();
         judge.kept();
-        judge.withdrawn();
+        if !block.lingers {
+            judge.withdrawn();
+        }
         holds.extend(judge.hold().filter(|_| block.prompt));
     }
     if let Some([median, p99, slowest]) = percentiles(times.iter().map(|time| time.seen)) {
@@ -268,7 +293,8 @@ impl Judge<'_> {
                 let is_last = index + 1 == view.sightings.len();
                 let needless =
                     rule.protocols.iter().any(|name| !self.block.protocols.contains(&name.as_str()));
-                let short = is_last && rule.protocols.len() < self.block.protocols.len();
+                let least = self.block.enough.unwrap_or(if is_last { self.block.protocols.len() } else { 1 });
+                let short = rule.protocols.len() < least;
                 if needless || short || IpNet::aggregate(&rule.except) != IpNet::aggregate(&self.block.except)
                 {
                     let text = format!("{} has {rule:?}", view.of.node);
@@ -282,30 +308,13 @@ impl Judge<'_> {
         }
     }
 
-    /// Whether an edge was out of reach as the rule was committed. It cannot tell its filter from an orphan, and
-    /// must remove it.
-    fn missed_the_commit(&self, edge: &View) -> bool {
-        let committed = self.views.iter().find_map(|view| view.sightings.first()?.rule.acknowledged_at);
-        let Some(at) = committed.map(|unix_ms| Clock { origin: self.record.origin }.at_unix_ms(unix_ms))
-        else {
-            return false;
-        };
-        let mut faults = self.record.faults.iter().filter(|fault| fault.node == edge.of.node);
-        faults.any(|fault| overlap(&fault.during, &(at..at + SPREADING)))
-    }
-
+    /// A filter that went ahead of its commit stays however slow that is, and whether or not its edge hears of it.
     fn kept(&mut self) {
         let Some(acknowledged) = self.acknowledged() else { return };
         for view in self.views {
             let from = if view.is_edge { view.first_seen().unwrap_or(f64::INFINITY) } else { acknowledged };
-            let mut lacking = view.polls(from.max(acknowledged)..self.needed_until(), false);
-            let lapses = self.missed_the_commit(view).then_some(from + PROVISIONAL);
-            let is_excused = |poll: &Range<f64>| {
-                view.recovering(self.record, poll, &[Harm::Down])
-                    || lapses.is_some_and(|at| poll.end > at)
-                        && view.recovering(self.record, poll, &UNREACHABLE)
-            };
-            if let Some(poll) = lacking.find(|poll| !is_excused(poll)) {
+            let mut lacking = view.polls(from..self.needed_until(), false);
+            if let Some(poll) = lacking.find(|poll| !view.recovering(self.record, poll, &[Harm::Down])) {
                 let text =
                     format!("listed at {acknowledged:.2}, but not by {} at {:.2}", view.of.node, poll.start);
                 self.say(Kind::Wrong, "P3: a rule is neither lost nor withdrawn early", text);
@@ -358,8 +367,12 @@ impl Judge<'_> {
                 let text = format!("{} was still withdrawing it at {:.2}", view.of.node, poll.start);
                 self.say(Kind::Late, GOES_IN_TIME, text);
             }
-            let orphaned =
-                view.first_seen().filter(|_| acknowledged.is_none()).map(|first| first + RECONCILING);
+            // A filter that is never acknowledged has 10 s from when a leader can commit.
+            let settling = |first: f64| {
+                let outages = record.outages.iter().filter(|time| time.start < first + RECONCILING);
+                outages.fold(first, |from, time| from.max(time.end)) + RECONCILING
+            };
+            let orphaned = view.first_seen().filter(|_| acknowledged.is_none()).map(settling);
             let holding = view.polls(orphaned.unwrap_or(due)..listed_until, true);
             if let Some(poll) = holding.filter(|poll| !view.recovering(record, poll, &UNREACHABLE)).last() {
                 let text = format!("{} still had it at {:.2}", view.of.node, poll.start);

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use super::{Auditor, Report, all};
-use crate::plan::Plan;
+use crate::plan::{Plan, TICKS, UDP};
 use crate::record::{
     Answer, Breakdown, Count, Fault, Harm, Listings, NO_ANSWER, Period, Record, Row, Rule, Sighting, Status,
 };
 use crate::truth::{Key, truth};
+use crate::untidy::Pace;
 use crate::watch::SUMMARY;
 
 /// Everyday traffic, and a flood from second 2 to second 4.
@@ -42,6 +43,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
         total,
         rows,
         audited: None,
+        spilled: false,
     };
     let asked = seconds.end as f64 + 3.0;
     Answer {
@@ -220,15 +222,44 @@ fn only_a_failover_during_the_quiet_count_excuses_a_late_withdrawal() {
 }
 
 #[test]
-fn a_filter_may_lapse_at_a_cut_off_edge_only_if_the_cut_came_before_the_commit() {
-    let cut_at = |at: f64| {
-        broken_by(|plan, record| {
-            record.rules[0].sightings[0].rule.acknowledged_at = Some(2900.0);
-            record.filters = listings(plan, 3..12);
-            record.filters[0].sightings.extend(listings(plan, 21..67).remove(0).sightings);
-            record.faults.push(Fault { node: String::new(), harm: Harm::Cut, during: at..20.0 });
-        })
-    };
-    assert!(cut_at(3.0).is_empty());
-    assert_eq!(cut_at(4.0), ["P3: a rule is neither lost nor withdrawn early"]);
+fn a_filter_may_not_lapse_at_an_edge_that_was_cut_off_before_the_commit() {
+    let broken = broken_by(|plan, record| {
+        record.rules[0].sightings[0].rule.acknowledged_at = Some(2900.0);
+        record.filters = listings(plan, 3..12);
+        record.filters[0].sightings.extend(listings(plan, 21..67).remove(0).sightings);
+        record.faults.push(Fault { node: String::new(), harm: Harm::Cut, during: 3.0..20.0 });
+    });
+    assert_eq!(broken, ["P3: a rule is neither lost nor withdrawn early"]);
+}
+
+#[test]
+fn a_record_counted_twice_in_a_partial_stretch_is_caught() {
+    let broken = broken_by(|_, record| {
+        let body = record.answers[1].body.as_mut().unwrap();
+        (body.status, body.audited) = (Status::Partial, Some(0));
+        body.total.records += 1;
+    });
+    assert!(broken.contains(&"nothing counts twice over a stretch of partial windows".into()));
+}
+
+#[test]
+fn a_filter_that_loses_a_protocol_is_caught() {
+    let broken = broken_by(|plan, record| {
+        record.filters = listings(plan, 3..9);
+        record.filters[0].sightings[0].rule.protocols.push("tcp".into());
+        record.filters[0].sightings.extend(listings(plan, 9..67).remove(0).sightings);
+    });
+    assert!(broken.contains(&"only an operator narrows a rule".into()));
+}
+
+#[test]
+fn random_sampling_has_the_mean_and_the_variance_of_a_poisson_count() {
+    let mut plan = Plan::silent(1, 600.0, 4, 1);
+    let victim = plan.victim();
+    plan.wire(victim, &[UDP], 150.0, 0.0..600.0, &[1000], Pace::Random);
+    let count =
+        |second: i64| plan.streams[0].before((second + 1) * TICKS) - plan.streams[0].before(second * TICKS);
+    let mean = (0..600).map(count).sum::<u64>() as f64 / 600.0;
+    let variance = (0..600).map(|second| (count(second) as f64 - mean).powi(2)).sum::<f64>() / 600.0;
+    assert!((148.0..152.0).contains(&mean) && (120.0..180.0).contains(&variance), "{mean}, {variance}");
 }

@@ -25,9 +25,6 @@ use crate::api::Api;
 use crate::cluster::{self, Node, output};
 use crate::scenarios::soak::Load;
 
-/// Rules outlive their floods, the more so under failovers. Covers are for the `budget` scenario to check.
-const BUDGET: (&str, &str) = ("budget = 3000", "budget = 30000");
-
 #[derive(clap::Subcommand)]
 pub(crate) enum Step {
     /// Write the folder for a soak on several machines. Copy it to each.
@@ -139,7 +136,7 @@ pub(crate) fn prepare(
     init.arg("init").arg(&cluster).arg("--customers").arg(customers).arg("--inventory").arg(inventory);
     output(init.arg(format!("--shards={}", load.shards)))?;
     for bundle in fs::read_dir(cluster.join("hosts"))? {
-        cluster::edit_settings(&bundle?.path(), BUDGET.0, BUDGET.1)?;
+        cluster::edit_settings(&bundle?.path(), "budget = 3000", &format!("budget = {}", workload::BUDGET))?;
     }
     let setup = Setup {
         seed,

@@ -11,9 +11,13 @@ use rand::{Rng, SeedableRng};
 use super::Setup;
 use crate::cluster::Node;
 use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
-use crate::plan::{Plan, Stream, UDP};
+use crate::plan::{Format, ICMP, Plan, SCALE, Stream, TCP, UDP, VICTIM_ROWS, protocol_name};
 use crate::scenarios::soak::{CALM, Load, Trouble, trouble};
+use crate::untidy::{Pace, RATES};
 
+/// Rules outlive their floods, the more so under failovers. Covers are for the `budget` and storm scenarios to check.
+pub(super) const BUDGET: usize = 30_000;
+const LIMITS: [f64; 3] = [HOST_LIMIT, SUBNET_LIMIT, PREFIX_LIMIT];
 /// How wrong a node's clock may be throughout.
 const SKEW_MS: i64 = 300;
 /// The only controller whose clock is ever wrong. With a second, true time itself would be.
@@ -43,48 +47,85 @@ impl Setup {
 pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
     let end = last_flood(load);
     let mut plan = Plan::silent(seed, end + CALM, load.routers.into(), collectors);
-    plan.background(load.rate.into(), load.customers.into());
-    let weights: Vec<usize> =
-        plan.routers.iter().map(|_| plan.random.random_range(1..=ROUTER_SPREAD)).collect();
-    for stream in plan.streams.iter_mut().filter(|stream| stream.inner) {
-        let turns = stream.routers.iter().flat_map(|&router| std::iter::repeat_n(router, weights[router]));
-        stream.routers = turns.collect();
-        stream.routers.shuffle(&mut plan.random);
-    }
-    if let Some(during) = hot_minute(load) {
-        hot_victim(&mut plan, load.rate.into(), during);
-    }
+    plan.budget = BUDGET;
+    plan.untidy_routers(&[Format::Ipfix, Format::V9, Format::Sflow]);
+    everyday(&mut plan, load);
     for router in &mut plan.routers {
         router.clock_error_ms = plan.random.random_range(-2000..2000);
         router.duplicate = 0.01;
     }
-    plan.customers.add("victim-v6", net("2001:db9::/32"), None);
-    plan.customers.add("victim-carpets", net("100.64.0.0/10"), None);
-    let count = load.floods * load.seconds / 60;
-    for index in 0..count {
-        let from = plan.phase((8.0 + (end - 12.0) * f64::from(index) / f64::from(count)).floor());
-        let until = end.min(from.floor() + f64::from(plan.random.random_range(FLOOD_SECONDS)));
-        let (target, limit) = match (index % 50, index / 50) {
-            (0, nth) => (net(&format!("100.{}.{}.0/24", 64 + nth / 256, nth % 256)), SUBNET_LIMIT),
-            (1..=5, _) => {
-                (net(&format!("2001:db9:{:x}::{:x}", index % 65_536, 1 + index / 65_536)), HOST_LIMIT)
-            }
-            _ => (plan.victim(), HOST_LIMIT),
-        };
-        flood(&mut plan, target, limit, from..until);
-        if index % 10 == 0 {
-            let innocent = plan.victim();
-            spread(&mut plan, innocent, HOST_LIMIT * 0.85, from.floor()..until, true);
-        }
+    for (index, row) in plan.customers.rows.iter_mut().take(VICTIM_ROWS).enumerate() {
+        row.limits = Some(LIMITS.map(|limit| limit * [1.0, 1.0, 2.5, 5.0][index % 4]));
     }
+    plan.customers.add("victim-v6", net("2001:db9::/32"), Some(LIMITS));
+    plan.customers.add("victim-carpets", net("100.64.0.0/10"), Some(LIMITS));
+    if let Some(during) = hot_minute(load) {
+        hot_victim(&mut plan, load.rate.into(), during);
+    }
+    innocents(&mut plan, load.floods / 2);
+    floods(&mut plan, load);
     for (nth, from) in (WIDE_FROM..load.seconds).step_by(WIDE_EVERY).enumerate() {
         for row in [format!("11.{nth}.0.0/16"), format!("3fff:{nth:x}::/32")].map(|text| net(&text)) {
-            plan.customers.add("victim-rows", row, None);
+            plan.customers.add("victim-rows", row, Some(LIMITS));
             let onset = plan.phase(from.into());
-            flood(&mut plan, row, PREFIX_LIMIT, onset..end.min(f64::from(from + 30)));
+            flood(&mut plan, row, &[UDP], PREFIX_LIMIT, onset..end.min(f64::from(from + 30)));
         }
     }
     plan
+}
+
+fn everyday(plan: &mut Plan, load: Load) {
+    plan.background(load.rate.into(), load.customers.into());
+    // The last stream gives each router a datagram in every tick. It is nobody's, so its weight does not matter.
+    let ticking = plan.streams.pop().map(|stream| Stream { scale: 4096, ..stream });
+    let weights: Vec<usize> =
+        plan.routers.iter().map(|_| plan.random.random_range(1..=ROUTER_SPREAD)).collect();
+    for stream in &mut plan.streams {
+        let turns = stream.routers.iter().flat_map(|&router| std::iter::repeat_n(router, weights[router]));
+        stream.routers = turns.collect();
+        stream.routers.shuffle(&mut plan.random);
+    }
+    plan.untidy_streams();
+    plan.streams.extend(ticking);
+}
+
+/// Hosts, and a tenth as many /24s, each in a row inside another's. They are sampled at random, and are at 0.75 times
+/// their limits for the 0.89 of each second in which they send.
+fn innocents(plan: &mut Plan, count: u32) {
+    plan.customers.add("landlord", net("198.18.0.0/15"), Some(LIMITS));
+    for index in 0..count.min(512) {
+        let row = net(&format!("198.{}.{}.0/24", 18 + index / 256, index % 256));
+        plan.customers.add(&format!("innocent-{index}"), row, Some(LIMITS));
+        let (to, limit) = if index % 10 == 0 { (row, SUBNET_LIMIT) } else { (row.addr().into(), HOST_LIMIT) };
+        plan.wire(to, &[TCP, UDP], limit * 0.75 * 0.89, 0.0..plan.seconds, &RATES, Pace::RandomInner);
+    }
+}
+
+fn floods(plan: &mut Plan, load: Load) {
+    let (count, end) = (load.floods * load.seconds / 60, last_flood(load));
+    let host_limit = |plan: &Plan, host: IpNet| {
+        let row = plan.customers.owner(host.addr()).and_then(|row| plan.customers.rows[row].limits);
+        row.expect("each victim's row has limits")[0]
+    };
+    for index in 0..count {
+        let from = plan.phase((8.0 + (end - 12.0) * f64::from(index) / f64::from(count)).floor());
+        let until = end.min(from.floor() + f64::from(plan.random.random_range(FLOOD_SECONDS)));
+        let target = match (index % 10, index / 10) {
+            (0, nth) => net(&format!("100.{}.{}.0/24", 64 + nth / 256, nth % 256)),
+            (1, _) => net(&format!("2001:db9:{:x}::{:x}", index % 65_536, 1 + index / 65_536)),
+            _ => plan.victim(),
+        };
+        let limit = if index % 10 == 0 { SUBNET_LIMIT } else { host_limit(plan, target) };
+        let own = (from.floor() - 10.0).max(0.0)..until + 5.0;
+        plan.wire(target, &[TCP], limit * 0.1, own, &RATES[1..2], Pace::EvenInner);
+        let mix = [UDP, TCP, if target.addr().is_ipv4() { ICMP } else { 58 }, 47, 50];
+        flood(plan, target, if index % 8 == 3 { &mix } else { &mix[..1] }, limit, from..until);
+        if index % 10 == 0 {
+            let innocent = plan.victim();
+            let rate = host_limit(plan, innocent) * 0.85;
+            plan.wire(innocent, &[UDP], rate, from.floor()..until, &RATES[1..2], Pace::EvenInner);
+        }
+    }
 }
 
 pub(super) fn hot_minute(load: Load) -> Option<Range<f64>> {
@@ -102,24 +143,22 @@ fn hot_victim(plan: &mut Plan, rate: f64, during: Range<f64>) {
     }
     plan.streams.extend(later);
     let victim = plan.victim();
-    spread(plan, victim, rate * HOT_SHARE, during.clone(), true);
+    for sampling in RATES {
+        let thousands = rate * HOT_SHARE / RATES.len() as f64 * f64::from(sampling) / SCALE as f64;
+        plan.wire(victim, &[UDP], thousands, during.clone(), &[sampling], Pace::EvenInner);
+    }
     plan.block(victim, during);
 }
 
-/// It is even while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
-fn flood(plan: &mut Plan, target: IpNet, limit: f64, during: Range<f64>) {
+/// It is sampled at random while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
+fn flood(plan: &mut Plan, target: IpNet, protocols: &[u8], limit: f64, during: Range<f64>) {
     let proved = during.start.ceil() + 1.0;
-    spread(plan, target, limit * 2.05, during.start..proved, false);
-    spread(plan, target, limit * 2.05, proved..during.end, true);
-    plan.block(target, during).prompt = true;
-}
-
-/// Traffic that comes through every router, in a random order.
-fn spread(plan: &mut Plan, to: IpNet, rate: f64, during: Range<f64>, inner: bool) {
-    let mut random = StdRng::from_rng(&mut plan.random);
-    let stream = plan.traffic(to, UDP, rate, during);
-    stream.inner = inner;
-    stream.routers.shuffle(&mut random);
+    plan.wire(target, protocols, limit * 2.05, during.start..proved, &RATES, Pace::Random);
+    plan.wire(target, protocols, limit * 2.05, proved..during.end, &RATES, Pace::EvenInner);
+    let block = plan.block(target, during);
+    (block.prompt, block.protocols) = (true, protocols.iter().copied().map(protocol_name).collect());
+    // Three of five leave 0.82 times the limit, and the target's own traffic.
+    block.enough = (protocols.len() > 1).then_some(3);
 }
 
 /// Each node's clock error in milliseconds.

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use crate::check::Report;
 use crate::cluster::{Disk, output};
-use crate::customers::{HOST_LIMIT, net};
+use crate::customers::{DISTURBED, HOST_LIMIT, net};
 use crate::plan::{Plan, Stream, UDP};
 use crate::record::{Breakdown, Status};
 use crate::routers::address;
@@ -114,7 +114,7 @@ pub(super) fn clock_steps(setting: &Setting) -> Result<Report> {
     for (router, step) in [(0, 5_400), (1, -2_300), (2, 3_600_000), (4, -700)] {
         plan.routers[router].clock_step = Some((32.4, step));
         let innocent = plan.victim();
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.8, 0.0..52.0).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED, 0.0..52.0).routers = vec![router];
     }
     for from in [9.0, 13.0, 17.0, 21.0, 32.0, 42.0] {
         plan.host_flood(from, 52.0);
@@ -171,13 +171,11 @@ pub(super) fn surges(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::silent(setting.seed, 64.0, 24, 1);
     plan.background(2_700_000.0, 1000);
     for family in 0..2 {
-        let Stream { table, rate, routers, .. } = &plan.streams[family];
+        let rate = plan.streams[family].rate;
         let surge = |from: f64| Stream {
-            table: table.clone(),
             rate: rate * 25.0 / 27.0,
             during: from..from + 6.0,
-            routers: routers.clone(),
-            ..plan.streams[family]
+            ..plan.streams[family].clone()
         };
         let surges = [10.0, 32.0, 48.0].map(surge);
         plan.streams[family].rate *= 2.0 / 27.0;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 
 use crate::check::{Kind, Report, percentiles};
-use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
+use crate::customers::{DISTURBED, HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net, seconds_to_prove};
 use crate::plan::{Format, Plan, TCP, TICKS, UDP};
 use crate::run::{Run, Setting};
 
@@ -39,14 +39,14 @@ pub(super) fn late_bursts(setting: &Setting) -> Result<Report> {
     Run::start(setting, plan)?.finish()
 }
 
-/// Each router in turn stalls for 3 s and catches up, while it alone carries a target at 0.8 times the limit.
+/// Each router in turn stalls for 3 s and catches up, while it alone carries a target at 0.75 times the limit.
 pub(super) fn stalled_exporter(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 36.0);
     plan.slow_exporters = true;
     for router in 0..4 {
         let (innocent, from) = (plan.victim(), plan.phase(10.0 + router as f64 * 3.0));
         plan.routers[router].stall = from..from + 3.0;
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.8, 0.0..36.0).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED, 0.0..36.0).routers = vec![router];
     }
     plan.host_flood(26.0, 36.0);
     let mut run = Run::start(setting, plan)?;
@@ -80,7 +80,6 @@ pub(super) fn long_flows(setting: &Setting) -> Result<Report> {
 pub(super) fn thresholds(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 26.0);
     plan.customers.add("six", net("3fff:1::/32"), None);
-    plan.customers.add("small", net("198.19.0.0/24"), Some([10.0, 1000.0, 1000.0]));
     plan.customers.add("row", net("198.19.16.0/20"), Some([HOST_LIMIT, SUBNET_LIMIT, 4000.0]));
     for index in 0..5 {
         let from = plan.phase(8.0 + f64::from(index) * 2.0);
@@ -91,20 +90,28 @@ pub(super) fn thresholds(setting: &Setting) -> Result<Report> {
             (net(&format!("3fff:1:a{index}::/48")), net(&format!("3fff:1:b{index}::/48")), SUBNET_LIMIT),
         ];
         for (over, under, limit) in levels {
-            plan.flood(over, limit * 1.26, from..from + 1.0).due = Some(from + 4.0);
+            if index % 2 == 0 {
+                plan.flood(over, limit * 1.5, from..from + 1.0).due = Some(from + 4.0);
+            } else {
+                plan.flood(over, limit * 1.25, from..26.0).due =
+                    Some(from + seconds_to_prove(1.25, limit) + 1.0);
+            }
             plan.traffic(under, UDP, limit * 0.89, from..26.0);
         }
     }
-    plan.flood(net("198.19.16.0/20"), 4000.0 * 1.26, 9.5..10.5).due = Some(13.5);
-    // Under the limit in packets, and at 1.3 and 0.88 times it in bits.
+    plan.flood(net("198.19.16.0/20"), 4000.0 * 1.5, 9.5..10.5).due = Some(13.5);
+    // Under the limit in packets, and at 2.08 and 0.88 times it in bits.
     let (over, under) = (plan.victim(), plan.victim());
-    plan.flood(over, 100.0, 9.3..10.3).due = Some(13.3);
+    plan.flood(over, 160.0, 9.3..11.3);
     plan.last_stream().table[0].size = 3250;
     plan.traffic(under, UDP, 100.0, 9.3..26.0).table[0].size = 2200;
-    // Thirty samples against a limit of ten: all in one instant is no proof, but two spans in a row are.
-    plan.traffic(net("198.19.0.1"), UDP, 3000.0, 12.4..12.41).routers = vec![3];
-    plan.flood(net("198.19.0.2"), 30.0, 12.4..16.4).due = Some(17.4);
-    plan.last_stream().routers = vec![3];
+    // A worth of 20 is enough for twice the limit in two seconds. At 10 and at 3 a lasting flood takes longer.
+    for (nth, worth) in [20.0, 10.0, 3.0].into_iter().enumerate() {
+        plan.customers.add("small", net(&format!("198.19.{nth}.0/24")), Some([worth, 1000.0, 1000.0]));
+        let (until, took) = if nth == 0 { (10.4, 3.0) } else { (26.0, seconds_to_prove(2.0, worth) + 1.0) };
+        plan.flood(net(&format!("198.19.{nth}.1")), worth * 2.0, 8.4..until).due = Some(8.4 + took);
+        plan.traffic(net(&format!("198.19.{nth}.2")), UDP, worth * 0.89, 0.0..26.0);
+    }
     Run::start(setting, plan)?.finish()
 }
 
@@ -249,7 +256,7 @@ pub(super) fn thousand_floods(setting: &Setting) -> Result<Report> {
     Run::start(setting, plan)?.finish()
 }
 
-/// Targets that are already busy rise to 1.25 times their limit for one second, or to twice it for good.
+/// Targets that are already busy rise to 1.5 times their limit for one second, or to twice it for good.
 pub(super) fn rising_floods(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 26.0);
     for usual in [0.75, 0.8, 0.85, 0.89] {
@@ -258,7 +265,7 @@ pub(super) fn rising_floods(setting: &Setting) -> Result<Report> {
             for target in [brief, lasting] {
                 plan.traffic(target, UDP, HOST_LIMIT * usual, 0.0..26.0);
             }
-            plan.flood(brief, HOST_LIMIT * (1.25 - usual), from..from + 1.0).due = Some(from + 4.0);
+            plan.flood(brief, HOST_LIMIT * (1.5 - usual), from..from + 1.0).due = Some(from + 4.0);
             plan.flood(lasting, HOST_LIMIT * (2.05 - usual), from..26.0).prompt = true;
         }
     }

@@ -185,9 +185,9 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan.customers.add("inside", net("100.64.2.128/28"), None);
     plan.customers.add("willing", net("100.64.1.0/24"), None).blackhole = true;
-    // Its blackhole drops more than its rule matches.
-    plan.traffic(willing, UDP, HOST_LIMIT * 2.05, 8.0..12.0);
-    plan.exempt = Some(willing);
+    // Its blackhole drops every protocol, and its rule must say so.
+    let block = plan.flood(willing, HOST_LIMIT * 2.05, 8.0..12.0);
+    (block.during.end, block.protocols) = (COUNTING, PROTOCOLS.to_vec());
     for target in [host, six] {
         plan.flood(target, HOST_LIMIT * 2.05, 8.0..12.0).during.end = COUNTING;
     }

@@ -67,7 +67,7 @@ fn capture(seed: u64) -> (Vec<Vec<u8>>, Vec<Value>) {
             let flow = |_| {
                 let mut sample = table[plan.random.random_range(0..table.len())];
                 sample.egress = plan.random.random_bool(0.1);
-                Flow { sample, weight: plan.random.random_range(1..9), start_ms: 0, end_ms: 0 }
+                Flow { sample, packets: plan.random.random_range(1..9) * SCALE, start_ms: 0, end_ms: 0 }
             };
             let flows: Vec<Flow> = (0..encoder.capacity()).map(flow).collect();
             let mut datagram = encoder.datagram(&flows, turn == 0, 0).to_vec();
@@ -78,7 +78,7 @@ fn capture(seed: u64) -> (Vec<Vec<u8>>, Vec<Value>) {
             for copy in 0..=turn / 5 {
                 captured.extend(packets(index, 1 + turn * 2 + copy, &datagram));
                 lines.extend(flows.iter().map(|flow| {
-                    let scaled = flow.weight * SCALE;
+                    let scaled = flow.packets;
                     let rate = if router.format == Format::Sflow { scaled } else { router.sampling.into() };
                     json!({
                         "exporter": address(index),

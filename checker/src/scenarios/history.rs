@@ -124,9 +124,9 @@ pub(super) fn suggest(setting: &Setting) -> Result<Report> {
     std::fs::write(&path, run.operate(&format!("suggest --from {} --csv", run.clock.origin + minute))?)?;
     let read = output(Command::new(&setting.binary).arg("check").arg(path).arg("--json"))?;
     let read: Value = serde_json::from_str(&read)?;
-    // A proposal may be rounded up.
+    // A proposal may be rounded up. None falls below the limit in force.
     for (host, wanted) in
-        [(busy, 300e3..=375e3), (faint, 50e3..=50e3), (idle, 200e3..=200e3), (flooded, 200e3..=200e3)]
+        [(busy, 300e3..=375e3), (faint, 200e3..=200e3), (idle, 200e3..=200e3), (flooded, 200e3..=200e3)]
     {
         let mut rows = read["rows"].as_array().into_iter().flatten();
         let row = rows.find(|row| row["prefix"].as_str().is_some_and(|prefix| net(prefix).contains(&host)));

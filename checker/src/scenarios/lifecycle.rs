@@ -171,6 +171,7 @@ pub(super) fn policy(setting: &Setting) -> Result<Report> {
 pub(super) fn budget(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::usual(setting.seed, 26.0);
     plan.settings.push(("budget = 3000", "budget = 4"));
+    plan.budget = 4;
     plan.customers.add("crowded", net("198.18.0.0/16"), None);
     plan.exempt = Some(net("198.18.4.0/24"));
     let victims: Vec<IpNet> =

@@ -1,5 +1,6 @@
 //! The scenarios. Each makes a plan, does its harm on time, and leaves most of the judging to `check`.
 
+mod chance;
 mod collectors;
 mod commands;
 mod controllers;
@@ -14,11 +15,13 @@ mod lifecycle;
 mod matching;
 mod members;
 mod overload;
+mod plans;
 mod policy;
 mod routers;
 mod sampling;
 mod shards;
 pub(crate) mod soak;
+mod strain;
 mod timing;
 
 use anyhow::{Context, Result};
@@ -33,6 +36,15 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("fleet", fleet::fleet),
     ("full-disks", shards::full_disks),
     ("saved-minutes", shards::saved_minutes),
+    ("returning-floods", strain::returning_floods),
+    ("stuck-commits", strain::stuck_commits),
+    ("two-of-three", strain::two_of_three),
+    ("storm-v4", strain::storm_v4),
+    ("storm-v6", strain::storm_v6),
+    ("second-rule", plans::second_rule),
+    ("go-live", plans::go_live),
+    ("stale-files", plans::stale_files),
+    ("unchosen-limits", plans::unchosen_limits),
     ("bgp-edge", edges::bgp),
     ("reports", history::reports),
     ("suggest", history::suggest),
@@ -130,8 +142,12 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
 ];
 
 /// These take many minutes, and run only when named.
-const LONG: [(&str, Scenario); 3] =
-    [("soak", soak::soak), ("ten-minutes", lifecycle::ten_minutes), ("long-hold", edges::long_hold)];
+const LONG: [(&str, Scenario); 4] = [
+    ("soak", soak::soak),
+    ("chance", chance::chance),
+    ("ten-minutes", lifecycle::ten_minutes),
+    ("long-hold", edges::long_hold),
+];
 
 pub(crate) fn find(name: &str) -> Result<Scenario> {
     let all = || SCRIPTED.iter().copied().chain(LONG);

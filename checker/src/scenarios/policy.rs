@@ -4,7 +4,7 @@ use anyhow::Result;
 use ipnet::IpNet;
 
 use crate::check::Report;
-use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, net};
+use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, net, seconds_to_prove};
 use crate::plan::{ICMP, Look, NewSampling, Plan, Router, TCP, UDP};
 use crate::run::{Run, Setting};
 
@@ -15,13 +15,14 @@ pub(super) fn class_limits(setting: &Setting) -> Result<Report> {
     plan.routers.iter_mut().for_each(|router| router.tcp_flags = true);
     // Each is 80 records a second.
     plan.settings.push(("# syn_pps = \"50k\"", "syn_pps = '80k'\nicmp_pps = '80k'\nudp_bps = '256M'"));
-    for (protocol, look, name) in
-        [(TCP, Look::Syn, "tcp"), (ICMP, Look::Plain, "icmp"), (UDP, Look::Plain, "udp")]
+    // The worth of a limit in bits is counted in packets of 1,500 bytes.
+    for (protocol, look, name, worth) in
+        [(TCP, Look::Syn, "tcp", 80.0), (ICMP, Look::Plain, "icmp", 80.0), (UDP, Look::Plain, "udp", 21.3)]
     {
         let (victim, innocent, from) = (plan.victim(), plan.victim(), plan.phase(10.0));
-        plan.traffic(victim, protocol, 80.0 * 1.25, from..from + 1.0).looks(look);
-        let block = plan.block(victim, from..from + 1.0);
-        (block.protocols, block.due) = (vec![name], Some(from + 4.0));
+        plan.traffic(victim, protocol, 80.0 * 1.25, from..24.0).looks(look);
+        let block = plan.block(victim, from..24.0);
+        (block.protocols, block.due) = (vec![name], Some(from + seconds_to_prove(1.25, worth) + 1.0));
         plan.traffic(innocent, protocol, 80.0 * 0.85, 0.0..24.0).looks(look);
         for target in [victim, innocent] {
             plan.traffic(target, TCP, HOST_LIMIT * 0.3, 0.0..24.0);
@@ -30,7 +31,7 @@ pub(super) fn class_limits(setting: &Setting) -> Result<Report> {
     Run::start(setting, plan)?.finish()
 }
 
-fn expect_alert(run: &mut Run, target: IpNet) {
+pub(super) fn expect_alert(run: &mut Run, target: IpNet) {
     let (_, listing) = run.get("controller-1", "/api/v1/alerts");
     let mut alerts = listing["alerts"].as_array().into_iter().flatten();
     let holds = alerts.any(|alert| alert["target"] == target.to_string() && !alert["reason"].is_null());

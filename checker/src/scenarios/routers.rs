@@ -5,7 +5,7 @@ use rand::Rng;
 
 use crate::check::Report;
 use crate::cluster::Disk;
-use crate::customers::HOST_LIMIT;
+use crate::customers::{DISTURBED, HOST_LIMIT};
 use crate::plan::{Format, Plan, TICKS, UDP};
 use crate::record::Status;
 use crate::run::{Run, Setting};
@@ -20,7 +20,7 @@ pub(super) fn unordered_steps(setting: &Setting) -> Result<Report> {
         plan.routers[router].clock_step = Some((plan.phase(14.0), step));
         let innocent = plan.victim();
         for held in [0, 20, 45, 70] {
-            let stream = plan.traffic(innocent, UDP, HOST_LIMIT * 0.85 / 4.0, 0.0..36.0);
+            let stream = plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED / 4.0, 0.0..36.0);
             (stream.routers, stream.held) = (vec![router], held);
         }
     }
@@ -33,22 +33,22 @@ pub(super) fn unordered_steps(setting: &Setting) -> Result<Report> {
 
 /// sFlow agents stall for 0.5 to 3 s, and then send their backlogs under fresh uptimes.
 pub(super) fn restamped_backlog(setting: &Setting) -> Result<Report> {
-    restamping(setting, [0.5, 1.0, 2.0, 3.0], 0.8)
+    restamping(setting, [0.5, 1.0, 2.0, 3.0])
 }
 
-/// The same for 0.1 to 0.25 s, with traffic at the very edge of what is never blocked.
+/// The same for 0.1 to 0.25 s.
 pub(super) fn short_stalls(setting: &Setting) -> Result<Report> {
-    restamping(setting, [0.1, 0.15, 0.2, 0.25], 0.89)
+    restamping(setting, [0.1, 0.15, 0.2, 0.25])
 }
 
-fn restamping(setting: &Setting, stalls: [f64; 4], times_limit: f64) -> Result<Report> {
+fn restamping(setting: &Setting, stalls: [f64; 4]) -> Result<Report> {
     let mut plan = Plan::silent(setting.seed, 32.0, stalls.len(), 4);
     plan.routers.iter_mut().for_each(|router| (router.format, router.sampling) = (Format::Sflow, 1000));
     plan.background(10_000.0, 40);
     for (router, stall) in stalls.into_iter().enumerate() {
         let (from, innocent) = (plan.phase(14.0), plan.victim());
         (plan.routers[router].stall, plan.routers[router].restamps) = (from..from + stall, true);
-        plan.traffic(innocent, UDP, HOST_LIMIT * times_limit, 0.0..32.0).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED, 0.0..32.0).routers = vec![router];
     }
     plan.host_flood(22.0, 32.0);
     let mut run = Run::start(setting, plan)?;
@@ -62,7 +62,7 @@ pub(super) fn slow_path(setting: &Setting) -> Result<Report> {
     for router in 0..8 {
         let (from, innocent) = (plan.phase(12.0), plan.victim());
         plan.routers[router].queued = from..from + 6.4;
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..34.0).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED, 0.0..34.0).routers = vec![router];
     }
     // The second in which it must be found runs from its records' arrival.
     let (victim, from) = (plan.victim(), plan.phase(14.0));

@@ -6,12 +6,12 @@ use rand::Rng;
 use super::routers::dual;
 use crate::check::Report;
 use crate::cluster::Disk;
-use crate::customers::{HOST_LIMIT, net};
+use crate::customers::{DISTURBED, HOST_LIMIT, net, seconds_to_prove};
 use crate::plan::{Format, Plan, Router, TICKS, UDP};
 use crate::run::{Run, Setting};
 
-/// Routers of the given formats with everyday traffic, and a target each at 0.89 times its limit.
-fn with_innocents(seed: u64, seconds: f64, formats: &[Format], rate: f64) -> Plan {
+/// Routers of the given formats with everyday traffic, and a target each at `load` times its limit.
+fn with_innocents(seed: u64, seconds: f64, formats: &[Format], rate: f64, load: f64) -> Plan {
     let mut plan = Plan::silent(seed, seconds, formats.len(), 4);
     for (router, &format) in plan.routers.iter_mut().zip(formats) {
         router.format = format;
@@ -19,7 +19,7 @@ fn with_innocents(seed: u64, seconds: f64, formats: &[Format], rate: f64) -> Pla
     plan.background(rate, 40);
     for router in 0..formats.len() {
         let innocent = plan.victim();
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.89, 0.0..seconds).routers = vec![router];
+        plan.traffic(innocent, UDP, HOST_LIMIT * load, 0.0..seconds).routers = vec![router];
     }
     plan
 }
@@ -27,7 +27,7 @@ fn with_innocents(seed: u64, seconds: f64, formats: &[Format], rate: f64) -> Pla
 /// Delays of 0.2 to 1 s end, after they were there from the first datagram or stayed level for over 20 s.
 pub(super) fn ending_delays(setting: &Setting) -> Result<Report> {
     let formats = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow].repeat(6);
-    let mut plan = with_innocents(setting.seed, 56.0, &formats, 24_000.0);
+    let mut plan = with_innocents(setting.seed, 56.0, &formats, 24_000.0, DISTURBED);
     for index in 0..formats.len() {
         let (until, router) = (plan.phase(36.0), &mut plan.routers[index]);
         router.delay = [0.2, 0.35, 1.0][index / 4 % 3];
@@ -44,7 +44,7 @@ pub(super) fn ending_delays(setting: &Setting) -> Result<Report> {
 /// The export of each format is delayed by 1 to 2 s, rising and falling, for 35 s. Windows stay exact.
 pub(super) fn wandering_delays(setting: &Setting) -> Result<Report> {
     let formats = [Format::Ipfix, Format::V9, Format::V5, Format::Sflow].repeat(2);
-    let mut plan = with_innocents(setting.seed, 60.0, &formats, 16_000.0);
+    let mut plan = with_innocents(setting.seed, 60.0, &formats, 16_000.0, DISTURBED);
     for index in 0..formats.len() {
         let (from, router) = (plan.phase(12.0), &mut plan.routers[index]);
         (router.queued, router.delay, router.wander) = (from..from + 35.0, 1.5, 0.45);
@@ -55,8 +55,8 @@ pub(super) fn wandering_delays(setting: &Setting) -> Result<Report> {
 
 /// sFlow agents stall, restamp their backlogs, and send them at only 1.2 to 3 times their usual rate.
 pub(super) fn slow_backlogs(setting: &Setting) -> Result<Report> {
-    let mut plan = with_innocents(setting.seed, 44.0, &[Format::Sflow; 12], 12_000.0);
-    let usual = (1000.0 + 100.0 + HOST_LIMIT * 0.89) / TICKS as f64;
+    let mut plan = with_innocents(setting.seed, 44.0, &[Format::Sflow; 12], 12_000.0, DISTURBED);
+    let usual = (1000.0 + 100.0 + HOST_LIMIT * DISTURBED) / TICKS as f64;
     for index in 0..12 {
         let (from, router) = (plan.phase(12.0), &mut plan.routers[index]);
         (router.stall, router.restamps) = (from..from + [0.3, 1.0, 2.0][index / 4], true);
@@ -74,7 +74,7 @@ pub(super) fn rare_backlogs(setting: &Setting) -> Result<Report> {
     let mut plan = Plan::silent(setting.seed, 32.0, 12, 4);
     for index in 0..12 {
         let (from, innocent) = (plan.phase(14.0), plan.victim());
-        plan.traffic(innocent, UDP, HOST_LIMIT * 0.89, 0.0..32.0).routers = vec![index];
+        plan.traffic(innocent, UDP, HOST_LIMIT * DISTURBED, 0.0..32.0).routers = vec![index];
         let router = &mut plan.routers[index];
         (router.format, router.every) = (Format::Sflow, [10, 20, 25, 50][index % 4]);
         (router.stall, router.restamps) = (from..from + [0.5, 1.0, 2.0][index / 4], true);
@@ -89,7 +89,7 @@ pub(super) fn rare_backlogs(setting: &Setting) -> Result<Report> {
 
 /// IPFIX clocks step in routers that send in bursts 100 ms to 1 s apart.
 pub(super) fn bursty_steps(setting: &Setting) -> Result<Report> {
-    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 24], 6_000.0);
+    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 24], 6_000.0, DISTURBED);
     for index in 0..24 {
         let (at, router) = (plan.phase(24.0), &mut plan.routers[index]);
         router.clock_step = Some((at, [-1000, -400, -150, 150, 400, 1000][index / 4]));
@@ -109,27 +109,34 @@ pub(super) fn bursty_steps(setting: &Setting) -> Result<Report> {
 pub(super) fn floods_in_doubt(setting: &Setting) -> Result<Report> {
     const SECONDS: f64 = 36.0;
     let formats = [[Format::Sflow; 8], [Format::Ipfix; 8], [Format::Ipfix; 8]].concat();
-    let mut plan = with_innocents(setting.seed, SECONDS, &formats, 24_000.0);
+    let mut plan = with_innocents(setting.seed, SECONDS, &formats, 24_000.0, DISTURBED);
     for index in 0..formats.len() {
         let (at, victim) = (plan.phase(18.0), plan.victim());
         let (router, variant) = (&mut plan.routers[index], index / 2 % 4);
-        // How long its first records wait to be exported or delivered.
-        let mut held = 0.0;
-        match index / 8 {
+        let (usual, proved) = (HOST_LIMIT * 0.5 * (index % 2) as f64, seconds_to_prove(2.05, HOST_LIMIT));
+        let allowed = match index / 8 {
+            // A disturbance may add its own length: here the stall, and the time that its backlog takes to drain.
             0 => {
-                held = [0.3, 1.0, 1.0, 2.0][variant];
+                let held = [0.3, 1.0, 1.0, 2.0][variant];
                 (router.stall, router.restamps) = (at - held..at, true);
                 router.most_at_once = [22, 22, 40, 1000][variant];
+                let others = 1000.0 + 100.0 + HOST_LIMIT * DISTURBED;
+                let spare = (router.most_at_once as i64 * TICKS) as f64 - others - HOST_LIMIT * 2.05;
+                proved + 1.0 + held + held * (others + usual) / spare
             }
-            1 => router.clock_step = Some((at, [-3000, -800, -300, 800][variant])),
+            1 => {
+                router.clock_step = Some((at, [-3000, -800, -300, 800][variant]));
+                proved + 1.0 + 5.0
+            }
+            // Its records keep their own times, so the flood is due 3 s after they arrive.
             _ => {
-                held = [0.2, 0.35, 0.7, 1.0][variant];
+                let held = [0.2, 0.35, 0.7, 1.0][variant];
                 (router.delay, router.queued) = (held, -9.0..at + 2.0 * held);
+                held + 3.0
             }
-        }
-        let usual = HOST_LIMIT * 0.5 * (index % 2) as f64;
+        };
         plan.traffic(victim, UDP, usual, 0.0..SECONDS).routers = vec![index];
-        plan.flood(victim, HOST_LIMIT * 2.05 - usual, at..at + 6.0).due = Some(at + held + 3.0);
+        plan.flood(victim, HOST_LIMIT * 2.05 - usual, at..SECONDS).due = Some(at + allowed);
         plan.last_stream().routers = vec![index];
     }
     (plan.margin, plan.slow_exporters) = (3 * TICKS + 5, true);
@@ -143,7 +150,7 @@ pub(super) fn floods_in_doubt(setting: &Setting) -> Result<Report> {
 ///
 /// Those that lag by less than a period have the right time. With any other they can send a prompt router's very bytes.
 pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
-    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 8], 20_000.0);
+    let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 8], 20_000.0, 0.89);
     for (index, router) in plan.routers.iter_mut().enumerate() {
         (router.every, router.lag) = ([10, 17, 23, 34][index / 2], [0.1, 0.4][index % 2]);
         router.clock_error_ms = plan.random.random_range(-2000..2000) * (index % 2) as i64;
