@@ -52,6 +52,17 @@ pub(super) fn troubled(record: &Record, node: &str, during: &Range<f64>) -> bool
         || record.faults.iter().any(|fault| fault.node == node && overlap(&fault.during, &lately))
 }
 
+/// Windows are held in memory. Once all of a shard's replicas have been down together, older ones cannot be answered.
+fn is_forgotten(record: &Record, answer: &Answer) -> bool {
+    let Period::Window(second) = answer.period else { return false };
+    let deaths = || record.faults.iter().filter(|f| f.harm == Harm::Down && f.node.starts_with("aggregator"));
+    deaths().filter(|death| overlap(&death.during, &(second as f64..answer.during.end))).any(|death| {
+        let shard = death.node.trim_end_matches(char::is_numeric);
+        let beside = deaths().filter(|other| other.node.starts_with(shard));
+        beside.filter(|other| other.during.contains(&death.during.start)).count() == 3
+    })
+}
+
 fn envelope(record: &Record, answer: &Answer, report: &mut Report) {
     let Ok(body) = &answer.body else {
         if answer.code != 404 && !answer.is_unavailable() {
@@ -59,6 +70,7 @@ fn envelope(record: &Record, answer: &Answer, report: &mut Report) {
         } else if answer.is_unavailable()
             && answer.during.start > WARM_UP
             && !troubled(record, &answer.node, &answer.during)
+            && !(answer.code == 503 && is_forgotten(record, answer))
         {
             report.add(
                 Kind::Late,
