@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::Plan;
+use floodwall_model::{Count, Plan};
 use floodwall_sketch::{Frozen, Sketch, Snapshot, Summary};
 use floodwall_wire::dual::Source;
 
@@ -65,8 +65,12 @@ impl Counts {
         }
         let (earlier, waiting, plan) = (self.summary.clone(), self.waiting.clone(), plan.clone());
         let snapshot = Snapshot::new(move || {
-            let mut summary = Summary::of_sketches(&plan, waiting.iter().map(|delivered| &delivered.sketch));
-            summary.add(&earlier.frozen().thaw());
+            let new = Summary::of_sketches(&plan, waiting.iter().map(|delivered| &delivered.sketch));
+            if earlier.frozen().total() == Count::ZERO {
+                return Frozen::new(&new);
+            }
+            let mut summary = earlier.frozen().thaw();
+            summary.add(&new);
             Frozen::new(&summary)
         });
         if !self.awaits_plan_after(newest) {

@@ -9,7 +9,6 @@ use floodwall_archive::{Archive, Inquiry};
 use floodwall_model::Epoch;
 use floodwall_wire::query::Reply;
 
-use crate::replica::DEFERRED;
 use crate::{Now, Replica};
 
 /// More requests than this are refused, and go to another replica.
@@ -44,7 +43,9 @@ impl Drafts {
                     return None;
                 }
                 if replica.is_behind() {
-                    (inquiry.respond)(Reply::Unavailable(DEFERRED.to_owned()));
+                    (inquiry.respond)(Reply::Unavailable(
+                        "the replica is short of processor time".to_owned(),
+                    ));
                     return None;
                 }
                 Some((start, inquiry))

@@ -15,7 +15,7 @@ use crate::apart::{Apart, Place};
 use crate::streams::{Progress, Streams};
 
 /// A second is sketched once every exporter has moved past it, or this long after its end.
-const SKETCH_BY_MS: i64 = 400;
+const SKETCH_BY_MS: i64 = 300;
 const HEARTBEAT: Duration = Duration::from_millis(490);
 /// Late records can change a verdict at every tick.
 const BETWEEN_REVISIONS: Duration = Duration::from_millis(240);

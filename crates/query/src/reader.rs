@@ -16,7 +16,7 @@ const MINUTES_AT_ONCE: usize = 4;
 /// The end of the year 9999. A later minute is not worth asking about, and its milliseconds may overflow.
 const LAST_EPOCH: Epoch = 253_402_300_799;
 /// A second's sketches reach the replicas within this long of its end.
-const SKETCHES_WITHIN_MS: i64 = 700;
+const SKETCHES_WITHIN_MS: i64 = 600;
 
 pub struct Reader<A> {
     pub replicas: Replicas<A>,

@@ -66,7 +66,7 @@ fn main() {
         let began = Instant::now();
         samples.iter().for_each(|sample| sketcher.add(sample));
         let logged = began.elapsed();
-        let taken = sketcher.take(now.plus_ms(-400).epoch() - 1, now.epoch() - longest - 3);
+        let taken = sketcher.take(now.plus_ms(-300).epoch() - 1, now.epoch() - longest - 3);
         if tick >= 20 * warm_up {
             (logging, sketching) = (logging + logged, sketching + began.elapsed() - logged);
             bytes += taken.iter().map(|(_, sketch)| sketch.size()).sum::<usize>();

@@ -12,6 +12,7 @@ pub(crate) trait Address: Copy + Ord + Default {
     /// The number of its /24 or /48.
     fn subnet(self) -> u64;
     fn first_of(subnet: u64) -> Self;
+    fn last_of_subnet(self) -> Self;
     /// Writes the bits below the subnet's.
     fn put_host(self, out: &mut Vec<u8>);
     fn take_host(subnet: u64, input: &mut &[u8]) -> Option<Self>;
@@ -30,6 +31,10 @@ impl Address for u32 {
 
     fn first_of(subnet: u64) -> Self {
         (subnet as u32) << 8
+    }
+
+    fn last_of_subnet(self) -> Self {
+        self | 0xff
     }
 
     fn put_host(self, out: &mut Vec<u8>) {
@@ -64,6 +69,10 @@ impl Address for V6 {
 
     fn first_of(subnet: u64) -> Self {
         Self(subnet << 16, 0)
+    }
+
+    fn last_of_subnet(self) -> Self {
+        Self(self.0 | 0xffff, u64::MAX)
     }
 
     fn put_host(self, out: &mut Vec<u8>) {

@@ -6,33 +6,17 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use floodwall_model::{Class, Count, Epoch, NO_ROW, Plan, Ranges, ShardId};
+use floodwall_model::{Class, Count, Epoch, Plan, ShardId};
 
 use crate::address::Address;
 use crate::log::{Amounts, Log, Piece};
+use crate::routes::{Route, Routes};
 use crate::sketch::Writer;
 use crate::{COLLECTOR_BOUND, Sketch};
 
-/// Where a plan sends an address.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Route {
-    /// The number of its range: a run of addresses with one row.
-    range: u32,
-    /// `None` if no customer has it.
-    shard: Option<ShardId>,
-}
-
-fn routes_of(plan: &Plan) -> Ranges<Route> {
-    let shards: Vec<_> = plan.customers.rows().iter().map(|row| plan.shard_of(row)).collect();
-    let mut range = 0;
-    plan.customers.owners().map(|row| {
-        range += 1;
-        Route { range, shard: (row != NO_ROW).then(|| shards[row as usize]) }
-    })
-}
-
 /// A sum for each class, which costs nothing for the classes that do not occur.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct ByClass {
     present: u16,
     counts: [Count; Class::ALL.len()],
@@ -69,7 +53,7 @@ struct Counter {
 #[derive(Default)]
 pub(crate) struct Encoder {
     /// Of the plan that was last used.
-    routes: Option<(u64, Ranges<Route>)>,
+    routes: Option<Routes>,
     sorting: Log,
     sums: Sums,
     writers: Vec<Writer>,
@@ -92,12 +76,12 @@ impl Encoder {
         (unspent, spend): (Count, fn(u64) -> u64),
         out: &mut Vec<(ShardId, Sketch)>,
     ) -> Count {
-        self.routes.take_if(|(version, _)| *version != plan.version);
-        let (_, routes) = self.routes.get_or_insert_with(|| (plan.version, routes_of(plan)));
+        self.routes.take_if(|routes| routes.plan != plan.version);
+        let routes = self.routes.get_or_insert_with(|| Routes::of(plan));
         log.sort(&mut self.sorting);
         self.sums.lines.clear();
-        self.sums.add_up(&log.v4, &log.amounts, routes);
-        self.sums.add_up(&log.v6, &log.amounts, routes);
+        self.sums.add_up(&log.v4, &log.amounts, &routes.v4);
+        self.sums.add_up(&log.v6, &log.amounts, &routes.v6);
 
         let total: Count = self.sums.lines.iter().map(|(_, count)| *count).sum();
         let allowance = unspent + total.map(|amount| amount / COLLECTOR_BOUND);
@@ -115,35 +99,26 @@ impl Encoder {
 
 impl Sums {
     /// Makes the counters of one family's sorted pieces, as if no host were listed.
-    fn add_up<A: Address>(&mut self, pieces: &[(A, Piece)], amounts: &Amounts, routes: &Ranges<Route>) {
+    fn add_up<A: Address>(&mut self, pieces: &[(A, Piece)], amounts: &Amounts, mut routes: &[Route<A>]) {
         self.counters[A::FAMILY].clear();
-        let (route, mut by_class, mut from) = (|host: A| routes.get(host.ip()), ByClass::default(), 0);
-        for subnet in pieces.chunk_by(|a, b| a.0.subnet() == b.0.subnet()) {
-            let (first, last) = (route(A::first_of(subnet[0].0.subnet())), route(subnet[subnet.len() - 1].0));
-            let mut rest = subnet;
-            while let Some((host, _)) = rest.first() {
-                let here = if first == last { first } else { route(*host) };
-                let len = if here == last {
-                    rest.len()
-                } else {
-                    rest.partition_point(|(host, _)| route(*host) == here)
-                };
-                let pieces;
-                (pieces, rest) = rest.split_at(len);
-                if let Some(shard) = here.shard {
-                    let (most, first_line) = (sum(pieces, amounts, &mut by_class), self.lines.len() as u32);
-                    self.lines.extend(by_class.drain());
-                    let (pieces, lines) = (from..from + len as u32, first_line..self.lines.len() as u32);
-                    self.counters[A::FAMILY].push(Counter {
-                        pieces,
-                        lines,
-                        shard,
-                        starts_subnet: here == first,
-                        most,
-                    });
-                }
-                from += len as u32;
+        let (mut by_class, mut from) = (ByClass::default(), 0);
+        while let Some(&(host, _)) = pieces.get(from) {
+            let (route, first) = (Route::seek(&mut routes, host), A::first_of(host.subnet()));
+            let rest = &pieces[from..];
+            let (most, len) = sum(rest, route.last.min(host.last_of_subnet()), amounts, &mut by_class);
+            let first_line = self.lines.len();
+            self.lines.extend(by_class.drain());
+            match route.shard {
+                Some(shard) => self.counters[A::FAMILY].push(Counter {
+                    pieces: from as u32..(from + len) as u32,
+                    lines: first_line as u32..self.lines.len() as u32,
+                    shard,
+                    starts_subnet: route.first <= first,
+                    most,
+                }),
+                None => self.lines.truncate(first_line),
             }
+            from += len;
         }
     }
 
@@ -165,15 +140,17 @@ impl Sums {
                 continue;
             }
             let mut most = Count::ZERO;
-            for host in pieces.chunk_by(|a, b| a.0 == b.0) {
-                let whole = sum(host, amounts, &mut listed);
+            let mut rest = pieces;
+            while let Some(&(host, _)) = rest.first() {
+                let (whole, len) = sum(rest, host, amounts, &mut listed);
                 if whole.within(floor) {
                     most = most.zip(whole, u64::max);
                     listed.drain().for_each(|(class, count)| unlisted.add(class as usize, count));
                 } else {
                     lines.splice(.., listed.drain());
-                    writer.push(host[0].0, None, &lines);
+                    writer.push(host, None, &lines);
                 }
+                rest = &rest[len..];
             }
             lines.splice(.., unlisted.drain());
             writer.push(address, Some(most), &lines);
@@ -181,16 +158,24 @@ impl Sums {
     }
 }
 
-/// Adds sorted pieces up by class, and returns the most that any one host has. No processor could predict where
-/// one host's pieces end, so this has no branch for that.
+/// Adds sorted pieces up by class, through those of `last`. Returns the most that any one host has, and how many
+/// pieces those were. No processor could predict where one host's end, so this has no branch for that.
 #[inline(always)]
-fn sum<A: Address>(pieces: &[(A, Piece)], amounts: &Amounts, by_class: &mut ByClass) -> Count {
-    let (mut last, mut of_host, mut most) = (A::default(), Count::ZERO, Count::ZERO);
-    for &(host, piece) in pieces {
-        let (count, goes_on) = (amounts.count(piece), std::mem::replace(&mut last, host) == host);
+fn sum<A: Address>(
+    pieces: &[(A, Piece)],
+    last: A,
+    amounts: &Amounts,
+    by_class: &mut ByClass,
+) -> (Count, usize) {
+    let (mut before, mut of_host, mut most) = (A::default(), Count::ZERO, Count::ZERO);
+    for (at, &(host, piece)) in pieces.iter().enumerate() {
+        if host > last {
+            return (most, at);
+        }
+        let (count, goes_on) = (amounts.count(piece), std::mem::replace(&mut before, host) == host);
         by_class.add(piece.class(), count);
         of_host = of_host.map(|amount| select_unpredictable(goes_on, amount, 0)) + count;
         most = most.zip(of_host, u64::max);
     }
-    most
+    (most, pieces.len())
 }

@@ -11,6 +11,7 @@ mod flows;
 mod log;
 mod old_blocks;
 mod radix;
+mod routes;
 mod sample;
 mod sketch;
 mod sketcher;

@@ -21,7 +21,6 @@ use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use ipnet::IpNet;
 
-pub(crate) use self::queries::DEFERRED;
 use crate::dual::Arbiter;
 use crate::readings::Readings;
 use crate::siblings::Siblings;

@@ -10,7 +10,6 @@ use super::Replica;
 use crate::Now;
 use crate::window::Window;
 
-pub(crate) const DEFERRED: &str = "the replica is short of processor time, and has yet to add that up";
 /// A second is the latest once every running collector has sketched it, or one was heard in it and it ended this long ago.
 const STRAGGLERS_MS: i64 = 900;
 
@@ -19,12 +18,12 @@ fn unavailable(reason: &str) -> Reply {
 }
 
 impl Replica {
-    /// Whether it has no time to add anything up for a question.
+    /// Whether it has no time to spare.
     pub fn is_behind(&self) -> bool {
         self.is_behind
     }
 
-    /// The newest ended second for which this replica has heard from a collector, and will [answer](Self::window).
+    /// The newest ended second for which this replica has heard from a collector.
     pub fn latest(&self, now: Now) -> Reply {
         if !self.is_caught_up() {
             return unavailable("the replica is catching up");
@@ -33,22 +32,12 @@ impl Replica {
             return unavailable("the replica has not heard from any collector");
         };
         let overdue = by_any.min(now.time.plus_ms(-STRAGGLERS_MS).epoch() - 1);
-        let latest = by_all.unwrap_or(overdue).max(overdue).min(now.time.epoch() - 1);
-        if !self.is_behind {
-            return Reply::Latest(latest);
-        }
-        let added_up = self.windows.ledgers.range(..=latest).rfind(|(_, it)| it.counts.waiting().is_empty());
-        added_up.map_or(unavailable(DEFERRED), |(epoch, _)| Reply::Latest(*epoch))
+        Reply::Latest(by_all.unwrap_or(overdue).max(overdue).min(now.time.epoch() - 1))
     }
 
     /// A window's standing and its counts, or the reply to give in their place.
     pub fn window(&mut self, epoch: Epoch, now: Now) -> Result<(Standing, Snapshot), Reply> {
         match self.standing(epoch, now) {
-            Reply::Standing(_)
-                if self.is_behind && !self.windows.ledgers[&epoch].counts.waiting().is_empty() =>
-            {
-                Err(unavailable(DEFERRED))
-            }
             Reply::Standing(standing) => Ok((standing, self.windows.snapshot(epoch))),
             excuse => Err(excuse),
         }

@@ -157,13 +157,13 @@ impl Rig {
 }
 
 #[test]
-fn a_replica_that_is_behind_adds_nothing_up_and_asks_for_no_resend_and_loses_nothing() {
+fn a_replica_that_is_behind_adds_nothing_up_unasked_and_asks_for_no_resend_and_loses_nothing() {
     let mut rig = Rig::new();
     rig.run_to(10_000);
     let (summaries, rested) = (rig.summaries, rig.rested);
     rig.replica.set_behind(true);
     rig.run_to(50_000);
-    assert_eq!((rig.summaries, rig.rested, rig.counted(START + 20)), (summaries, rested, None));
+    assert_eq!((rig.summaries, rig.rested), (summaries, rested));
     assert!(
         rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes == 0 && ack.merged.gaps(&(0..490)).count() == 0)
     );

@@ -24,17 +24,24 @@ use crate::cache::{Cache, Life};
 /// How many different breakdowns of the latest second are shared, and for how long.
 const SHARED: usize = 16;
 const SHARED_FOR: Life = Life::millis(100, 100);
+const EPOCH_SHARED_FOR: Life = Life::millis(20, 20);
 
 /// Answers every question about traffic.
 pub struct Traffic {
     reader: Reader<Shards>,
     /// Many clients poll the latest second for the same rows.
     latest: Cache<Breakdown, Result<View, Error>>,
+    /// Every feed of the dashboard waits for the next second.
+    latest_epoch: Cache<(), Result<Epoch, Error>>,
 }
 
 impl Traffic {
     pub fn new(controller: Handle) -> Arc<Self> {
-        Arc::new(Self { reader: Reader::new(Shards(controller)), latest: Cache::new(SHARED, SHARED) })
+        Arc::new(Self {
+            reader: Reader::new(Shards(controller)),
+            latest: Cache::new(SHARED, SHARED),
+            latest_epoch: Cache::new(1, 1),
+        })
     }
 
     pub fn now(&self) -> Time {
@@ -46,8 +53,12 @@ impl Traffic {
     }
 
     /// The newest ended second for which every shard has heard from a collector.
-    pub async fn latest_epoch(&self) -> Result<Epoch, Error> {
-        Ok(self.reader.latest_epoch().await?)
+    pub async fn latest_epoch(self: &Arc<Self>) -> Result<Epoch, Error> {
+        let load = |_| {
+            let traffic = self.clone();
+            async move { (traffic.reader.latest_epoch().await.map_err(Error::from), EPOCH_SHARED_FOR) }
+        };
+        self.latest_epoch.get(&(), load).await
     }
 
     pub async fn latest(&self, question: &Question) -> Result<View, Error> {

@@ -80,7 +80,7 @@ impl Frozen {
         decode(&self.bytes).expect("a frozen summary was encoded here")
     }
 
-    /// Only the cells that a question needs, under the total of them all.
+    /// Only the cells of a window that a question needs, under the total of them all.
     pub fn thaw_for(&self, question: &Question) -> Summary {
         let Header { plan, total, customers, .. } =
             postcard::from_bytes(&self.bytes[1..]).expect("a frozen summary was encoded here");

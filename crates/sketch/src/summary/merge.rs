@@ -1,7 +1,7 @@
 //! Adds sketches up into a summary.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use floodwall_model::{Count, Level, Plan, Row};
@@ -14,11 +14,31 @@ use crate::{Entry, Sketch, WINDOW_BOUND};
 /// A listed host with over one part in this many of its limit stays listed.
 const LIMIT_SHARE: u64 = 4;
 
+/// An address that is quick to hash.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Packed(u128, bool);
+
+impl From<IpAddr> for Packed {
+    #[inline(always)]
+    fn from(address: IpAddr) -> Self {
+        match address {
+            IpAddr::V4(address) => Self(address.to_bits().into(), false),
+            IpAddr::V6(address) => Self(address.to_bits(), true),
+        }
+    }
+}
+
+impl Packed {
+    fn address(self) -> IpAddr {
+        if self.1 { Ipv6Addr::from_bits(self.0).into() } else { Ipv4Addr::from_bits(self.0 as u32).into() }
+    }
+}
+
 /// The sums of the sketches' entries.
 #[derive(Default)]
 struct Sums {
     /// The place of each counter in `counters`.
-    places: HashMap<IpAddr, u32, FixedState>,
+    places: HashMap<Packed, u32, FixedState>,
     counters: Vec<(Count, ByClass)>,
     listed: Vec<Line>,
 }
@@ -33,7 +53,7 @@ impl Sums {
                 count,
             }));
         };
-        let place = *self.places.entry(address).or_insert_with(|| {
+        let place = *self.places.entry(Packed::from(address)).or_insert_with(|| {
             self.counters.push(Default::default());
             self.counters.len() as u32 - 1
         });
@@ -72,7 +92,8 @@ impl Summary {
     pub fn of_sketches<'a>(plan: &Plan, sketches: impl IntoIterator<Item = &'a Sketch>) -> Self {
         let mut sums = Sums::default();
         sketches.into_iter().for_each(|sketch| sketch.for_each(|entry| sums.add(entry)));
-        let mut places: Vec<_> = sums.places.into_iter().collect();
+        let mut places: Vec<_> =
+            sums.places.into_iter().map(|(packed, place)| (packed.address(), place)).collect();
         places.sort_unstable();
         sums.listed.sort_unstable_by_key(|line| line.host);
 

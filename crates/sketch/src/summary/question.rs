@@ -71,8 +71,7 @@ impl Question {
         let overlaps = |target: &IpNet| target.contains(&subnet) || subnet.contains(target);
         let in_scope = self.breakdown.as_ref().is_some_and(|breakdown| match &breakdown.scope {
             Scope::All => true,
-            // A host or a subnet may have changed hands, or be shared.
-            Scope::Customer(name) => name == customer || matches!(breakdown.by, By::Host | By::Subnet),
+            Scope::Customer(name) => name == customer,
             Scope::Network(target) => overlaps(target),
         });
         in_scope

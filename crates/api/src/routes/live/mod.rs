@@ -36,7 +36,7 @@ use crate::cache::Cache;
 use crate::traffic::Breakdown;
 use crate::{Api, Error};
 
-/// How long after a second's end the feeds tick. Collectors report every 100 ms at the least.
+/// How long after a second's end the feeds tick. Prompt exporters have been sketched by then.
 const TICK_MS: i64 = 150;
 /// The most rows in a second of a chart.
 const ROWS: usize = 40;

@@ -23,8 +23,8 @@ const KEPT_SECONDS: i64 = 120;
 /// An undisturbed window settles within this many seconds.
 const FOLLOWED: i64 = 4;
 /// How often, and how far apart, a tick asks again for a second that the shards have not yet begun to report.
-const RETRIES: u32 = 16;
-const RETRY_AFTER: Duration = Duration::from_millis(40);
+const RETRIES: u32 = 32;
+const RETRY_AFTER: Duration = Duration::from_millis(25);
 
 pub(super) struct Seconds {
     api: Api,
