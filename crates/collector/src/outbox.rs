@@ -27,7 +27,7 @@ const SPOOL_AFTER: Duration = Duration::from_secs(1);
 /// A replica that answers, yet has not taken a delta for this long, is sent it again.
 const RESEND_AFTER: Duration = Duration::from_secs(3);
 /// How much is resent to a replica before its first acknowledgement. Every collector may connect at once.
-const FIRST_CREDIT_BYTES: usize = 16 << 10;
+const FIRST_CREDIT_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DeltaId {

@@ -55,10 +55,33 @@ impl<A> Flow<A> {
     }
 }
 
+/// Flows in blocks of one size, which are never moved and which the allocator can use again.
+struct Blocks<A>(Vec<Vec<Flow<A>>>);
+
+impl<A> Default for Blocks<A> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<A> Blocks<A> {
+    const LEN: usize = 256;
+
+    /// Returns the memory that the flow takes.
+    #[inline]
+    fn push(&mut self, flow: Flow<A>) -> usize {
+        match self.0.last_mut().filter(|block| block.len() < Self::LEN) {
+            Some(block) => block.push(flow),
+            None => self.0.push_mut(Vec::with_capacity(Self::LEN)).push(flow),
+        }
+        size_of::<Flow<A>>()
+    }
+}
+
 #[derive(Default)]
 struct Waiting {
-    v4: Vec<Flow<u32>>,
-    v6: Vec<Flow<V6>>,
+    v4: Blocks<u32>,
+    v6: Blocks<V6>,
 }
 
 /// By the first second that each has yet to be counted in.
@@ -77,12 +100,8 @@ impl Flows {
         let head = (start.0.rem_euclid(1000) as u16) << CLASS_BITS | class as u16;
         self.seconds += usize::from(seconds);
         self.bytes += match host {
-            IpAddr::V4(host) => {
-                size_of_val(waiting.v4.push_mut(Flow { host: host.to_bits(), volume, seconds, head }))
-            }
-            IpAddr::V6(host) => {
-                size_of_val(waiting.v6.push_mut(Flow { host: host.into(), volume, seconds, head }))
-            }
+            IpAddr::V4(host) => waiting.v4.push(Flow { host: host.to_bits(), volume, seconds, head }),
+            IpAddr::V6(host) => waiting.v6.push(Flow { host: host.into(), volume, seconds, head }),
         };
     }
 
@@ -105,37 +124,37 @@ impl Flows {
     }
 
     /// Logs the runs that start at `epoch`, by their lengths as powers of two.
-    pub(crate) fn take_runs(&mut self, epoch: Epoch, runs: [&mut Log; RUNS]) {
-        if let Some(Waiting { v4, v6 }) = self.waiting.remove(&epoch) {
-            let mut runs = runs;
-            self.take_family(epoch, v4, &mut runs, |waiting| &mut waiting.v4);
-            self.take_family(epoch, v6, &mut runs, |waiting| &mut waiting.v6);
-        }
+    pub(crate) fn take_runs(&mut self, epoch: Epoch, runs: &mut [Log; RUNS]) {
+        let Some(Waiting { v4, v6 }) = self.waiting.remove(&epoch) else { return };
+        let next = |power: usize| epoch + (1_i64 << power);
+        let mut later: [Waiting; RUNS] =
+            std::array::from_fn(|power| self.waiting.remove(&next(power)).unwrap_or_default());
+        self.take_family(epoch, v4, runs, later.each_mut().map(|waiting| &mut waiting.v4));
+        self.take_family(epoch, v6, runs, later.each_mut().map(|waiting| &mut waiting.v6));
+        let later =
+            later.into_iter().enumerate().filter(|(_, it)| !it.v4.0.is_empty() || !it.v6.0.is_empty());
+        self.waiting.extend(later.map(|(power, waiting)| (next(power), waiting)));
     }
 
     fn take_family<A: Address>(
         &mut self,
         epoch: Epoch,
-        flows: Vec<Flow<A>>,
-        runs: &mut [&mut Log; RUNS],
-        family: fn(&mut Waiting) -> &mut Vec<Flow<A>>,
+        flows: Blocks<A>,
+        runs: &mut [Log; RUNS],
+        later: [&mut Blocks<A>; RUNS],
     ) {
-        let mut rests: [Vec<Flow<A>>; RUNS] = Default::default();
-        self.bytes -= size_of_val(&flows[..]);
-        for mut flow in flows {
+        for mut flow in flows.0.into_iter().flatten() {
             let (power, Volume { packets, bytes }) = flow.take_run(epoch);
             self.seconds -= 1 << power;
             if packets | bytes != 0 {
                 let class = Class::ALL[usize::from(flow.head) % Class::ALL.len()];
                 runs[power as usize].add(flow.host.ip(), class, Count { records: 0, packets, bytes });
             }
-            rests[power as usize].extend((flow.seconds > 0).then_some(flow));
-        }
-        for (power, rest) in rests.into_iter().enumerate().filter(|(_, rest)| !rest.is_empty()) {
-            self.bytes += size_of_val(&rest[..]);
-            let later = family(self.waiting.entry(epoch + (1 << power)).or_default());
-            later.reserve_exact(rest.len());
-            later.extend(rest);
+            if flow.seconds > 0 {
+                later[power as usize].push(flow);
+            } else {
+                self.bytes -= size_of_val(&flow);
+            }
         }
     }
 }

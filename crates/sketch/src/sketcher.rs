@@ -131,9 +131,6 @@ impl Sketcher {
             }
             .add(dst, class, before_last);
         }
-        if self.plans.iter().all(|plan| plan.customers.owner(dst).is_none()) {
-            return;
-        }
         let [start, shown_from] =
             [LONGEST_FLOW, SHOWN].map(|back| sample.start.max(Time::start_of(last - back)));
         let before_shown = sample.before(shown_from);
@@ -217,8 +214,8 @@ impl Sketcher {
             let mut second = self.seconds.remove(&epoch).unwrap_or_default();
             self.pieces = self.pieces.saturating_sub(second.log.len());
             std::mem::swap(&mut runs[0], &mut second.log);
-            self.shown.take_runs(epoch, runs.each_mut());
-            self.earlier.take_runs(epoch, runs.each_mut());
+            self.shown.take_runs(epoch, &mut runs);
+            self.earlier.take_runs(epoch, &mut runs);
             std::mem::swap(&mut runs[0], &mut second.log);
             self.pieces += second.log.len();
             // Flows take no more of this second, so its log need not wait for them.

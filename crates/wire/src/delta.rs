@@ -83,7 +83,7 @@ pub struct Detail {
 }
 
 /// What a delta is taken to cost beside its own bytes, in memory and in time.
-pub const DELTA_OVERHEAD_BYTES: usize = 2048;
+pub const DELTA_OVERHEAD_BYTES: usize = 4096;
 
 /// A replica's receipt for deltas of one stream. Sent a few times a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

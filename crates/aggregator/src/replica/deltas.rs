@@ -15,7 +15,7 @@ use crate::{Now, minute_of};
 /// A replica that is behind lets sketches wait until they take this much memory.
 const MOST_WAITING_BYTES: usize = 128 << 20;
 /// The most that all collectors together may resend for one round of acknowledgements.
-const RESEND_BYTES: usize = 4 << 20;
+const RESEND_BYTES: usize = 2 << 20;
 /// The most windows that are added up in one job.
 const WINDOWS_A_JOB: usize = 4;
 /// No collector sends anything for more seconds than this.
@@ -124,7 +124,10 @@ impl Replica {
 
     /// Says whether it gets less processor time than the alarm lane needs. While it does, counting waits.
     pub fn set_behind(&mut self, is_behind: bool) {
-        self.is_behind = is_behind;
+        if std::mem::replace(&mut self.is_behind, is_behind) && !is_behind {
+            // Collectors that have something to resend are waiting for credit.
+            self.next_beat = self.ticked.instant;
+        }
     }
 
     /// The summaries to make next, on another thread. Ask again when they are made.

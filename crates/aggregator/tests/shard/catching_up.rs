@@ -82,7 +82,7 @@ async fn a_wiped_replica_is_ready_before_it_has_every_minute_and_wiping_each_in_
 }
 
 #[tokio::test(start_paused = true)]
-async fn resends_for_windows_that_were_copied_complete_are_not_merged_again() {
+async fn resends_for_windows_that_were_copied_complete_count_once() {
     let mut shard = Shard::start().await;
     let first = shard.epoch() + 1;
     shard.collectors[0].reaches = vec!["b", "c"];

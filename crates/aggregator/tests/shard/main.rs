@@ -1,6 +1,7 @@
 //! One shard as its collectors and controllers see it, through faults, in simulated time.
 
 mod catching_up;
+mod crowd;
 mod dual;
 mod evidence;
 mod harness;

@@ -269,3 +269,14 @@ fn a_window_that_passed_during_a_stall_is_partial_and_not_absent_even_before_the
     rig.ms = 12_000;
     assert_eq!(rig.standing(START + 6).status, Status::Partial);
 }
+
+#[test]
+fn a_replica_that_is_behind_still_fetches_a_window_that_a_sibling_has_more_of() {
+    let mut rig = Rig::new();
+    rig.cut = 202..205;
+    rig.replica.set_behind(true);
+    rig.run_to(25_000);
+    rig.better_elsewhere = Some(START + 20);
+    rig.run_to(25_500);
+    assert_eq!(rig.fetches, 1);
+}

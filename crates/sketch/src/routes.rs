@@ -1,0 +1,71 @@
+//! The shard of every address, in a form that is quick to walk through in order.
+
+use std::net::{IpAddr, Ipv6Addr};
+
+use floodwall_model::{Plan, ShardId};
+
+use crate::address::{Address, V6};
+
+/// A run of addresses that have one row, or none.
+#[derive(Clone, Copy)]
+pub(crate) struct Route<A> {
+    pub(crate) first: A,
+    pub(crate) last: A,
+    /// `None` if no customer has them.
+    pub(crate) shard: Option<ShardId>,
+}
+
+impl<A: Address> Route<A> {
+    /// Drops the routes before an address's, and returns that one. It is mostly among the next few.
+    #[inline]
+    pub(crate) fn seek(routes: &mut &[Self], address: A) -> Self {
+        const NEAR: usize = 8;
+        let is_before = |route: &Self| route.last < address;
+        let passed = match routes.first_chunk::<NEAR>().filter(|near| !is_before(&near[NEAR - 1])) {
+            Some(near) => near.iter().filter(|route| is_before(route)).count(),
+            None => routes.partition_point(is_before),
+        };
+        *routes = &routes[passed..];
+        routes[0]
+    }
+}
+
+/// Each family's routes are in order, and leave no address out.
+pub(crate) struct Routes {
+    pub(crate) plan: u64,
+    pub(crate) v4: Vec<Route<u32>>,
+    pub(crate) v6: Vec<Route<V6>>,
+}
+
+impl Routes {
+    pub(crate) fn of(plan: &Plan) -> Self {
+        let shards: Vec<_> = plan.customers.rows().iter().map(|row| plan.shard_of(row)).collect();
+        let shard = |address| plan.customers.owner(address).map(|row| shards[row as usize]);
+        let (mut v4, mut v6) = (vec![u32::MAX.into()], vec![u128::MAX]);
+        for row in plan.customers.rows() {
+            let ends = if row.prefix.addr().is_ipv4() { &mut v4 } else { &mut v6 };
+            let [first, last] = [row.prefix.network(), row.prefix.broadcast()].map(|address| match address {
+                IpAddr::V4(address) => address.to_bits().into(),
+                IpAddr::V6(address) => address.to_bits(),
+            });
+            ends.extend(first.checked_sub(1).into_iter().chain([last]));
+        }
+        Self {
+            plan: plan.version,
+            v4: between(v4, |bits| bits as u32, shard),
+            v6: between(v6, |bits| Ipv6Addr::from_bits(bits).into(), shard),
+        }
+    }
+}
+
+fn between<A: Address>(
+    mut ends: Vec<u128>,
+    address: fn(u128) -> A,
+    shard: impl Fn(IpAddr) -> Option<ShardId>,
+) -> Vec<Route<A>> {
+    ends.sort_unstable();
+    ends.dedup();
+    let firsts = [0].into_iter().chain(ends.iter().map(|end| end.wrapping_add(1)));
+    let each = firsts.zip(&ends).map(|(first, last)| (address(first), address(*last)));
+    each.map(|(first, last)| Route { first, last, shard: shard(last.ip()) }).collect()
+}
