@@ -7,11 +7,13 @@ use floodwall_config::{Config, named_limits, rate};
 use floodwall_model::{BuiltIn, Limit, Plan, Row, Unit, chance};
 use floodwall_rules::policy::outermost;
 use ipnet::IpNet;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// What is assumed where no router's rate is known.
 pub const USUAL_SAMPLING_RATE: u32 = 1000;
+const MOST_NAMED: usize = 5;
 /// With room for fewer rules than this, `check` warns.
 const FEW_RULES: usize = 100;
 
@@ -61,6 +63,20 @@ pub fn slow_limits(row: &Row, sampling_rate: u32) -> impl Iterator<Item = SlowLi
         let (name, seconds) = (format!("{subject}_{}", unit.name()), chance::seconds_to_prove(2.0, worth));
         SlowLimit { name, limit, sampling_rate, worth, seconds, enough }
     })
+}
+
+/// Names the slowest few limits of all the rows, and counts the rest.
+pub fn slowest_limits(rows: &[Row], sampling_rate: u32) -> Vec<String> {
+    let mut count = 0;
+    let all = rows.iter().flat_map(|row| slow_limits(row, sampling_rate).map(move |slow| (row, slow)));
+    let slowest =
+        all.inspect(|_| count += 1).k_smallest_by(MOST_NAMED, |a, b| a.1.worth.total_cmp(&b.1.worth));
+    let mut notes: Vec<_> =
+        slowest.map(|(row, slow)| format!("{} {}: {slow}", row.customer, row.prefix)).collect();
+    if count > MOST_NAMED {
+        notes.push(format!("{} more limits are slow; `floodwall check` lists them", count - MOST_NAMED));
+    }
+    notes
 }
 
 /// For each address family that has customers and trusted sources, if an edge speaks FlowSpec: the family's name,

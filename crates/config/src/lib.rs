@@ -48,8 +48,6 @@ pub use source::Source;
 
 /// The name of the configuration file in a cluster's folder.
 pub const CONFIG_FILE: &str = "floodwall.toml";
-/// Parsing takes about a hundred times as much memory as the text.
-const LONGEST_CONFIG: usize = 4 << 20;
 /// In a host's bundle, the file that names the host.
 const THIS_HOST: &str = "this-host";
 
@@ -68,9 +66,6 @@ impl Config {
     }
 
     pub fn parse(source: Source) -> Result<Self, Error> {
-        if source.text.len() > LONGEST_CONFIG {
-            return Err(Error::in_file(&source.path, "the file is over 4 MiB long"));
-        }
         let file: File = source.toml()?;
         if *file.version.get_ref() != file::VERSION {
             let cause = format!("this program reads version {} of the configuration", file::VERSION);

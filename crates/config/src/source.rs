@@ -4,8 +4,13 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use toml_parser::lexer::{Token, TokenKind};
 
 use crate::Error;
+
+/// Parsing TOML takes up to a hundred times the text's size, and about a kilobyte more for each table.
+const LONGEST_TOML: usize = 4 << 20;
+const MOST_TABLES: usize = 100_000;
 
 /// The text of a file.
 #[derive(Clone, Debug)]
@@ -44,6 +49,17 @@ impl Source {
     }
 
     pub(crate) fn toml<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        let opens_table = |token: &Token| {
+            matches!(
+                token.kind(),
+                TokenKind::Dot | TokenKind::LeftCurlyBracket | TokenKind::LeftSquareBracket
+            )
+        };
+        let tables = || toml_parser::Source::new(&self.text).lex().filter(opens_table).count();
+        if self.text.len() > LONGEST_TOML || tables() > MOST_TABLES {
+            let cause = format!("the file has over 4 MiB of text, or over {MOST_TABLES} tables and lists");
+            return Err(Error::in_file(&self.path, cause));
+        }
         toml::from_str(&self.text).map_err(|error| match error.span() {
             Some(span) => self.error(span.start, error.message()),
             None => Error::in_file(&self.path, error.message()),

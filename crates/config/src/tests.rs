@@ -222,3 +222,12 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
     assert_eq!(fs::read_to_string(&set_aside[0]).unwrap(), "my own");
     assert!(config.customers_source().unwrap().text.contains("cirrus"));
 }
+
+#[test]
+fn a_configuration_that_would_take_gigabytes_to_parse_is_refused() {
+    for text in [format!("a = [{}]", "{a.b.c=1},".repeat(40_000)), format!("a = [{}]", "1,".repeat(3 << 20))]
+    {
+        let error = Config::parse(Source { path: CONFIG_FILE.into(), text }).unwrap_err().to_string();
+        assert!(error.contains("over 4 MiB of text, or over 100000 tables"), "{error}");
+    }
+}

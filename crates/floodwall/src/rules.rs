@@ -85,6 +85,9 @@ struct Add {
     /// Let this many bits a second through at each edge, such as 100M
     #[arg(long, value_name = "RATE", value_parser = |text: &str| rate::parse(text, Unit::Bits, '.'))]
     rate_limit: Option<u64>,
+    /// Take the place of another operator's rule for the target, even if that unblocks some traffic
+    #[arg(long)]
+    replace: bool,
     /// Only say whose the target is, what the rule would spare, and whether it would be refused
     #[arg(long)]
     dry_run: bool,
@@ -110,7 +113,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Add(Add { target, dry_run: true, .. }) => {
             print(json, client.get(Route::new("rules/review").with("target", target))?, review)
         }
-        Action::Add(Add { target, protocols, signatures, rate_limit, comment, .. }) => {
+        Action::Add(Add { target, protocols, signatures, rate_limit, replace, comment, .. }) => {
             let rate_limit_bps = rate_limit.and_then(NonZeroU64::new);
             let new = NewRule {
                 target: target.to_string(),
@@ -119,6 +122,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 rate_limit_bps,
                 by: user,
                 comment,
+                replace,
             };
             print(json, client.send(Method::POST, Route::new("rules"), &new)?, |rule: Rule| table(&[rule]))
         }

@@ -28,6 +28,7 @@ struct Health {
     status: Status,
     exporters: Vec<Exporter>,
     problems: Vec<String>,
+    notes: Vec<String>,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -35,8 +36,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let status: Status = client.get(Route::new("status"))?;
     let Exporters { exporters, unheard } = client.get(Route::new("exporters"))?;
     let rules = status.leader.as_ref().and_then(|_| client.get::<Rules>(Route::new("rules")).ok());
-    let problems = problems(&client, &status, rules.as_ref())?;
-    let health = Health { status, exporters, problems };
+    let Problems { problems: listed, notes } = client.get(Route::new("problems"))?;
+    let problems = problems(&client, &listed, &status, rules.as_ref());
+    let health = Health { status, exporters, problems, notes };
     if args.cluster.json {
         output::json(&health)?;
     } else {
@@ -51,15 +53,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
             or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), rules.budget))),
             status.controller,
         ))?;
+        health.notes.iter().try_for_each(|note| output::line(format!("note: {note}")))?;
         health.problems.iter().try_for_each(|problem| output::line(format!("problem: {problem}")))?;
     }
     ensure!(health.problems.is_empty(), Exit::Degraded(health.problems.len()));
     Ok(())
 }
 
-fn problems(client: &Client, status: &Status, rules: Option<&Rules>) -> Result<Vec<String>> {
-    let Problems { problems } = client.get(Route::new("problems"))?;
-    let lines = problems.iter().flat_map(|Problem { faults, consequence, .. }| {
+fn problems(client: &Client, listed: &[Problem], status: &Status, rules: Option<&Rules>) -> Vec<String> {
+    let lines = listed.iter().flat_map(|Problem { faults, consequence, .. }| {
         faults.iter().map(move |fault| format!("{fault}: {consequence}"))
     });
     let mut problems: Vec<_> = lines.collect();
@@ -77,7 +79,7 @@ fn problems(client: &Client, status: &Status, rules: Option<&Rules>) -> Result<V
         Ok(_) => {}
         Err(_) => problems.push("the latest window cannot be had; `floodwall top` says why".into()),
     }
-    Ok(problems)
+    problems
 }
 
 fn state(node: &Node) -> &'static str {

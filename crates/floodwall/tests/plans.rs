@@ -156,3 +156,18 @@ fn a_named_token_acts_within_its_role_under_its_own_name_until_it_is_revoked() {
     assert!(entries[2]["subject"].as_str().unwrap().starts_with(&format!("198.18.0.7/32 {id}")));
     assert!(cluster.succeed(&["audit", "--action=revoke-token"]).contains("ana"));
 }
+
+#[test]
+fn status_and_explain_say_which_limits_are_slow_or_never_block() {
+    let customers = "customer,prefix,host_pps\nacme,198.18.0.0/16,8k\n".into();
+    let mut cluster = Cluster::init(BINARY, Spec { customers, ..Spec::default() });
+    let router = "\n[[exporters.router]]\naddress = '127.0.0.2'\nsampling_rate = 4000\n";
+    edit(&cluster.dir().join("floodwall.toml"), |text| text + router);
+    cluster.start_all();
+    for words in [&["status"][..], &["explain", "198.18.0.7"], &["check"]] {
+        eventually("the notes", || {
+            let said = String::from_utf8(cluster.command(words).stdout).unwrap();
+            (said.contains("twice the limit would take 14") && said.contains("obody chose")).then_some(())
+        });
+    }
+}

@@ -10,6 +10,7 @@ use floodwall_config::{built_in_limits, named_limits, parse_network};
 use floodwall_model::{NodeName, Plan, Row, ShardId, Threshold};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use utoipa::{IntoParams, ToSchema};
 
 use super::cluster::sparsest_rate;
@@ -113,7 +114,8 @@ pub(super) struct SearchQuery {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Prefixes {
-    pub rows: Vec<Prefix>,
+    #[schema(value_type = Vec<Prefix>)]
+    pub rows: Vec<Box<RawValue>>,
     /// More rows match than the limit let through.
     pub more: bool,
     /// How many rows match.
@@ -152,10 +154,11 @@ pub(super) async fn search(
             .filter_map(|row| Some((rank(row)?, row)))
             .collect();
         found.sort_by_key(|(rank, _)| *rank);
-        let rows: Vec<_> =
-            found.iter().take(most(query.limit)).map(|(_, row)| Prefix::new(row, &plan)).collect();
-        Ok(Json(Prefixes { more: found.len() > rows.len(), matching: found.len(), network, rows })
-            .into_response())
+        let (matching, most) = (found.len(), most(query.limit));
+        // Each row is written as it is made, since it takes several times the memory of its text.
+        let rows = found.iter().take(most).map(|(_, row)| to_raw_value(&Prefix::new(row, &plan)));
+        let rows = rows.collect::<Result<_, _>>().expect("a row has a JSON form");
+        Ok(Json(Prefixes { more: matching > most, matching, network, rows }).into_response())
     };
     if is_long { api.plan_lane.run(offload(search)).await } else { offload(search).await }
 }

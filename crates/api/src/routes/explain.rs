@@ -124,10 +124,19 @@ pub(super) async fn explain(
         epoch: view.as_ref().map(|view| view.period.epoch()),
         status: view.as_ref().map(|view| view.status),
         missing: view.map(|view| view.missing).unwrap_or_default(),
-        notes: Vec::new(),
+        notes: notes(row, super::cluster::sparsest_rate(&api).await),
         targets,
         rules: facts.rules,
     }))
+}
+
+fn notes(row: &Row, sampling_rate: Option<u32>) -> Vec<String> {
+    let built_in = floodwall_config::built_in_limits(&row.limits);
+    let unchosen = (!built_in.is_empty()).then(|| {
+        format!("Nobody chose {}, so a flood over those only raises an alert.", built_in.join(", "))
+    });
+    let slow = sampling_rate.into_iter().flat_map(|rate| crate::advice::slow_limits(row, rate));
+    unchosen.into_iter().chain(slow.map(|slow| format!("{slow}."))).collect()
 }
 
 fn limits(row: &Row, address: IpAddr) -> Vec<(Level, IpNet, ClassLimit)> {

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::cluster::{self, Exporter, Node, Status};
-use crate::Api;
+use crate::offload::offload;
+use crate::{Api, advice};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problems {
     /// The gravest first.
     pub problems: Vec<Problem>,
+    /// What the plan makes slow to block, or never blocks. These are choices, and not faults.
+    pub notes: Vec<String>,
 }
 
 /// Some faults that have the same consequence.
@@ -30,7 +33,19 @@ pub struct Problem {
 pub(super) async fn list(State(api): State<Api>) -> Json<Problems> {
     let (status, exporters) =
         (cluster::status(State(api.clone())).await, cluster::exporters(State(api.clone())).await);
-    Json(Problems { problems: of(&api, &status, &exporters.exporters) })
+    Json(Problems { problems: of(&api, &status, &exporters.exporters), notes: notes(&api).await })
+}
+
+async fn notes(api: &Api) -> Vec<String> {
+    let Ok(plan) = api.plan() else { return Vec::new() };
+    let sampling_rate = cluster::sparsest_rate(api).await;
+    offload(move || {
+        let alert_only = plan.policy.alert_only.then(|| "alert_only is set, so no flood is blocked".into());
+        let slow =
+            sampling_rate.into_iter().flat_map(|rate| advice::slowest_limits(plan.customers.rows(), rate));
+        alert_only.into_iter().chain(advice::unchosen(plan.customers.rows())).chain(slow).collect()
+    })
+    .await
 }
 
 fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {

@@ -225,6 +225,9 @@ pub struct NewRule {
     pub by: Option<String>,
     #[serde(alias = "reason")]
     pub comment: Option<String>,
+    /// Take the place of another operator's rule even if that unblocks some traffic.
+    #[serde(default)]
+    pub replace: bool,
 }
 
 /// Blocks a target until an operator withdraws the rule. It takes over an automatic rule on the same target.
@@ -251,8 +254,8 @@ pub(super) async fn block(
         matched.map(|name| name.as_str().unwrap_or_default().to_owned()).collect::<Vec<_>>().join(", ");
     let rate = new.rate_limit_bps.map_or(String::new(), |bps| format!(" over {bps} bit/s"));
     let deed = deed(&actor, "block", matched + &rate, &by, &comment);
-    command(&api, deed, Command::Block(Block { target: network(&new.target)?, classes, action, by, comment }))
-        .await
+    let block = Block { target: network(&new.target)?, classes, action, by, comment };
+    command(&api, deed, if new.replace { Command::Replace(block) } else { Command::Block(block) }).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use super::header::{Column, Header};
 use super::write::{as_text_cell, from_text_cell, name_cell};
 use super::{is_filler, parse_name};
+use crate::limits::LimitName;
 use crate::{Error, Source, parse_network};
 
 /// A row's cells, by heading. Settings go by their usual names, however the file spells them.
@@ -47,7 +48,7 @@ pub fn edit_rows(source: &Source, mut edits: RowEdits) -> Result<String, Error> 
         return Err(Error::in_file(&source.path, format!("{name:?} holds a control character")));
     }
     let used: BTreeSet<_> = cells.filter(|(_, cell)| !cell.is_empty()).map(|(name, _)| name).collect();
-    let added: Vec<_> = used.into_iter().filter(|name| !names.contains(name)).cloned().collect();
+    let mut added: Vec<_> = used.into_iter().filter(|name| !names.contains(name)).cloned().collect();
     if let Some(name) =
         added.iter().find(|name| Column::known(name).and_then(Column::name).as_ref() != Some(name))
     {
@@ -56,6 +57,7 @@ pub fn edit_rows(source: &Source, mut edits: RowEdits) -> Result<String, Error> 
             format!("{name:?} is not a setting, or a column of this file"),
         ));
     }
+    added.sort_by_cached_key(|name| LimitName::all().position(|limit| limit == *name).unwrap_or(usize::MAX));
     names.extend(added.iter().cloned());
 
     let text = &source.text;

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
+use floodwall_attacks::Search;
 use floodwall_config::{Cells, RowEdits, edit_rows, rate};
-use floodwall_model::{Customers, Epoch, Level, Limit, Plan, RowId, Unit, Volume, chance};
+use floodwall_model::{Customers, Epoch, Level, Limit, Plan, RowId, Time, Unit, Volume, chance};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -16,6 +17,7 @@ use super::learning::{History, SLICES_TO_SUSTAIN, Terms};
 use super::{DAY, Peaks, Period, Reader};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
+use crate::routes::attacks::story_of;
 use crate::routes::plans::texts::InForce;
 use crate::routes::rule::{Rule, Source};
 use crate::routes::{cluster, most};
@@ -30,6 +32,9 @@ const GOOD_WORTH: f64 = 100.0;
 const QUIET_SECONDS: i64 = 60;
 /// An alert for a flood that was shorter than this is taken for an attack.
 const BRIEF_SECONDS: i64 = 120;
+/// The latest 100,000 floods are left out by name. An earlier one is left out only if it was brief and rare.
+const FLOODS_A_PAGE: usize = 500;
+const MOST_PAGES: usize = 200;
 
 #[derive(Deserialize, IntoParams)]
 pub(in crate::routes) struct SuggestQuery {
@@ -132,7 +137,7 @@ pub(in crate::routes) async fn suggest(
     let lane = api.history_lane.clone();
     let work = async move {
         let now = InForce::read(&api).await?;
-        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan).await?);
+        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
         let (learner, saved) = period.read(&api, Learner { plan, floods, histories: HashMap::new() }).await?;
         // A new cluster's first quiet hour would otherwise pass for a week.
         if saved.first().is_none_or(|first| first - period.epochs.start >= DAY) {
@@ -174,20 +179,33 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or a brief alert, as far as the controllers remember.
-async fn floods(api: &Api, plan: &Plan) -> Result<HashMap<RowId, Vec<Range<Epoch>>>, Error> {
-    let read = api.controller.read(|_, context| {
-        context.ledger.history().chain(context.ledger.rules()).cloned().collect::<Vec<_>>()
-    });
+/// When each row had an automatic rule or a brief alert, from the record of attacks.
+async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<HashMap<RowId, Vec<Range<Epoch>>>, Error> {
     let mut floods = HashMap::<_, Vec<_>>::new();
-    for record in read.await? {
-        let rule = Rule::recorded(&record);
-        let start = rule.detected_at.epoch() - 1;
-        let end = rule.ended_at.map_or(Epoch::MAX, |at| (at.epoch() - QUIET_SECONDS).max(start + 2));
-        let counts =
-            if record.is_alert() { end - start < BRIEF_SECONDS } else { rule.origin != Source::Operator };
-        if let Some(row) = plan.customers.covering(rule.target).filter(|_| counts) {
-            floods.entry(row).or_default().push(start..end);
+    let mut search =
+        Search { from: Some(Time::start_of(period.epochs.start)), limit: FLOODS_A_PAGE, ..Search::default() };
+    for _ in 0..MOST_PAGES {
+        let page = api.attacks.search(search.clone()).await?.value;
+        for record in page.iter().filter(|record| record.details.is_some()) {
+            let Rule { origin, target, detected_at, ended_at, .. } = story_of(record)?.rule;
+            let start = detected_at.epoch() - 1;
+            let end = match (record.head.totals.flood, ended_at) {
+                (Some((_, last)), _) => last + 2,
+                (None, Some(at)) => (at.epoch() - QUIET_SECONDS).max(start + 2),
+                (None, None) => Epoch::MAX,
+            };
+            let counts = match origin {
+                Source::Alert => end - start < BRIEF_SECONDS,
+                Source::Automatic | Source::Cover => true,
+                Source::Operator => false,
+            };
+            if let Some(row) = plan.customers.covering(target).filter(|_| counts) {
+                floods.entry(row).or_default().push(start..end);
+            }
+        }
+        search.before = page.get(FLOODS_A_PAGE - 1).map(|last| last.head.key());
+        if search.before.is_none() {
+            break;
         }
     }
     Ok(floods)
