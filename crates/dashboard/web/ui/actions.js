@@ -98,10 +98,21 @@ export function askToBlock(network) {
         ),
       existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
       existing?.origin === "operator" &&
-        h("label", null, h("span", null, h("input", { type: "checkbox", name: "replace" }), " Replace it even if that lets some traffic through")),
+        h(
+          "label",
+          null,
+          h(
+            "span",
+            null,
+            h("input", { type: "checkbox", name: "replace" }),
+            " Replace it even if that lets some traffic through",
+          ),
+        ),
     ];
     confirm(`Block ${rule.target}?`, "Block", warnings, async (form) => {
-      location.hash = link("attack", { id: (await call("POST", "rules", {}, { ...rule, replace: form.has("replace") || undefined })).id });
+      location.hash = link("attack", {
+        id: (await call("POST", "rules", {}, { ...rule, replace: form.has("replace") || undefined })).id,
+      });
     });
   });
 }

@@ -1,0 +1,92 @@
+// From alert only to blocking, and who did what, as a new operator goes through the settings.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SERVER, follow, press, see, withBrowser } from "./browser.js";
+import { Cluster, MINUTE_PATIENCE_MS, eventually } from "./cluster.js";
+
+const cluster = new Cluster(7);
+const [router] = cluster.routers;
+// Twice the built-in limit for a host.
+router.traffic.set("198.18.0.7", 40);
+const { open, signedIn } = withBrowser(cluster, () =>
+  cluster.start("customer,prefix\ncache,198.18.0.0/24\nidle,198.18.1.0/24\n"),
+);
+
+/** @param {import("playwright-core").Page} page @param {string} name */
+const agree = (page, name) => page.locator("dialog").getByRole("button", { name, exact: true }).click();
+
+test("alert only, learn, preview and go live end with the busy cache open and an idle row protected", async () => {
+  const page = await signedIn("settings");
+  await press(page, "Alert only…");
+  await agree(page, "Alert only");
+  await see(page, "Go live…");
+  const isLearned = async () =>
+    (await cluster.get(SERVER, `suggestions?from=${Math.floor(Date.now() / 1000) - 3600}`)).slices > 1;
+  await eventually("two minutes are saved", isLearned, MINUTE_PATIENCE_MS);
+
+  await page.getByRole("link", { name: "Learn limits" }).click();
+  await page.getByLabel("Period").selectOption("3600");
+  await press(page, "Preview the plan in force");
+  await see(page, "Now: 0 blocked, and 1 with only an alert.");
+  await press(page, "Learn and preview");
+  await see(page, "2 rows get new or newly chosen limits");
+  await see(page, "Now: 0 blocked, and 0 with only an alert.");
+  await press(page, "Apply…");
+  await see(page, "0 added, 0 removed, 2 changed", "dialog");
+  await agree(page, "Apply");
+  await see(page, "Applied as plan 3");
+
+  await page.getByRole("link", { name: "Plan", exact: true }).click();
+  await press(page, "Go live…");
+  await agree(page, "Go live");
+  await see(page, "Alert only…");
+  await follow(page, "Show");
+  await see(page, "alert_only true → false");
+
+  router.traffic.set("198.18.1.9", 60);
+  const blocked = async () => {
+    const { rules } = await cluster.get(SERVER, "rules");
+    return rules.length > 0 && rules.map((/** @type {Rule} */ rule) => rule.target);
+  };
+  assert.deepEqual(await eventually("the flood is blocked", blocked), ["198.18.1.9/32"]);
+  assert.deepEqual(
+    (await cluster.get(SERVER, "rules/history")).rules.filter(
+      (/** @type {Rule} */ rule) => rule.origin !== "alert",
+    ),
+    [],
+  );
+});
+
+test("a customer is added, and an edit of an older version is refused", async () => {
+  const page = await signedIn(`settings?tab=customer&name=${encodeURIComponent("<b>New & Co")}`);
+  await press(page, "Add a row…");
+  await page.getByLabel("prefix", { exact: true }).fill("203.0.113.0/24");
+  await page.getByLabel("host_bps").fill("5G");
+  await agree(page, "Save");
+  await see(page, "5G", "table");
+
+  await press(page, "Change…");
+  await cluster.output("customer", "set", "idle", "198.18.1.0/24", "host_bps=9G");
+  await page.getByLabel("host_bps").fill("6G");
+  await agree(page, "Save");
+  await see(page, /not based on plan \d/, "dialog");
+});
+
+test("a named token signs in under its role, and is signed out when it is revoked", async () => {
+  const admin = await signedIn("settings?tab=tokens");
+  await press(admin, "Add a token…");
+  await admin.getByLabel("Name").fill("ana");
+  await agree(admin, "Add");
+  const viewer = await open(`#/settings?token=${await admin.locator(".settings code").textContent()}`);
+  await see(viewer, "Signed in as ana (viewer). Only an admin's token can change settings.");
+  await see(viewer, "Customer rows");
+  assert.equal(await viewer.getByRole("button", { name: "Alert only…" }).count(), 0);
+
+  await press(admin, "Revoke…");
+  await agree(admin, "Revoke");
+  await see(viewer, "did not accept the token");
+  await admin.getByRole("link", { name: "Audit log" }).click();
+  await see(admin, "revoke-token");
+  await see(admin, "<b>New & Co");
+});
