@@ -21,10 +21,10 @@ const START_LEAD_SECONDS: Epoch = 3;
 const ROWS_A_SECOND: usize = 20_000;
 /// A plan is kept while a window this recent was counted under it.
 const KEEP_SECONDS: Epoch = 300;
-/// Every node holds the kept plans in memory. Beyond two plans, they may have this many rows together.
-const MOST_KEPT_ROWS: usize = 1_200_000;
-/// A small plan counts as this many rows, which bounds the number of kept plans too.
-const LEAST_ROWS: usize = 4000;
+/// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
+const MOST_KEPT_BYTES: usize = 360_000_000;
+/// A small plan counts as this many bytes, which bounds the number of kept plans too.
+const LEAST_BYTES: usize = 1_200_000;
 const MOST_REVISIONS: usize = 1000;
 /// The files of earlier plans are kept, newest first, up to this many compressed bytes.
 const MOST_TEXT_BYTES: usize = 16 << 20;
@@ -70,7 +70,7 @@ pub struct Reloaded {
 /// Why files did not become the plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    #[error("these files are not based on plan {0}, which is in force, and would undo changes made since")]
+    #[error("this change is not based on plan {0}, which is in force, and could undo what was changed since")]
     Stale(u64),
     #[error("the cluster has {0} shards, and none can be removed, since each holds saved minutes")]
     ShardsMustStay(ShardId),
@@ -145,8 +145,8 @@ impl Registry {
             }
             let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
             let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
-            let rows = kept.chain([&draft.plan]).map(|plan| plan.customers.rows().len().max(LEAST_ROWS));
-            if plans.newest().version > oldest && rows.sum::<usize>() > MOST_KEPT_ROWS {
+            let bytes = kept.chain([&draft.plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
+            if plans.newest().version > oldest && bytes.sum::<usize>() > MOST_KEPT_BYTES {
                 return Err(Rejection::TooFrequent);
             }
         }

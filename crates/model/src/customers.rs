@@ -113,8 +113,8 @@ pub fn subnet_key(address: IpAddr) -> u64 {
 }
 
 /// The customer file, indexed for the longest match.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Vec<Row>", into = "Vec<Row>")]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "Vec<Row>")]
 pub struct Customers {
     rows: Vec<Row>,
     owners: Ranges<RowId>,
@@ -157,6 +157,12 @@ impl Customers {
     }
 }
 
+impl Serialize for Customers {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.rows.serialize(serializer)
+    }
+}
+
 impl PartialEq for Customers {
     fn eq(&self, other: &Self) -> bool {
         self.rows == other.rows
@@ -168,7 +174,8 @@ impl Eq for Customers {}
 impl From<Vec<Row>> for Customers {
     /// The rows' prefixes must be distinct and have no host bits set.
     fn from(mut rows: Vec<Row>) -> Self {
-        rows.sort_by_key(|row| row.prefix);
+        rows.shrink_to_fit();
+        rows.sort_unstable_by_key(|row| row.prefix);
         let owners = Ranges::longest_match(rows.iter().map(|row| row.prefix).zip(0..), NO_ROW);
         let mut parents: Vec<Option<RowId>> = Vec::with_capacity(rows.len());
         for (row, id) in rows.iter().zip(0..) {

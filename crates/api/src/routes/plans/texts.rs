@@ -8,8 +8,9 @@ use floodwall_model::Plan;
 
 use crate::{Api, Error, advice};
 
-/// A controller with 2 GiB can hold the plans, the log entry and the snapshot that a file of this many rows makes.
+/// A controller with 2 GiB can hold the plans, the log entry and the snapshot that a file of this size makes.
 const MOST_ROWS: usize = 500_000;
+const MOST_MEGABYTES: usize = 160;
 
 /// The newest plan.
 pub(in crate::routes) struct InForce {
@@ -85,7 +86,13 @@ impl Texts {
     }
 
     pub(in crate::routes) fn plan(&self) -> Result<Plan, Error> {
-        Ok(self.config.plan_with_at_most(&self.customers, MOST_ROWS)?)
+        let plan = self.config.plan_with_at_most(&self.customers, MOST_ROWS)?;
+        match plan.footprint() / 1_000_000 {
+            size if size > MOST_MEGABYTES => Err(Error::Refused(format!(
+                "the plan would take {size} MB on every node, and the limit is {MOST_MEGABYTES}; use fewer rows or shorter names"
+            ))),
+            _ => Ok(plan),
+        }
     }
 
     /// Checks the files as `floodwall check` does, and packs them.

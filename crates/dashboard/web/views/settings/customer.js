@@ -15,13 +15,13 @@ import { Job, button, callPatiently, entered, when } from "./shared.js";
 
 const USUAL = [
   "prefix",
+  "alert_only",
   "host_pps",
   "host_bps",
   "subnet_pps",
   "subnet_bps",
   "prefix_pps",
   "prefix_bps",
-  "alert_only",
 ];
 
 /** @type {Tab} */
@@ -42,13 +42,15 @@ export const customerTab = ({ name }) => {
 
   /** @param {Customer} edited */
   async function save(edited) {
-    const { changed, version } = await (edited.rows.length > 0
-      ? callPatiently("PUT", path, {}, edited)
-      : callPatiently("DELETE", path, { based_on: edited.based_on }));
+    const saving =
+      edited.rows.length > 0
+        ? callPatiently("PUT", path, {}, edited)
+        : callPatiently("DELETE", path, { based_on: edited.based_on });
+    // After a refusal too, so that the next try starts from the plan in force.
+    const { changed, version } = await saving.finally(() => customer.run(load));
     outcome = changed
       ? `Saved as plan ${version}, which takes effect in a few seconds.`
       : "No setting changed.";
-    customer.run(load);
   }
 
   /** @param {Customer} now @param {Cells} [row] */
