@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use floodwall_api::routes::limits::preview::{Findings, Preview, Proposed};
 use floodwall_config::{Config, Source};
-use floodwall_model::Time;
+use floodwall_model::{Level, Time};
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster};
@@ -50,7 +50,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
-    let mut table = Table::new(&["CUSTOMER", "TARGET", "PEAK", "LIMIT", "WHEN", "OUTCOME"]);
+    let mut table = Table::new(&["CUSTOMER", "TARGET", "PEAK, AT MOST", "LIMIT", "WHEN", "OUTCOME"]);
     for it in &all.findings {
         let last = units::moment(Time::start_of(it.last));
         let (target, when) = match slices {
@@ -58,6 +58,9 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
                 format!("{} of {}", units::name(it.level), it.target),
                 format!("in {} of {slices} slices, last {last}", it.slices),
             ),
+            None if it.level == Level::Host && it.target != it.target.addr().into() => {
+                (format!("host of {}", it.target), last)
+            }
             None => (it.target.to_string(), last),
         };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));

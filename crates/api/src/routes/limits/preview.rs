@@ -3,7 +3,7 @@
 //! It goes by whole seconds and by the limits over all protocols, and does not apply the test of chance. So it
 //! names traffic that only just crosses a limit, and knows nothing of limits such as `syn_pps`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ use crate::{Api, Error, schema};
 
 /// The present is this long before the latest second, which may still lack records.
 const SECONDS_AGO: i64 = 3;
+const MOST_SUBNETS: usize = 10_000;
 
 /// Files to try. One that is left out is as in the plan in force.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -71,12 +72,12 @@ pub struct Findings {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
     pub customer: String,
-    /// For the saved period, the row that holds the target.
+    /// The target. Where that is not known, the row or the subnet that holds it.
     #[schema(value_type = String)]
     pub target: IpNet,
     #[schema(value_type = String)]
     pub level: Level,
-    /// The busiest second.
+    /// The busiest second. For a host it is an upper bound.
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
     #[schema(value_type = Object)]
@@ -205,13 +206,16 @@ fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
 /// Judges a recent second's hosts, then its subnets and rows, each less what is blocked inside it.
 async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Result<Vec<Finding>, Error> {
     let epoch = api.traffic.latest_epoch().await? - SECONDS_AGO;
-    let mut found = Vec::<Finding>::new();
+    let (mut found, mut subnets) = (Vec::<Finding>::new(), Default::default());
     for (level, by) in Level::ALL.into_iter().zip([By::Host, By::Subnet, By::Prefix]) {
         let question = Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX });
         let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
         let report = Report::of_rows(view, api.traffic.now());
         if level == Level::Host && !report.missing.is_empty() {
             warnings.push("the present second lacks some records, so more may be over a limit now".into());
+        }
+        if level == Level::Subnet {
+            subnets = report.rows.clone();
         }
         let plan = plan.clone();
         let judge = move || {
@@ -237,5 +241,30 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
         };
         found = offload(judge).await;
     }
+    let (shared, targets) = (plan.clone(), found.iter().map(|finding| finding.target).collect());
+    let busy = offload(move || busy_subnets(&shared, &subnets, &targets)).await;
+    if busy.len() > MOST_SUBNETS {
+        warnings.push(format!("only the {MOST_SUBNETS} busiest subnets are searched for light hosts now"));
+    }
+    // A window lists only the hosts that are heavy in the whole network. The others share one upper bound in each subnet.
+    let question = Question::counts(busy.iter().take(MOST_SUBNETS).map(|subnet| subnet.addr().into()), None);
+    let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
+    found.extend(busy.iter().zip(&view.answer.counts).filter_map(|(subnet, bounds)| {
+        let row = plan.customers.row(plan.customers.covering(*subnet)?);
+        let finding =
+            Finding::judge(row, Level::Host, subnet.addr().into(), (*bounds)?.upper.volume(), epoch)?;
+        Some(Finding { target: *subnet, ..finding }.under_policy(plan))
+    }));
     Ok(found)
+}
+
+/// The subnets that carry enough for one host to be over its limit, and in which nothing has been found.
+fn busy_subnets(plan: &Plan, subnets: &[traffic::Row], found: &BTreeSet<IpNet>) -> Vec<IpNet> {
+    let busy = subnets.iter().filter_map(|count| {
+        let subnet = network(&count.key).ok()?;
+        let row = plan.customers.row(plan.customers.covering(subnet)?);
+        let is_found = found.range(subnet..).next().is_some_and(|first| subnet.contains(first));
+        (!is_found && row.limits.host.load(count.count().volume()) > 1.0).then_some(subnet)
+    });
+    busy.collect()
 }

@@ -2,7 +2,7 @@
 
 import { call } from "../../api.js";
 import { h } from "../../dom.js";
-import { duration, limit, rate, whole } from "../../format.js";
+import { duration, limit, rate, target, whole } from "../../format.js";
 import { confirm } from "../../ui/actions.js";
 import { chip, cutShort, empty, panel, table } from "../../ui/parts.js";
 import {
@@ -177,8 +177,14 @@ function previewed({ past, now, from, slices, warnings: notes }) {
     findings.length > 0 &&
       table(findings, [
         ["Customer", (row) => row.customer, "name"],
-        ["Target", (row) => (isPast ? `${row.level} of ${row.target}` : row.target)],
-        ["Peak", (row) => traffic(row.peak), "num"],
+        [
+          "Target",
+          (row) =>
+            isPast || (row.level === "host" && target(row.target) === row.target)
+              ? `${row.level} of ${row.target}`
+              : row.target,
+        ],
+        ["Peak, at most", (row) => traffic(row.peak), "num"],
         ["Limit", (row) => limitOf(row.limit), "num"],
         isPast && ["When", (row) => `in ${row.slices} of ${slices} slices, last ${moment(row.last * 1000)}`],
         ["Outcome", (row) => (row.alert ? chip("warn", `alert: ${row.alert}`) : chip("bad", "blocked"))],
