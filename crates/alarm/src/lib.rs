@@ -2,7 +2,7 @@
 //!
 //! Nearly all traffic goes to targets that are far from their limits, and sending it to three replicas would be most of
 //! the cluster's work. So the lane has two grades. A collector's [`Forwarder`] sends a few random *signs* of every
-//! target's traffic, about 32 for each limit's worth. When they show that a target is warm, a replica's [`Detector`]
+//! target's traffic, at least 32 for each limit's worth. When they show that a target is warm, a replica's [`Detector`]
 //! asks the collectors to *watch* it. They then send exact sums of its traffic, from two seconds before the request on.
 //!
 //! Only exact sums prove a flood, and each record is in at most one of them. So whatever is lost, late or not yet
@@ -19,8 +19,6 @@ use floodwall_model::Time;
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;
 
-/// How many signs stand for one second at the lowest of a row's limits.
-const SIGNS_PER_LIMIT: f32 = 32.0;
 /// The slices in a second.
 const SECOND: i32 = (1000 / SLICE_MS) as i32;
 

@@ -1,6 +1,23 @@
 //! Turns traffic into load: the part that it is of one second at a limit.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Limit};
+use floodwall_model::{Class, ClassLimit, ClassSet, Limit, Row};
+
+/// The fewest and the most signs that stand for one second at a limit.
+const SIGNS_PER_LIMIT: [f32; 2] = [32.0, 2048.0];
+/// Between those, a sign stands for this many packets, which is a few records. Busy targets have high limits, and the
+/// finer signs spare them a watch. For a limit in bits, packets are taken to have a thousand bytes.
+const PACKETS_PER_SIGN: f32 = 8000.0;
+
+/// The lowest of a row's limits on all classes together.
+pub(crate) fn lowest_limit(row: &Row) -> Limit {
+    row.limits.host.tighter(row.limits.subnet).tighter(row.limits.prefix)
+}
+
+/// How many signs stand for one second at the lowest of a row's limits that applies to them.
+pub(crate) fn signs_per_limit(row: &Row) -> f32 {
+    let Limit { pps, bps } = lowest_limit(row);
+    (pps.min(bps / 8000) as f32 / PACKETS_PER_SIGN).clamp(SIGNS_PER_LIMIT[0], SIGNS_PER_LIMIT[1])
+}
 
 /// The load of one packet and of one byte.
 #[derive(Clone, Copy, Debug, Default)]
@@ -9,6 +26,14 @@ pub(crate) struct UnitLoads([f32; 2]);
 impl UnitLoads {
     pub(crate) fn of(limit: Limit) -> Self {
         Self([1.0 / limit.pps as f32, 8.0 / limit.bps as f32])
+    }
+
+    pub(crate) fn times(self, factor: f32) -> Self {
+        Self(self.0.map(|load| load * factor))
+    }
+
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self([0, 1].map(|unit| self.0[unit].max(other.0[unit])))
     }
 
     /// In whichever unit is nearer to the limit.
@@ -31,6 +56,16 @@ impl Scale {
     pub(crate) fn new(all: Limit, by_class: &[ClassLimit]) -> Self {
         let by_class = by_class.iter().map(|each| (each.classes, UnitLoads::of(each.limit))).collect();
         Self { all: UnitLoads::of(all), by_class }
+    }
+
+    pub(crate) fn times(mut self, factor: f32) -> Self {
+        self.by_class.iter_mut().for_each(|(_, units)| *units = units.times(factor));
+        Self { all: self.all.times(factor), ..self }
+    }
+
+    /// The highest loads that any class has.
+    pub(crate) fn highest(&self) -> UnitLoads {
+        self.by_class.iter().fold(self.all, |highest, (_, units)| highest.max(*units))
     }
 
     #[inline]

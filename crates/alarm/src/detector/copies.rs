@@ -4,7 +4,7 @@
 //! copy that has the most in it counts. Nothing waits for the other copy, and a collector's death loses nothing.
 //! The past does not say where its traffic came from, so no copy may stay or come once its rival has been folded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwall_wire::dual::Source;
 use foldhash::{HashMap, HashSet};
@@ -74,7 +74,7 @@ impl Copies {
     }
 
     /// The copies that do not count among these pieces.
-    fn left_out(&self, pieces: &[Piece]) -> BTreeSet<(Source, CollectorId)> {
+    fn left_out(&self, pieces: &VecDeque<Piece>) -> BTreeSet<(Source, CollectorId)> {
         if self.shared.is_empty() {
             return BTreeSet::new();
         }
@@ -94,29 +94,30 @@ impl Copies {
     }
 
     /// The pieces that count.
-    pub(super) fn once<'a>(&self, pieces: &'a [Piece]) -> impl Iterator<Item = &'a Piece> + use<'a> {
+    pub(super) fn once<'a>(&self, pieces: &'a VecDeque<Piece>) -> impl Iterator<Item = &'a Piece> + use<'a> {
         let left_out = self.left_out(pieces);
         pieces
             .iter()
             .filter(move |piece| left_out.is_empty() || !left_out.contains(&(piece.source, piece.collector)))
     }
 
-    /// Leaves no other copy of the pieces that are about to be folded.
-    pub(super) fn remove_rivals_of(&self, pieces: &mut Vec<Piece>, is_due: impl Fn(&Piece) -> bool) {
-        let left_out = self.left_out(pieces);
-        if left_out.is_empty() {
-            return;
-        }
-        let is_left_out = |piece: &Piece| left_out.contains(&(piece.source, piece.collector));
+    /// Picks the pieces that must go before the first `due` are folded, if any must: all other copies of those.
+    pub(super) fn rivals_of_first(
+        &self,
+        pieces: &VecDeque<Piece>,
+        due: usize,
+    ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
+        let left_out = Some(self.left_out(pieces)).filter(|left_out| !left_out.is_empty())?;
+        let is_left_out = move |piece: &Piece| left_out.contains(&(piece.source, piece.collector));
         let mut folded = BTreeMap::<Source, Slice>::new();
-        for piece in pieces.iter().filter(|piece| is_due(piece) && !is_left_out(piece)) {
+        for piece in pieces.range(..due).filter(|piece| !is_left_out(piece)) {
             folded
                 .entry(piece.source)
                 .and_modify(|sent| *sent = piece.sent().max(*sent))
                 .or_insert(piece.sent());
         }
         let is_near =
-            |piece: &Piece| folded.get(&piece.source).is_some_and(|sent| piece.sent() <= sent + GUARD);
-        pieces.retain(|piece| !(is_left_out(piece) && (is_due(piece) || is_near(piece))));
+            move |piece: &Piece| folded.get(&piece.source).is_some_and(|sent| piece.sent() <= sent + GUARD);
+        Some(move |place, piece: &Piece| is_left_out(piece) && (place < due || is_near(piece)))
     }
 }

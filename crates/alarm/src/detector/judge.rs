@@ -5,7 +5,7 @@ use ipnet::IpNet;
 
 use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
-use super::proof::{Proof, Verdict, is_over, prove};
+use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Share, Slice};
 use super::track::{Proved, Test, Track};
 use super::{Detector, classes};
@@ -274,12 +274,5 @@ impl Detector {
             arrived_at: self.time(arrived + 1).min(self.now),
             detected_at: earlier.map_or(self.now, |proved| proved.crossing.detected_at),
         }
-    }
-
-    /// Whether a ruled target's newest traffic is over a limit, or older traffic that has lately arrived.
-    pub(super) fn is_loud(&self, target: IpNet, row: &Row) -> bool {
-        let (case, from) = (self.case(target, row, Test::Chosen), self.slice(self.now) - USUAL_REACH);
-        is_over(prove(&self.shares(case, from), from, &case.test.limits(row, target), ClassSet::NONE).highest)
-            || self.returned(target, row, case.floor).is_ok()
     }
 }

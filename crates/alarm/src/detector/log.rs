@@ -1,8 +1,11 @@
 //! The exact sums that have come for one prefix: as they came for a few seconds, and then ever more coarsely.
 
+use std::collections::VecDeque;
 use std::net::IpAddr;
 
 use floodwall_wire::dual::Source;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 use itertools::Itertools;
 
 use super::CollectorId;
@@ -13,7 +16,7 @@ use crate::SECOND;
 /// How far back traffic is kept. It covers the longest span that is tested, behind a flow cache's timeouts.
 pub(super) const HORIZON: Slice = 120 * SECOND;
 /// A piece stays recent for this many foldings.
-const RECENT_FOLDS: u8 = 3;
+const RECENT_FOLDS: usize = 3;
 /// The past is kept by this many slices at first, so that a late router's half of a burst still meets the other.
 const TENTH: Slice = SECOND / 10;
 /// That is for this long, and every so many foldings the rest is added up by the second.
@@ -31,8 +34,6 @@ pub(super) struct Piece {
     pub(super) lag: i16,
     /// The slices from its sending to that arrival.
     pub(super) delay: u16,
-    /// How many foldings it has been through.
-    pub(super) folds: u8,
 }
 
 impl Piece {
@@ -47,7 +48,10 @@ impl Piece {
 
 #[derive(Default)]
 pub(super) struct Log {
-    pub(super) recent: Vec<Piece>,
+    /// In the order of their coming.
+    recent: VecDeque<Piece>,
+    /// How many of them there were at each of the last foldings, the oldest first.
+    marks: [usize; RECENT_FOLDS - 1],
     pub(super) past: Vec<Share>,
     /// No share of the past lies in this slice or a later one.
     past_end: Option<Slice>,
@@ -59,6 +63,33 @@ impl Log {
         self.recent.is_empty() && self.past.is_empty()
     }
 
+    pub(super) fn recent(&self) -> &VecDeque<Piece> {
+        &self.recent
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, piece: Piece) {
+        if self.recent.len() == self.recent.capacity() {
+            self.recent.reserve_exact(self.recent.len() / 2 + 4);
+        }
+        self.recent.push_back(piece);
+    }
+
+    /// Takes out the recent pieces that `is_wanted` picks by their place and content.
+    pub(super) fn take(&mut self, is_wanted: impl Fn(usize, &Piece) -> bool) -> Vec<Piece> {
+        let (mut taken, mut place, marks) = (Vec::new(), 0, self.marks);
+        self.recent.retain(|piece| {
+            let goes = is_wanted(place, piece);
+            if goes {
+                taken.push(*piece);
+                self.marks.iter_mut().zip(marks).for_each(|(mark, was)| *mark -= usize::from(place < was));
+            }
+            place += 1;
+            !goes
+        });
+        taken
+    }
+
     /// The shares of the past that reach `from`.
     pub(super) fn past_from(&self, from: Slice) -> impl Iterator<Item = &Share> {
         let past = if self.past_end.is_some_and(|end| from < end) { &self.past[..] } else { &[] };
@@ -67,31 +98,21 @@ impl Log {
 
     /// Moves the oldest of the recent pieces to the past. Call it every two seconds.
     pub(super) fn fold(&mut self, copies: &Copies, now: Slice) {
-        self.recent.iter_mut().for_each(|piece| piece.folds += 1);
-        let is_due = |piece: &Piece| piece.folds >= RECENT_FOLDS;
-        copies.remove_rivals_of(&mut self.recent, is_due);
-        let tenth = |slice: Slice| slice.div_euclid(TENTH) * TENTH;
-        let mut due = Vec::new();
-        self.recent.retain(|piece| {
-            if is_due(piece) {
-                due.push((tenth(piece.share.first()), tenth(piece.share.last) + TENTH, piece.share));
-            }
-            !is_due(piece)
-        });
-        let key = |(start, end, share): &(Slice, Slice, Share)| {
-            u64::from(start.cast_unsigned()) << 32 | ((end - start) as u64) << 8 | u64::from(share.tag.0)
-        };
-        due.sort_unstable_by_key(key);
-        for alike in due.chunk_by(|a, b| key(a) == key(b)) {
-            let ((start, end, first), amounts) = (alike[0], alike.iter().map(|(.., share)| share.amount()));
-            self.past.push(Share::new(
-                start..end,
-                first.tag,
-                Age::Past,
-                amounts.fold(Amount::default(), |a, b| a + b),
-            ));
+        if let Some(is_rival) = copies.rivals_of_first(&self.recent, self.marks[0]) {
+            self.take(is_rival);
+        }
+        let (due, tenth) = (self.marks[0], |slice: Slice| slice.div_euclid(TENTH) * TENTH);
+        let mut sums =
+            IndexMap::<_, Amount, FixedState>::with_capacity_and_hasher(due.min(64), FixedState::default());
+        for Piece { share, .. } in self.recent.drain(..due) {
+            *sums.entry((tenth(share.first()), tenth(share.last) + TENTH, share.tag)).or_default() +=
+                share.amount();
+        }
+        for ((start, end, tag), amount) in sums {
+            self.past.push(Share::new(start..end, tag, Age::Past, amount));
             self.past_end = self.past_end.max(Some(end));
         }
+        self.marks = [self.marks[1] - due, self.recent.len()];
         self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
         if self.folds == 0 {
             self.coarsen(now);

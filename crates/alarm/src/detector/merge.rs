@@ -67,7 +67,7 @@ impl Detector {
             let (host, source, delay) = (sum.host.into(), run.source, run.delay);
             self.add_piece(
                 plan,
-                Piece { share, host, collector, source, lag: sum.lag, delay, folds: 0 },
+                Piece { share, host, collector, source, lag: sum.lag, delay },
                 run.is_backfill,
             );
         }
@@ -79,7 +79,7 @@ impl Detector {
         let node = self.tree.nodes.get_mut(&target);
         let is_stored = node.is_some();
         if let Some(node) = node {
-            node.log.recent.push(piece);
+            node.log.push(piece);
             if let Some(track) = &mut node.track {
                 if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                     self.agenda.add(target, track, due);

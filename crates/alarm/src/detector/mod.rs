@@ -37,6 +37,8 @@ pub type CollectorId = u16;
 
 /// The time between two foldings of a log.
 const FOLD_MS: i64 = 2000;
+/// A ruled flood is looked out for again once it has been gone this long, when none of it is recent any more.
+const QUIET_MS: i64 = 7000;
 /// The time between two ageings of what is known of dual export.
 const AGE_MS: i64 = 1500;
 /// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
@@ -139,7 +141,7 @@ impl Detector {
         let plan = self.plans.at(self.now.epoch()).clone();
         self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
         self.warmth.set_plan(&plan);
-        let (customers, mut strays) = (&plan.customers, Vec::new());
+        let (customers, mut strays) = (&plan.customers, Vec::<log::Piece>::new());
         for prefix in self.tree.prefixes() {
             let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
             let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();
@@ -149,7 +151,7 @@ impl Detector {
             if !(is_host && owner.is_some()
                 || is_same && owner.is_some_and(|(_, row)| row.prefix == node.row))
             {
-                strays.extend(std::mem::take(&mut node.log).recent);
+                strays.extend(std::mem::take(&mut node.log).recent());
             }
             node.row = owner.map_or(node.row, |(_, row)| row.prefix);
             let Some(track) = &mut node.track else { continue };
@@ -291,7 +293,7 @@ impl Detector {
 
     /// Folds the logs whose turn it is, and lets go of the targets that have cooled.
     fn tidy(&mut self) {
-        let (now, present, plan) = (self.now, self.slice(self.now), self.plan.clone());
+        let (now, present) = (self.now, self.slice(self.now));
         if now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = now;
             self.tree.copies.age();
@@ -303,7 +305,7 @@ impl Detector {
             && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
         {
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
-            work += 100 + 2 * node.log.recent.len();
+            work += 100 + node.log.recent().len();
             node.log.fold(&self.tree.copies, present);
             let is_needed =
                 |track: &Track| now < track.warm_until || track.proved.iter().any(Option::is_some);
@@ -315,12 +317,9 @@ impl Detector {
                 continue;
             }
             self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
-            let may_quieten =
-                node.track.as_ref().is_some_and(|track| !track.matched.is_empty() && !track.is_quiet);
-            if let Some(id) = plan.customers.covering(prefix).filter(|_| may_quieten)
-                && !self.is_loud(prefix, plan.customers.row(id))
-                && let Some(track) = self.tree.track(prefix)
-            {
+            let has_quietened =
+                |track: &&mut Track| !track.matched.is_empty() && now.ms_since(track.loud_at) >= QUIET_MS;
+            if let Some(track) = node.track.as_mut().filter(|track| !track.is_quiet).filter(has_quietened) {
                 track.is_quiet = true;
                 self.agenda.add(prefix, track, now);
             }

@@ -101,10 +101,6 @@ pub(super) fn is_left(share: &Share, limit: &ClassLimit, matched: ClassSet) -> b
         && !share.tag.needs().without(matched).is_empty()
 }
 
-pub(super) fn is_over(load: f64) -> bool {
-    load > OVER
-}
-
 pub(super) fn seconds(slices: Slice) -> f64 {
     f64::from(slices) / f64::from(SECOND)
 }

@@ -19,6 +19,9 @@ const WATCHED_MS: i64 = 10_000;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
 const PATIENCE_MS: i64 = 500;
 
+/// Steady traffic under the limit seldom fills this, and a second over the limit always does.
+const LOUD: Shape = Shape::new(0.75, 0.25);
+
 /// Which of a row's limits are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Test {
@@ -54,6 +57,9 @@ pub(super) struct Track {
     pub(super) proved: [Option<Box<Proved>>; 2],
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
+    /// Overflows while the traffic arrives at a rate near the limit or over it.
+    loudness: Bucket,
+    pub(super) loud_at: Time,
 
     /// The number of the watch that asked for it, and when.
     pub(super) asked: (u32, Time),
@@ -82,6 +88,8 @@ impl Track {
             matched,
             proved: [None, None],
             is_quiet: false,
+            loudness: Bucket::empty(now),
+            loud_at: now,
             asked: (watch, now),
             warmth: (Bucket::empty(now), shape),
             warm_until: now.plus_ms(WATCHED_MS),
@@ -117,6 +125,9 @@ impl Track {
         if is_backfill || self.warmth.0.pour(load, self.warmth.1, now) {
             let next_record_ms = i64::from(Slice::from(share.length).min(HORIZON) / SECOND) * 1000;
             self.warm_until = self.warm_until.max(now.plus_ms(WATCHED_MS + next_record_ms));
+        }
+        if self.loudness.pour(load, LOUD, now) {
+            self.loud_at = now;
         }
         if share.tag.is_doubted() || share.tag.needs().without(self.ignored).is_empty() {
             return None;

@@ -58,8 +58,8 @@ impl Tree {
     #[inline]
     pub(super) fn store(&mut self, piece: Piece, row: &Row) {
         match self.nodes.get_mut(&row.target(Level::Subnet, piece.host)) {
-            Some(node) => node.log.recent.push(piece),
-            None => self.node(cell_of(row, piece.host), row).log.recent.push(piece),
+            Some(node) => node.log.push(piece),
+            None => self.node(cell_of(row, piece.host), row).log.push(piece),
         }
     }
 
@@ -68,16 +68,14 @@ impl Tree {
         let mut pieces = Vec::new();
         if !self.nodes.contains_key(&target) {
             for around in Self::around(target, row) {
-                let recent = self.nodes.get_mut(&around).map(|node| &mut node.log.recent);
+                let log = self.nodes.get_mut(&around).map(|node| &mut node.log);
                 pieces.extend(
-                    recent
-                        .into_iter()
-                        .flat_map(|all| all.extract_if(.., |piece| target.contains(&piece.host))),
+                    log.into_iter().flat_map(|log| log.take(|_, piece| target.contains(&piece.host))),
                 );
             }
         }
         let node = self.node(target, row);
-        node.log.recent.append(&mut pieces);
+        pieces.into_iter().for_each(|piece| node.log.push(piece));
         node
     }
 
@@ -141,7 +139,7 @@ impl Tree {
                 .is_some_and(|ruled| ruled.contains(&prefix))
         };
         let mut visit = |node: &'a Node, is_whole: bool| {
-            let pieces = self.copies.once(&node.log.recent).filter(|piece| piece.share.last >= from);
+            let pieces = self.copies.once(node.log.recent()).filter(|piece| piece.share.last >= from);
             match is_whole && ruled.is_empty() {
                 true => pieces.for_each(&mut recent),
                 false => pieces

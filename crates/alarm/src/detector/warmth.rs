@@ -1,8 +1,8 @@
 //! Decides from signs which targets to watch.
 //!
 //! Each target has a leaky bucket, and is warm when that overflows. The leak and the depth are chosen so that a burst
-//! of one and a half times the limit overflows it all but certainly, and twice the limit does so well before it crosses.
-//! A limit that many signs stand for gets a faster leak, so a busy row is not watched at a third of its limit.
+//! of one and a half times the limit overflows it all but certainly, and a lasting flood does so by the time it crosses.
+//! A limit that many signs stand for gets a faster leak, so a busy target is not watched at half of its limit.
 
 use std::hash::BuildHasher;
 use std::net::IpAddr;
@@ -10,12 +10,16 @@ use std::net::IpAddr;
 use floodwall_model::{Class, Level, Limit, Plan, Row, RowId, Time, subnet_key};
 use foldhash::quality::FixedState;
 
-use crate::scale::{Scale, UnitLoads};
-use crate::{SIGNS_PER_LIMIT, bits_of};
+use crate::bits_of;
+use crate::scale::{Scale, UnitLoads, lowest_limit, signs_per_limit};
 
 /// Buckets count time in this many parts of a millisecond.
 const TICKS_PER_MS: i64 = 16;
 const TICKS_PER_SECOND: f32 = 1000.0 * TICKS_PER_MS as f32;
+/// The smallest burst of one second that must be blocked, as a multiple of the limit.
+const BURST: f32 = 1.5;
+/// Traffic above this part of a limit is always watched.
+const FASTEST_LEAK: f32 = 0.8;
 const FEWEST_BUCKETS: usize = 1 << 10;
 const MOST_BUCKETS: usize = 1 << 24;
 
@@ -32,14 +36,17 @@ pub(super) struct Shape {
 
 impl Shape {
     /// It leaks `leak` limits a second, and holds `depth` seconds at the limit.
-    pub(super) fn new(leak: f32, depth: f32) -> Self {
+    pub(super) const fn new(leak: f32, depth: f32) -> Self {
         Self { per_load: TICKS_PER_SECOND / leak, depth: depth * TICKS_PER_SECOND / leak }
     }
 
-    /// For a limit that is at least `times` the lowest of its row.
-    fn for_signs(times: f32) -> Self {
-        let noise = 1.0 / (SIGNS_PER_LIMIT * times.clamp(1.0, 100.0)).sqrt();
-        Self::new(0.7 - 2.5 * noise, 1.6 * noise)
+    /// For a limit that so many signs stand for.
+    fn for_signs(signs: f32) -> Self {
+        let noise = 1.0 / signs.sqrt();
+        // The square root of a Poisson count has a deviation of a half, and this is 5.2 of them under the burst's.
+        let least_of_burst = (BURST.sqrt() - 2.6 * noise).powi(2).min(1.0);
+        let depth = 1.6 * noise + 0.03;
+        Self::new((least_of_burst - depth).min(FASTEST_LEAK), depth)
     }
 }
 
@@ -72,7 +79,7 @@ struct Levels {
 impl Levels {
     fn of(row: &Row) -> Self {
         let limits = Level::ALL.map(|level| row.limit(row.target(level, row.prefix.addr())));
-        let lowest = limits.into_iter().fold(row.limits.tightest_for_host(), Limit::tighter);
+        let lowest = lowest_limit(row);
         let times = |limit: Limit| {
             let times =
                 |own: u64, lowest: u64| if own == u64::MAX { f32::MAX } else { own as f32 / lowest as f32 };
@@ -82,7 +89,8 @@ impl Levels {
         Self {
             host: Scale::new(limits[0], &row.limits.by_class),
             wide: [limits[1], limits[2]].map(UnitLoads::of),
-            shapes: [host, limits[1], limits[2]].map(|limit| Shape::for_signs(times(limit))),
+            shapes: [host, limits[1], limits[2]]
+                .map(|limit| Shape::for_signs(signs_per_limit(row) * times(limit).max(1.0))),
         }
     }
 }

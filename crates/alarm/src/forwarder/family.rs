@@ -13,7 +13,7 @@ use super::recent::{Recent, Record};
 use super::routes::{Route, Routes};
 use super::watched::{Filter, Watched};
 use super::{Origin, Origins};
-use crate::{SIGNS_PER_LIMIT, slice_of};
+use crate::slice_of;
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
 const BATCH: usize = 256;
@@ -26,8 +26,8 @@ pub(super) struct Outgoing {
     alarms: Vec<Alarm>,
     /// Each origin that has exact sums, and whether they are a backfill.
     runs: IndexSet<(Origin, bool), FixedState>,
-    /// The place of each shard's part of a run in its alarm.
-    places: IndexMap<(ShardId, u32), usize, FixedState>,
+    /// By shard and run, the place of that shard's part of the run in its alarm.
+    places: Vec<Vec<Option<u32>>>,
     random: fastrand::Rng,
 }
 
@@ -40,7 +40,7 @@ impl Outgoing {
     /// One for each shard, in order.
     pub(super) fn take_alarms(&mut self) -> Vec<Alarm> {
         self.runs.clear();
-        self.places.clear();
+        self.places.iter_mut().for_each(Vec::clear);
         alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
         std::mem::take(&mut self.alarms)
     }
@@ -91,16 +91,8 @@ struct Sums<A> {
 }
 
 impl<A: Address> Sums<A> {
-    /// Adds a record if it is watched.
     #[inline]
-    fn offer(
-        &mut self,
-        record: &Record<A>,
-        is_backfill: bool,
-        around: (&Watched, &Origins),
-        out: &mut Outgoing,
-    ) -> bool {
-        let (watched, origins) = around;
+    fn add(&mut self, record: &Record<A>, is_backfill: bool, origins: &Origins, out: &mut Outgoing) {
         let run = match self.last_run {
             Some((origin, was_backfill, run)) if (origin, was_backfill) == (record.origin, is_backfill) => {
                 run
@@ -108,12 +100,8 @@ impl<A: Address> Sums<A> {
             _ => out.runs.insert_full((origins.get(record.origin), is_backfill)).0 as u32,
         };
         self.last_run = Some((record.origin, is_backfill, run));
-        let sum = match self.all.entry((record.host, Key::new(run, record))) {
-            indexmap::map::Entry::Vacant(_) if !watched.contains(record.host.into()) => return false,
-            entry => entry.or_default(),
-        };
+        let sum = self.all.entry((record.host, Key::new(run, record))).or_default();
         *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
-        true
     }
 }
 
@@ -134,20 +122,14 @@ impl<A: Address> Family<A> {
         self.staged.len() >= BATCH
     }
 
-    pub(super) fn sift(&mut self, watched: &Watched, origins: &Origins, out: &mut Outgoing) {
-        let (mut places, mut count) = ([0u8; BATCH], 0);
+    pub(super) fn sift(&mut self, origins: &Origins, out: &mut Outgoing) {
+        let (mut watched, mut places, mut count) = ([0u8; BATCH], [0u8; BATCH], 0);
         for (place, (record, _)) in self.staged.iter().enumerate() {
-            places[count % BATCH] = place as u8;
-            count += usize::from(self.filter.may_contain(record.host));
+            (watched[(place - count) % BATCH], places[count % BATCH]) = (place as u8, place as u8);
+            count += usize::from(!self.filter.may_contain(record.host));
         }
-        let mut is_sent = [false; BATCH];
-        for place in places[..count].iter().map(|place| usize::from(*place)) {
-            is_sent[place] = self.sums.offer(&self.staged[place].0, false, (watched, origins), out);
-        }
-        count = 0;
-        for (place, is_sent) in is_sent[..self.staged.len()].iter().enumerate() {
-            places[count % BATCH] = place as u8;
-            count += usize::from(!is_sent);
+        for place in &watched[..self.staged.len() - count] {
+            self.sums.add(&self.staged[usize::from(*place)].0, false, origins, out);
         }
 
         let (mut drawn, mut draws) = ([(0u8, 0.0); BATCH], 0);
@@ -162,7 +144,7 @@ impl<A: Address> Family<A> {
             let (record, rate) = &self.staged[usize::from(*place)];
             let Some(route) = out.routes.get(record.host.into()) else { continue };
             let amounts = record.amounts.map(|amount| amount * rate);
-            let chance = (route.scale.load(record.tag.class(), amounts) * SIGNS_PER_LIMIT).min(1.0);
+            let chance = route.chance.load(record.tag.class(), amounts).min(1.0);
             if *draw < chance && !record.tag.is_doubted() {
                 let random = out.random.u32(..);
                 let weights = amounts.map(|amount| Weight::new(amount / chance, random));
@@ -176,17 +158,11 @@ impl<A: Address> Family<A> {
     }
 
     /// Starts to watch `new`, and sums what has been kept of its traffic.
-    pub(super) fn backfill(
-        &mut self,
-        new: &BTreeSet<IpNet>,
-        watched: &Watched,
-        origins: &Origins,
-        out: &mut Outgoing,
-    ) {
+    pub(super) fn backfill(&mut self, new: &BTreeSet<IpNet>, origins: &Origins, out: &mut Outgoing) {
         new.iter().for_each(|prefix| self.filter.insert(*prefix));
         self.recent.visit(new, |record| {
-            let may_be_owed = self.filter.may_contain(record.host) && record.amounts != [0.0; 2];
-            if may_be_owed && self.sums.offer(record, true, (watched, origins), out) {
+            if self.filter.may_contain(record.host) && record.amounts != [0.0; 2] {
+                self.sums.add(record, true, origins, out);
                 record.amounts = [0.0; 2];
             }
         });
@@ -206,10 +182,13 @@ impl<A: Address> Family<A> {
             let Ok(age) = (slice_of(read_at) - arrived).try_into() else { continue };
             for shard in shards(route, out.overlaps) {
                 let runs = &mut alarm_for(&mut out.alarms, shard).runs;
-                let place = *out.places.entry((shard, run)).or_insert_with(|| {
+                out.places.resize_with(out.places.len().max(usize::from(shard) + 1), Vec::new);
+                let places = &mut out.places[usize::from(shard)];
+                places.resize(out.runs.len(), None);
+                let place = *places[run as usize].get_or_insert_with(|| {
                     runs.push(Run { source, rate, age, delay, is_backfill, sums: Default::default() });
-                    runs.len() - 1
-                });
+                    runs.len() as u32 - 1
+                }) as usize;
                 A::sums(&mut runs[place].sums).push(sum);
             }
         }

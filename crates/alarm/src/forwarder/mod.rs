@@ -165,16 +165,16 @@ impl Forwarder {
 
     #[inline(never)]
     fn sift(&mut self) {
-        self.v4.sift(&self.watched, &self.origins, &mut self.out);
-        self.v6.sift(&self.watched, &self.origins, &mut self.out);
+        self.v4.sift(&self.origins, &mut self.out);
+        self.v6.sift(&self.origins, &mut self.out);
     }
 
     /// Ends a tick. Every datagram that arrived before `read_at` has been added.
     pub fn poll_alarms(&mut self, now: Instant, read_at: Time, mut send: impl FnMut(ShardId, Alarm)) {
         self.sift();
         let new = std::mem::take(&mut self.watched.new);
-        self.v4.backfill(&new, &self.watched, &self.origins, &mut self.out);
-        self.v6.backfill(&new, &self.watched, &self.origins, &mut self.out);
+        self.v4.backfill(&new, &self.origins, &mut self.out);
+        self.v6.backfill(&new, &self.origins, &mut self.out);
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 

@@ -3,41 +3,39 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Limit, Plan, Row, ShardId};
+use floodwall_model::{Plan, Row, ShardId};
 
-use crate::SIGNS_PER_LIMIT;
-use crate::scale::{Scale, UnitLoads};
+use crate::scale::{Scale, UnitLoads, lowest_limit, signs_per_limit};
 
 pub(super) struct Route {
     pub(super) shard: ShardId,
     /// The shard that had the row under the plan before, if that is another.
     pub(super) former_shard: Option<ShardId>,
-    /// By the lowest of the row's limits.
-    pub(super) scale: Scale,
+    /// Gives a record's chance of a sign.
+    pub(super) chance: Scale,
 }
 
 pub(super) struct Routes {
     pub(super) plan: Arc<Plan>,
     rows: Vec<Route>,
-    /// By the lowest limit of all, which spares most records the look-up of their row.
-    lowest: UnitLoads,
+    /// The highest chances of all, which spares most records the look-up of their row.
+    highest: UnitLoads,
 }
 
 impl Routes {
     pub(super) fn new(plan: Arc<Plan>, before: &Plan) -> Self {
-        let lowest_of = |row: &Row| row.limits.host.tighter(row.limits.subnet).tighter(row.limits.prefix);
         let route = |row: &Row| {
             let shard = plan.shard_of(row);
             let former =
                 (before.version != plan.version).then(|| before.customers.covering(row.prefix)).flatten();
             let former_shard =
                 former.map(|id| before.shard_of(before.customers.row(id))).filter(|was| *was != shard);
-            Route { shard, former_shard, scale: Scale::new(lowest_of(row), &row.limits.by_class) }
+            let chance = Scale::new(lowest_limit(row), &row.limits.by_class).times(signs_per_limit(row));
+            Route { shard, former_shard, chance }
         };
-        let rows = plan.customers.rows().iter();
-        let lowest = rows.clone().map(|row| lowest_of(row).tighter(row.limits.tightest_for_host()));
-        let lowest = UnitLoads::of(lowest.fold(Limit::NONE, Limit::tighter));
-        Self { rows: rows.map(route).collect(), lowest, plan }
+        let rows: Vec<Route> = plan.customers.rows().iter().map(route).collect();
+        let highest = rows.iter().map(|row| row.chance.highest()).fold(UnitLoads::default(), UnitLoads::max);
+        Self { rows, highest, plan }
     }
 
     #[inline]
@@ -48,6 +46,6 @@ impl Routes {
     /// The highest chance of a sign that so many packets and bytes can have.
     #[inline]
     pub(super) fn highest_chance(&self, amounts: [f32; 2]) -> f32 {
-        self.lowest.load(amounts) * SIGNS_PER_LIMIT
+        self.highest.load(amounts)
     }
 }

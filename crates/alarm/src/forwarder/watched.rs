@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
-use std::net::IpAddr;
 
 use floodwall_model::NodeName;
 use floodwall_wire::alarm::Watch;
@@ -11,8 +10,8 @@ use ipnet::IpNet;
 
 use super::address::{Address, spread};
 
-/// Each of a filter's tables has two to the power of this many bits.
-const TABLE_BITS: u32 = 17;
+/// Each of a filter's tables has two to the power of this many words.
+const TABLE_BITS: u32 = 11;
 /// A prefix is entered in the first table in which it takes at most two to the power of this many bits.
 const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 
@@ -21,8 +20,6 @@ pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
     /// How many replicas want each.
     wanted: HashMap<IpNet, u32>,
-    /// The lengths that occur, the longest first, for IPv4 and IPv6. Some may no longer.
-    lengths: [Vec<u8>; 2],
     /// Those that nobody wanted at the last tick.
     pub(super) new: BTreeSet<IpNet>,
     /// Some have gone since the filters were made.
@@ -50,10 +47,6 @@ impl Watched {
             *replicas += 1;
             if *replicas == 1 {
                 self.new.insert(prefix);
-                let lengths = &mut self.lengths[usize::from(prefix.addr().is_ipv6())];
-                if let Err(place) = lengths.binary_search_by(|length| prefix.prefix_len().cmp(length)) {
-                    lengths.insert(place, prefix.prefix_len());
-                }
             }
         }
         if !own.is_empty() {
@@ -64,16 +57,12 @@ impl Watched {
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
         self.wanted.keys().copied()
     }
-
-    pub(super) fn contains(&self, host: IpAddr) -> bool {
-        let mut lengths = self.lengths[usize::from(host.is_ipv6())].iter();
-        lengths.any(|length| self.wanted.contains_key(&IpNet::new_assert(host, *length).trunc()))
-    }
 }
 
-/// Says of most addresses that they are not watched, by three bits: for the host, its subnet and its block of subnets.
+/// A Bloom filter of the watched hosts, subnets and blocks of subnets. What it lets through by mistake is sent exactly,
+/// which costs a little and is never wrong.
 pub(super) struct Filter<A> {
-    tables: Box<[[u64; 1 << (TABLE_BITS - 6)]; 3]>,
+    tables: Box<[[u64; 1 << TABLE_BITS]; 3]>,
     family: PhantomData<A>,
 }
 
@@ -90,8 +79,7 @@ impl<A: Address> Filter<A> {
         }
         for ((table, length), most) in self.tables.iter_mut().zip(A::LENGTHS).zip(MOST_ENTRIES) {
             if let Some(numbers) = A::prefixes(prefix, length, most) {
-                let bits = numbers.map(|number| spread(number, TABLE_BITS));
-                return bits.for_each(|bit| table[bit / 64] |= 1 << (bit % 64));
+                return numbers.map(place).for_each(|(word, bits)| table[word] |= bits);
             }
         }
         self.tables[2].fill(u64::MAX);
@@ -99,10 +87,17 @@ impl<A: Address> Filter<A> {
 
     #[inline]
     pub(super) fn may_contain(&self, host: A) -> bool {
-        let bit = |level: usize| {
-            let bit = spread(host.prefix(A::LENGTHS[level]), TABLE_BITS);
-            self.tables[level][bit / 64] >> (bit % 64)
+        let has = |level: usize| {
+            let (word, bits) = place(host.prefix(A::LENGTHS[level]));
+            self.tables[level][word] & bits == bits
         };
-        (bit(0) | bit(1) | bit(2)) & 1 != 0
+        has(0) | has(1) | has(2)
     }
+}
+
+/// A prefix's word in a table, and its three bits there.
+#[inline]
+fn place(number: u64) -> (usize, u64) {
+    let hash = spread(number, TABLE_BITS + 18);
+    (hash >> 18, 1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64))
 }

@@ -25,7 +25,7 @@ fn light_traffic_is_not_watched_and_a_target_that_has_cooled_is_let_go() {
     assert_eq!(shard.detector.watched(), 1);
     shard.play();
     assert_eq!(shard.detector.whole_watch().start, []);
-    assert!(shard.bytes < shard.samples.len(), "{} bytes", shard.bytes);
+    assert!(shard.bytes < shard.samples.len() * 5 / 4, "{} bytes", shard.bytes);
 }
 
 #[test]
