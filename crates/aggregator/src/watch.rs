@@ -194,14 +194,22 @@ impl Watch {
         self.witnessed || streams.ever_heard(collector)
     }
 
-    /// The part of the flood that came through collectors which a window lacks, or lacks deltas of.
+    /// The part of the flood that came through the collectors and the exporters which a window lacks.
     pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
         let flood = |share: &Share| share.peak.packets.saturating_sub(share.usual.packets) as f32;
-        let missing = lacks.iter().filter_map(|lack| match lack {
-            Lack::Unclosed(_, Unclosed::Waiting) => None,
-            Lack::Unclosed(collector, _) | Lack::Short(collector) => self.shares.get(collector).map(flood),
-            _ => None,
-        });
+        let mut parts = BTreeMap::<CollectorId, f32>::new();
+        for lack in lacks {
+            let (collector, part) = match lack {
+                Lack::Unclosed(_, Unclosed::Waiting) | Lack::OtherPlan(_) | Lack::Alone => continue,
+                Lack::Unclosed(collector, _) | Lack::Short(collector) => (*collector, 1.0),
+                Lack::Gap(collector, gap) => {
+                    let lacking = self.worth_of_gap(*collector, gap).unwrap_or_default().packets;
+                    (*collector, lacking as f32 / self.most_through(*collector).packets.max(1) as f32)
+                }
+            };
+            *parts.entry(collector).or_default() += part;
+        }
+        let missing = parts.iter().filter_map(|(id, part)| Some(flood(self.shares.get(id)?) * part.min(1.0)));
         missing.sum::<f32>() / self.shares.values().map(flood).sum::<f32>().max(1.0)
     }
 

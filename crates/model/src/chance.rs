@@ -62,9 +62,25 @@ impl Samples {
     /// The log-likelihood ratio of their own rate over `seconds` against innocent traffic. The limit is in their unit.
     #[inline]
     pub fn evidence(self, limit: f64, seconds: f64) -> f64 {
+        self.evidence_after(0.0, limit, seconds)
+    }
+
+    /// The same for a target whose traffic has a [`Self::usual_worth`].
+    #[inline]
+    pub fn evidence_after(self, usual_worth: f64, limit: f64, seconds: f64) -> f64 {
         let load = self.sum / (limit * seconds);
+        if load <= INNOCENT_LOAD {
+            return 0.0;
+        }
         // No sample weighs less than one, whatever rounding has done to the squares.
-        if load > INNOCENT_LOAD { surprise(load, self.worth(limit).clamp(0.0, limit)) * seconds } else { 0.0 }
+        let worth = self.worth(limit).clamp(0.0, limit);
+        surprise(load, innocent_load(worth.max(usual_worth))) * worth * seconds
+    }
+
+    /// The worth of a target's whole known traffic if that has been near the limit, and otherwise zero. A lucky span has
+    /// more than its share of heavy samples, so its own worth is too low to say how much traffic is innocent.
+    pub fn usual_worth(self, limit: f64, seconds: f64) -> f64 {
+        if self.sum > INNOCENT_LOAD * limit * seconds { self.worth(limit) } else { 0.0 }
     }
 
     /// Whether these are more than chance gives in `seconds` of innocent traffic.
@@ -81,17 +97,20 @@ pub fn shortfall(evidence: f64, worth: f64) -> f64 {
     ((THRESHOLD.sqrt() - evidence.sqrt()) * (2.0 * variance).sqrt()).max(0.0)
 }
 
-/// The log-likelihood ratio that each second adds, of traffic at `load` times a limit against innocent traffic.
-fn surprise(load: f64, worth: f64) -> f64 {
+fn innocent_load(worth: f64) -> f64 {
     let [(low, from), (high, to)] = INNOCENT;
-    let innocent = low + (high - low) * ((worth - from) / (to - from)).clamp(0.0, 1.0);
-    if load > innocent { worth * (load * (load / innocent).ln() - load + innocent) } else { 0.0 }
+    low + (high - low) * ((worth - from) / (to - from)).clamp(0.0, 1.0)
+}
+
+/// The log-likelihood ratio of traffic at `load` times a limit against innocent traffic, for each sample of the limit.
+fn surprise(load: f64, innocent: f64) -> f64 {
+    if load > innocent { load * (load / innocent).ln() - load + innocent } else { 0.0 }
 }
 
 /// How many seconds an evenly paced flood at `load` times a limit takes to cross it and to beat chance. `None` if no
 /// span that is tested can prove it.
 pub fn seconds_to_prove(load: f64, worth: f64) -> Option<f64> {
-    let seconds = (THRESHOLD / surprise(load, worth)).max(1.0 / load);
+    let seconds = (THRESHOLD / (surprise(load, innocent_load(worth)) * worth)).max(1.0 / load);
     (load > 1.0 && seconds * 1000.0 <= SPANS_MS[1] as f64).then_some(seconds)
 }
 

@@ -20,6 +20,12 @@ const PLAIN_RISE: f64 = 0.1;
 /// and with this log-likelihood ratio, which a steady class reaches about once in a million floods.
 const PLAIN_EVIDENCE: f64 = 13.0;
 
+/// At a low worth no class of a mixed flood has that much, and to prove each remainder anew would take many seconds. So
+/// a class that was all but absent before is taken on less, while the rest runs at over this part of the limit.
+const REST_LOAD: f64 = 0.85;
+/// The evidence that such a class needs, and the factor by which it has risen.
+const NEW_CLASS: (f64, f64) = (4.0, 8.0);
+
 /// How one class fared before and during a flood.
 #[derive(Default)]
 struct Rise {
@@ -33,8 +39,10 @@ struct Rise {
 }
 
 impl Rise {
-    fn is_plain(&self) -> bool {
-        self.evidence >= PLAIN_EVIDENCE && self.during - self.before >= PLAIN_RISE.max(self.before)
+    fn is_at_least(&self, (evidence, factor): (f64, f64)) -> bool {
+        self.evidence >= evidence
+            && self.during - self.before >= PLAIN_RISE
+            && self.during >= factor * self.before
     }
 
     /// A rise counts as far as it is sure. The rate decides between classes of which none has risen.
@@ -62,8 +70,18 @@ pub(super) fn to_match(
 ) -> ClassSet {
     let Spans { evidence_from, known_from } = spans;
     let known_from = known_from.max(evidence_from);
-    let plain = rises(shares, known_from, matched, proof).filter(Rise::is_plain);
-    let plain = plain.fold(matched, |all, rise| all | rise.classes);
+    let mut risen: Vec<Rise> = rises(shares, known_from, matched, proof).collect();
+    risen.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
+    let rate_left = |taken: ClassSet| {
+        let left = shares.iter().filter(|share| is_left(share, &proof.limit, taken.as_matched()));
+        let sum = left.fold(Amount::default(), |sum, share| sum + share.within(&proof.flood));
+        sum.load(units(proof.limit.limit)) / seconds(proof.flood.len() as Slice)
+    };
+    let plain = risen.iter().fold(matched, |taken, rise| {
+        let is_taken = rise.is_at_least((PLAIN_EVIDENCE, 2.0))
+            || (rise.is_at_least(NEW_CLASS) && rate_left(taken) > REST_LOAD);
+        if is_taken { taken | rise.classes } else { taken }
+    });
     let with = |chosen: &[ClassSet]| chosen.iter().fold(plain, |all, classes| all | *classes).as_matched();
     let left = |chosen: &[ClassSet]| prove(shares, evidence_from, limits, with(chosen)).proof;
     let mut chosen = Vec::new();

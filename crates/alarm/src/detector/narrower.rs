@@ -90,7 +90,8 @@ fn on_course<'a>(shares: impl Iterator<Item = &'a Share>, limit: &ClassLimit, vi
         let at_most =
             Amount(sum.0.map(|samples| samples * (1.0 + samples.squares.sqrt() / samples.sum.max(1.0))));
         let whole = seen + LOOK_AHEAD;
-        if at_most.load(units) > seen && evidence(at_most * (whole / seen), units, whole) >= chance::THRESHOLD
+        if at_most.load(units) > seen
+            && evidence(at_most * (whole / seen), [0.0; 2], units, whole) >= chance::THRESHOLD
         {
             count = place + 1;
         }

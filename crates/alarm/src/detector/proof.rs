@@ -62,9 +62,12 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let series = Series::new(range.clone(), left.clone());
         let load = |end: &Slice| series.span(*end, SECOND).load(units);
         let highest = series.ends().map(|end| load(&end)).fold(0.0, f64::max);
-        let newest = strongest(&series, units, range.end);
+        let (whole, length) = (series.span(range.end, range.len() as Slice), seconds(range.len() as Slice));
+        let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], length));
+        let strongest = |end| strongest(&series, usual, units, end);
+        let newest = strongest(range.end);
         verdict.highest = verdict.highest.max(highest);
-        let worths = series.span(range.end, range.len() as Slice).0.into_iter().zip(units);
+        let worths = whole.0.into_iter().zip(units);
         let worth = worths.map(|(samples, limit)| samples.worth(limit)).fold(f64::MAX, f64::min);
         verdict.shortfall = verdict.shortfall.min(chance::shortfall(newest.0, worth));
         if highest <= OVER {
@@ -80,7 +83,7 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let ends: Vec<Slice> = series.ends().rev().filter(crosses).take(TESTED_ENDS).collect();
         let latest = ends.iter().take(SECOND as usize).rev();
         let Some(end) = latest.max_by(|a, b| load(a).total_cmp(&load(b))) else { continue };
-        let tested = ends.iter().map(|end| strongest(&series, units, *end));
+        let tested = ends.iter().map(|end| strongest(*end));
         let (evidence, flood) = tested.fold(newest, |best, next| if next.0 > best.0 { next } else { best });
         let proof = Proof { limit: *limit, second: end - SECOND..*end, flood };
         if evidence >= chance::THRESHOLD && load(end) > best {
@@ -105,21 +108,18 @@ pub(super) fn seconds(slices: Slice) -> f64 {
     f64::from(slices) / f64::from(SECOND)
 }
 
-/// The greater of the two units' evidence against chance.
-pub(super) fn evidence(amount: Amount, units: [f64; 2], seconds: f64) -> f64 {
-    amount
-        .0
-        .into_iter()
-        .zip(units)
-        .map(|(samples, limit)| samples.evidence(limit, seconds))
-        .fold(0.0, f64::max)
+/// The greater of the two units' evidence against chance, given the target's usual worths.
+pub(super) fn evidence(amount: Amount, usual: [f64; 2], units: [f64; 2], seconds: f64) -> f64 {
+    let [packets, bytes] =
+        [0, 1].map(|unit| amount.0[unit].evidence_after(usual[unit], units[unit], seconds));
+    packets.max(bytes)
 }
 
 /// The span with the most evidence of those that end at `end`.
-fn strongest(series: &Series, units: [f64; 2], end: Slice) -> (f64, Range<Slice>) {
+fn strongest(series: &Series, usual: [f64; 2], units: [f64; 2], end: Slice) -> (f64, Range<Slice>) {
     let mut best = (0.0, end - SECOND..end);
     for length in LENGTHS.iter().copied() {
-        let evidence = evidence(series.span(end, length), units, seconds(length));
+        let evidence = evidence(series.span(end, length), usual, units, seconds(length));
         if evidence > best.0 {
             best = (evidence, end - length..end);
         }

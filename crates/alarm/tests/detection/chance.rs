@@ -110,3 +110,18 @@ fn many_floods_in_one_subnet_get_no_wider_rule() {
         assert_eq!(crossings.len(), all.len(), "seed {seed}");
     }
 }
+
+#[test]
+fn the_first_rule_for_a_mixed_flood_of_low_worth_leaves_less_than_the_limit() {
+    let five = [Udp, Icmp, Gre, Esp, floodwall_model::Class::Syn];
+    for (worth, times) in [20, 25, 31, 50].into_iter().flat_map(|worth| [(worth, 2), (worth, 6), (worth, 30)])
+    {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])]);
+        for (class, phase) in five.into_iter().zip(0..) {
+            shard.send(&victim(), class, (times * worth as i64 + 4) / 5, 3000 + phase * 7..9000);
+        }
+        let first = &shard.play()[0];
+        let left = five.iter().filter(|class| !first.classes.contains(**class)).count() as i64;
+        assert!(left * times < 5 && delay(first, 3000) < 2000, "{times} times a worth of {worth}: {first:?}");
+    }
+}
