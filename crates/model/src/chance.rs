@@ -11,6 +11,8 @@ use std::ops::{Add, AddAssign, Mul, Sub};
 
 /// The log-likelihood ratio that a span must reach.
 pub const THRESHOLD: f64 = 20.0;
+/// Spans under a second give luck the most tries, so they need this much more.
+const SHORT_SPAN_COST: f64 = 1.0;
 /// Traffic at this part of a limit is innocent, from this worth on. Between the two pairs the part rises evenly, so
 /// that an error in the measured worth matters little.
 const INNOCENT: [(f64, f64); 2] = [(INNOCENT_LOAD, 100.0), (0.9, 145.0)];
@@ -74,7 +76,8 @@ impl Samples {
         }
         // No sample weighs less than one, whatever rounding has done to the squares.
         let worth = self.worth(limit).clamp(0.0, limit);
-        surprise(load, innocent_load(worth.max(usual_worth))) * worth * seconds
+        let cost = if seconds < 1.0 { SHORT_SPAN_COST } else { 0.0 };
+        (surprise(load, innocent_load(worth.max(usual_worth))) * worth * seconds - cost).max(0.0)
     }
 
     /// The worth of a target's whole known traffic if that has been near the limit, and otherwise zero. A lucky span has

@@ -13,6 +13,9 @@ use crate::dual::Source;
 /// The lane's unit of time. Detection slides its one-second span a slice at a time.
 pub const SLICE_MS: i64 = 25;
 
+/// A [`Total`] starts and ends at multiples of this many slices, and goes as long again after its end.
+pub const TOTAL_SLICES: i64 = 20;
+
 /// One tick of one collector's traffic to one shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alarm {
@@ -24,8 +27,9 @@ pub struct Alarm {
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that nobody watches.
     pub signs: Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>,
-    /// All of the watched traffic.
+    /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
+    pub totals: Vec<Total>,
 }
 
 impl Alarm {
@@ -113,6 +117,21 @@ pub struct Sum<A> {
     pub bytes: u64,
 }
 
+/// Some of the traffic that a host's or a subnet's rule matches, spread evenly. It holds the rule, and proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Total {
+    pub target: IpNet,
+    pub tag: Tag,
+    /// How many slices before the alarm's `read_at` its last slice is.
+    pub lag: i16,
+    /// How many slices it has before its last.
+    pub length: u16,
+    /// Scaled.
+    pub packets: u64,
+    /// Scaled.
+    pub bytes: u64,
+}
+
 /// A class of traffic, and how far it may be believed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tag(pub u8);
@@ -138,6 +157,10 @@ impl Tag {
         self.0 & Self::DOUBTED != 0
     }
 
+    pub fn doubted(self) -> Self {
+        Self(self.0 | Self::DOUBTED)
+    }
+
     /// What a rule must match to be sure of stopping it.
     #[inline]
     pub fn needs(self) -> ClassSet {
@@ -154,6 +177,9 @@ pub struct Watch {
     pub replaces: bool,
     pub start: Vec<IpNet>,
     pub stop: Vec<IpNet>,
+    /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
+    /// shard's replicas in reach agree.
+    pub totalled: Vec<(IpNet, ClassSet)>,
 }
 
 #[cfg(test)]

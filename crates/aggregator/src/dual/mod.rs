@@ -208,6 +208,10 @@ impl Arbiter {
             .map(|(source, (id, _))| (*source, *id))
     }
 
+    pub(crate) fn has_shared(&self) -> bool {
+        !self.shared.is_empty()
+    }
+
     /// The pairs of collectors, the lower first, that are known to get different records from one source.
     pub(crate) fn distinct(&self) -> BTreeSet<(Source, CollectorId, CollectorId)> {
         let pairs = |source: &Source| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use floodwall_model::Time;
+use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::{Alarm, Watch};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
@@ -16,7 +16,7 @@ const BREAKS: (i64, usize) = (180_000, 16);
 /// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
 const MOST_TARGETS: usize = 1 << 17;
 /// The least time between two requests, and the longest that the end of a watch waits for one.
-const BETWEEN_WATCHES_MS: [i64; 2] = [10, 2000];
+const BETWEEN_WATCHES_MS: [i64; 2] = [10, 500];
 
 #[derive(Default)]
 struct Stream {
@@ -87,6 +87,8 @@ pub(super) struct Watchlist {
     /// How many reasons there are for each.
     wanted: BTreeMap<IpNet, u8>,
     changed: BTreeSet<IpNet>,
+    totalled: BTreeMap<IpNet, ClassSet>,
+    retotalled: BTreeSet<IpNet>,
     is_urgent: bool,
     is_everything: bool,
     number: u32,
@@ -113,7 +115,21 @@ impl Watchlist {
         }
     }
 
+    /// Sets the classes of a target for which totals will do.
+    pub(super) fn total(&mut self, target: IpNet, classes: ClassSet) {
+        let was = if classes.is_empty() {
+            self.totalled.remove(&target)
+        } else {
+            self.totalled.insert(target, classes)
+        };
+        if was.unwrap_or_default() != classes {
+            self.retotalled.insert(target);
+            self.is_urgent |= !was.unwrap_or_default().without(classes).is_empty();
+        }
+    }
+
     pub(super) fn clear(&mut self) {
+        self.retotalled.extend(std::mem::take(&mut self.totalled).into_keys());
         self.changed.extend(std::mem::take(&mut self.wanted).into_keys());
     }
 
@@ -127,13 +143,19 @@ impl Watchlist {
             true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
             false => self.wanted.keys().copied().collect(),
         };
-        Watch { number: self.number, replaces: true, start, stop: Vec::new() }
+        Watch {
+            number: self.number,
+            replaces: true,
+            start,
+            stop: Vec::new(),
+            totalled: self.totalled.clone().into_iter().collect(),
+        }
     }
 
     /// When the next request is due.
     pub(super) fn due(&self) -> Option<Time> {
         let wait_ms = BETWEEN_WATCHES_MS[usize::from(!self.is_urgent)];
-        (!self.changed.is_empty()).then(|| self.asked_at.plus_ms(wait_ms))
+        (!self.changed.is_empty() || !self.retotalled.is_empty()).then(|| self.asked_at.plus_ms(wait_ms))
     }
 
     /// For every collector.
@@ -147,10 +169,14 @@ impl Watchlist {
         let (start, stop) = std::mem::take(&mut self.changed)
             .into_iter()
             .partition(|prefix| self.wanted.contains_key(prefix));
+        let totalled = std::mem::take(&mut self.retotalled).into_iter();
+        let totalled = totalled
+            .map(|target| (target, self.totalled.get(&target).copied().unwrap_or_default()))
+            .collect();
         Some(if switches {
             self.whole()
         } else {
-            Watch { number: self.number, replaces: false, start, stop }
+            Watch { number: self.number, replaces: false, start, stop, totalled }
         })
     }
 }

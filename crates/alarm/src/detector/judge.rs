@@ -94,7 +94,9 @@ impl Detector {
 
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
         let Some(track) = self.tree.track(target) else { return all.work };
-        track.is_quiet &= ignored.is_empty();
+        if is_quiet && !ignored.is_empty() {
+            (track.is_quiet, track.loud_at) = (false, now);
+        }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
         let repeats = track.proved.iter().flatten().map(|proved| proved.repeat_at);
         if let Some(due) = repeats.chain(all.waits.then(|| now.plus_ms(pause_ms.max(WAITING_MS)))).min() {

@@ -7,6 +7,7 @@ use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use itertools::Itertools;
+use prefetch_index::prefetch_index;
 
 use super::CollectorId;
 use super::copies::Copies;
@@ -73,6 +74,13 @@ impl Log {
             self.recent.reserve_exact(self.recent.len() / 2 + 4);
         }
         self.recent.push_back(piece);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_end(&self) {
+        let (front, back) = self.recent.as_slices();
+        let last = if back.is_empty() { front } else { back };
+        prefetch_index(last, last.len() + 1);
     }
 
     /// Takes out the recent pieces that `is_wanted` picks by their place and content.

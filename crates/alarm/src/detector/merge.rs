@@ -3,16 +3,21 @@
 use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
-use floodwall_model::{Level, Plan, Row, RowId};
-use floodwall_wire::alarm::{Alarm, Run, Sign, Sum};
+use floodwall_model::{Level, NO_ROW, Plan, Row, RowId};
+use floodwall_wire::alarm::{Alarm, Run, Sign, Sum, Tag, Total};
+use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
 use super::log::{HORIZON, Piece};
 use super::series::{Age, Amount, Share, Slice};
 use super::track::Test;
+use super::warmth::Place;
 use super::{CollectorId, Detector};
 
 const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_model::SLICE_MS) as Slice;
+
+/// Signs and sums are taken this many at a time, so that their cache misses overlap.
+const BATCH: usize = 64;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
@@ -21,55 +26,111 @@ impl Detector {
         self.collectors.handle(collector, alarm, answered, self.now);
         self.add_signs(&plan, &alarm.signs.v4);
         self.add_signs(&plan, &alarm.signs.v6);
+        let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
-            let arrived = self.slice(alarm.read_at) - Slice::from(run.age);
+            let arrived = read - Slice::from(run.age);
             if self.tree.copies.admit(run.source, collector, arrived - Slice::from(run.delay)) {
-                self.add_sums(&plan, (collector, run, arrived), &run.sums.v4);
-                self.add_sums(&plan, (collector, run, arrived), &run.sums.v6);
+                self.add_sums((collector, run, arrived), &run.sums.v4, &mut pieces);
+                self.add_sums((collector, run, arrived), &run.sums.v6, &mut pieces);
             }
         }
+        for pieces in pieces.chunks(BATCH) {
+            self.tree.prefetch(pieces.iter().map(|(piece, _)| piece.host));
+            pieces.iter().for_each(|(piece, is_backfill)| self.add_piece(&plan, *piece, *is_backfill));
+        }
+        pieces.clear();
+        self.pieces = pieces;
+        alarm.totals.iter().for_each(|total| self.add_total(collector, read, *total));
         self.warmth.resize(false);
     }
 
     fn add_signs<A: Copy + Into<IpAddr>>(&mut self, plan: &Plan, signs: &[Sign<A>]) {
-        for sign in signs {
-            let (host, amounts) = (sign.host.into(), sign.weights.map(|weight| weight.amount()));
-            let Some(id) = plan.customers.owner(host) else { continue };
-            for level in Level::ALL {
-                if self.warmth.pour(level, (id, host), sign.tag.class(), amounts, self.now) {
-                    self.watch(plan.customers.row(id).target(level, host), id);
+        let (mut owners, mut places) = (Vec::with_capacity(BATCH), [Place::default(); BATCH]);
+        for signs in signs.chunks(BATCH) {
+            plan.customers.owners().find(signs, |sign| sign.host.into(), &mut owners);
+            for ((sign, (row, _)), place) in signs.iter().zip(&owners).zip(&mut places) {
+                *place = self.warmth.find(*row, sign.host.into());
+            }
+            for (sign, place) in signs.iter().zip(places).filter(|(_, place)| place.row != NO_ROW) {
+                let amounts = sign.weights.map(|weight| weight.amount());
+                for level in Level::ALL {
+                    if self.warmth.pour(level, place, sign.tag.class(), amounts, self.now) {
+                        self.watch_around(
+                            sign.host.into(),
+                            level,
+                            (place.row, plan.customers.row(place.row)),
+                        );
+                    }
                 }
             }
         }
     }
 
+    /// Watches the target at `level` that holds a host, unless it is a row that only a blocked subnet has warmed.
+    #[cold]
+    fn watch_around(&mut self, host: IpAddr, level: Level, (id, row): (RowId, &Row)) {
+        let subnet = self.tree.track(row.target(Level::Subnet, host));
+        if level != Level::Prefix || subnet.is_none_or(|subnet| subnet.matched.is_empty()) {
+            self.watch(row.target(level, host), id);
+        }
+    }
+
+    /// What lies within the horizon of an amount that is spread up to `last`.
+    #[inline]
+    fn share(
+        &self,
+        present: Slice,
+        (last, length): (Slice, u16),
+        tag: Tag,
+        mut amount: Amount,
+    ) -> Option<Share> {
+        let (start, end, oldest) = (last - Slice::from(length), last + 1, present - HORIZON);
+        if start < oldest {
+            amount = amount * (f64::from(end - oldest) / f64::from(end - start));
+        }
+        (oldest < end && end <= present + AHEAD)
+            .then(|| Share::new(start.max(oldest)..end, tag, Age::Recent, amount))
+    }
+
     fn add_sums<A: Copy + Into<IpAddr>>(
-        &mut self,
-        plan: &Plan,
+        &self,
         (collector, run, arrived): (CollectorId, &Run, Slice),
         sums: &[Sum<A>],
+        pieces: &mut Vec<(Piece, bool)>,
     ) {
-        let (present, rate) = (self.slice(self.now), f64::from(run.rate));
-        for sum in sums {
-            let (packets, end) = (sum.packets as f64, arrived - Slice::from(sum.lag) + 1);
-            let (start, oldest) = (end - 1 - Slice::from(sum.length), present - HORIZON);
-            if end <= oldest || end > present + AHEAD {
-                continue;
-            }
-            let mut amount = Amount([
-                Samples::of_packets(packets, rate),
-                Samples::of_bytes(sum.bytes as f64, packets, rate),
+        let (present, rate, source, delay) =
+            (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
+        for Sum { host, tag, lag, length, packets, bytes } in sums.iter().copied() {
+            let amount = Amount([
+                Samples::of_packets(packets as f64, rate),
+                Samples::of_bytes(bytes as f64, packets as f64, rate),
             ]);
-            if start < oldest {
-                amount = amount * (f64::from(end - oldest) / f64::from(end - start));
-            }
-            let share = Share::new(start.max(oldest)..end, sum.tag, Age::Recent, amount);
-            let (host, source, delay) = (sum.host.into(), run.source, run.delay);
-            self.add_piece(
-                plan,
-                Piece { share, host, collector, source, lag: sum.lag, delay },
-                run.is_backfill,
-            );
+            let share = self.share(present, (arrived - Slice::from(lag), length), tag, amount);
+            pieces.extend(share.map(|share| {
+                (Piece { share, host: host.into(), collector, source, lag, delay }, run.is_backfill)
+            }));
+        }
+    }
+
+    fn add_total(
+        &mut self,
+        collector: CollectorId,
+        read: Slice,
+        Total { target, tag, lag, length, packets, bytes }: Total,
+    ) {
+        let amount = Amount([packets, bytes].map(|sum| Samples::of_packets(sum as f64, 1.0)));
+        let share =
+            self.share(self.slice(self.now), (read - Slice::from(lag), length), tag.doubted(), amount);
+        if let Some((share, node)) = share.zip(self.tree.nodes.get_mut(&target)) {
+            node.log.push(Piece {
+                share,
+                host: target.addr(),
+                collector,
+                source: Source::MAX,
+                lag,
+                delay: 0,
+            });
+            node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
         }
     }
 
@@ -84,7 +145,6 @@ impl Detector {
                 if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                     self.agenda.add(target, track, due);
                 }
-                // Most exact sums are of floods that have their rule, and end here.
                 if track.explains(Test::Chosen) {
                     return;
                 }
@@ -93,11 +153,12 @@ impl Detector {
         }
         let Some(id) = plan.customers.owner(piece.host) else { return };
         let row = plan.customers.row(id);
+        let place = self.warmth.find(id, piece.host);
         if !is_stored {
             self.tree.store(piece, row);
         }
         if !host_is_tracked {
-            self.warm(Level::Host, (id, row), &piece, is_backfill);
+            self.warm(Level::Host, (place, row), &piece, is_backfill);
         }
         let mut narrower = target;
         for level in [Level::Subnet, Level::Prefix] {
@@ -106,7 +167,7 @@ impl Detector {
                 continue;
             }
             let Some(track) = self.tree.track(target) else {
-                self.warm(level, (id, row), &piece, is_backfill);
+                self.warm(level, (place, row), &piece, is_backfill);
                 continue;
             };
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
@@ -120,10 +181,10 @@ impl Detector {
 
     /// Lets a piece warm a target that is not watched itself, as its signs would have.
     #[inline(always)]
-    fn warm(&mut self, level: Level, (id, row): (RowId, &Row), piece: &Piece, is_backfill: bool) {
+    fn warm(&mut self, level: Level, (place, row): (Place, &Row), piece: &Piece, is_backfill: bool) {
         let Share { tag, sums, .. } = piece.share;
-        if !is_backfill && self.warmth.pour(level, (id, piece.host), tag.class(), sums, self.now) {
-            self.watch(row.target(level, piece.host), id);
+        if !is_backfill && self.warmth.pour(level, place, tag.class(), sums, self.now) {
+            self.watch(row.target(level, piece.host), place.row);
         }
     }
 }

@@ -18,7 +18,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, Time};
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, Time, subnet_of};
 use floodwall_wire::alarm::{SLICE_MS, Watch};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -81,6 +81,9 @@ pub struct Detector {
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
     read: BTreeSet<IpNet>,
+    /// Kept from one alarm to the next for its memory.
+    pieces: Vec<(log::Piece, bool)>,
+    has_dual_export: bool,
     aged_at: Time,
 }
 
@@ -99,6 +102,8 @@ impl Detector {
             agenda: Agenda::default(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
+            pieces: Vec::new(),
+            has_dual_export: false,
             aged_at: now,
         }
     }
@@ -173,6 +178,7 @@ impl Detector {
         for piece in strays {
             customers.owner(piece.host).into_iter().for_each(|id| self.tree.store(piece, customers.row(id)));
         }
+        self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
         self.read.clone().into_iter().for_each(|target| self.watch_ruled(target));
     }
 
@@ -196,6 +202,7 @@ impl Detector {
                 track.unjudged_from = Slice::MIN / 2;
                 self.agenda.add(target, track, self.now);
             }
+            self.choose_totals(target);
             if let Some(id) = plan.customers.covering(target).filter(|_| matched.is_empty()) {
                 self.tree.forget_past(target, plan.customers.row(id));
             }
@@ -219,9 +226,10 @@ impl Detector {
         }
     }
 
-    /// Sets the pairs of collectors, the lower first, that are known to get different records from one source.
-    pub fn set_distinct(&mut self, pairs: BTreeSet<(Source, CollectorId, CollectorId)>) {
-        self.tree.copies.distinct = pairs;
+    /// Says whether any source reaches two collectors, and which pairs of those, the lower first, are known to get
+    /// different records from it.
+    pub fn set_dual_export(&mut self, is_any: bool, distinct: BTreeSet<(Source, CollectorId, CollectorId)>) {
+        (self.has_dual_export, self.tree.copies.distinct) = (is_any, distinct);
     }
 
     /// Starts to track a host, a subnet or a row, unless it is tracked already.
@@ -311,6 +319,7 @@ impl Detector {
                 |track: &Track| now < track.warm_until || track.proved.iter().any(Option::is_some);
             if node.track.take_if(|track| !is_needed(track) && !self.read.contains(&prefix)).is_some() {
                 self.watchlist.remove(prefix);
+                self.watchlist.total(prefix, ClassSet::NONE);
             }
             if node.track.is_none() && node.log.is_empty() {
                 self.tree.remove(prefix);
@@ -323,7 +332,17 @@ impl Detector {
                 track.is_quiet = true;
                 self.agenda.add(prefix, track, now);
             }
+            self.choose_totals(prefix);
         }
+    }
+
+    /// Takes totals of what a rule matches, unless its flood is looked out for or a total could hold other traffic: a
+    /// nested row's, or a second copy of a router's.
+    fn choose_totals(&mut self, target: IpNet) {
+        let may = !self.has_dual_export && self.plan.customers.inside(target).all(|row| row.prefix == target);
+        let is_plain = target == subnet_of(target.addr()) || target == target.addr().into();
+        let track = self.tree.track(target).filter(|track| may && is_plain && !track.is_quiet);
+        self.watchlist.total(target, track.map_or(ClassSet::NONE, |track| track.matched));
     }
 }
 

@@ -1,6 +1,7 @@
 //! How a target that has a rule fared in one second.
 
 use floodwall_model::{Class, Epoch, Time, Volume};
+use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use ipnet::IpNet;
 
 use super::log::Piece;
@@ -58,7 +59,10 @@ impl Detector {
 
     /// Whether every alarm has come in which a collector can have had prompt records of a second.
     pub fn has_heard(&self, collector: CollectorId, epoch: Epoch) -> bool {
-        self.collectors.has_all(collector, Time::start_of(epoch)..Time::start_of(epoch + 1))
+        self.collectors.has_all(
+            collector,
+            Time::start_of(epoch)..Time::start_of(epoch + 1).plus_ms(TOTAL_SLICES * SLICE_MS),
+        )
     }
 }
 

@@ -19,8 +19,8 @@ const WATCHED_MS: i64 = 10_000;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
 const PATIENCE_MS: i64 = 500;
 
-/// Steady traffic under the limit seldom fills this, and a second over the limit always does.
-const LOUD: Shape = Shape::new(0.75, 0.25);
+/// Steady traffic under the limit does not fill this, even as totals, and a lasting flood does.
+const LOUD: Shape = Shape::new(0.9, 0.7);
 
 /// Which of a row's limits are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

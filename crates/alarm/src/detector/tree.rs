@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use floodwall_model::{ClassSet, Level, Row};
+use floodwall_model::{ClassSet, Level, Row, subnet_of};
 use foldhash::HashMap;
 use ipnet::IpNet;
 
@@ -52,6 +52,13 @@ impl Tree {
             self.new.push(prefix);
             Node { log: Log::default(), row: row.prefix, track: None }
         })
+    }
+
+    /// Starts to fetch the ends of the logs that these hosts' pieces will most likely go to.
+    pub(super) fn prefetch(&self, hosts: impl Iterator<Item = IpAddr>) {
+        let nodes = hosts
+            .filter_map(|host| self.nodes.get(&host.into()).or_else(|| self.nodes.get(&subnet_of(host))));
+        nodes.for_each(|node| node.log.prefetch_end());
     }
 
     /// Keeps a piece whose host has no log.

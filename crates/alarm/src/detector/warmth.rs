@@ -9,6 +9,7 @@ use std::net::IpAddr;
 
 use floodwall_model::{Class, Level, Limit, Plan, Row, RowId, Time, subnet_key};
 use foldhash::quality::FixedState;
+use prefetch_index::prefetch_index;
 
 use crate::bits_of;
 use crate::scale::{Scale, UnitLoads, lowest_limit, signs_per_limit};
@@ -95,6 +96,13 @@ impl Levels {
     }
 }
 
+/// Where the buckets of a host, its subnet and its row are.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Place {
+    pub(super) row: RowId,
+    hashed: [u32; 2],
+}
+
 /// The buckets of all targets. Hosts and subnets share them by hash, which can only make one warm too soon.
 pub(super) struct Warmth {
     rows: Vec<(Levels, Bucket)>,
@@ -119,29 +127,32 @@ impl Warmth {
         self.rows[row as usize].0.shapes[level as usize]
     }
 
+    /// Finds a host's buckets, and starts to fetch them.
+    #[inline]
+    pub(super) fn find(&self, row: RowId, host: IpAddr) -> Place {
+        let keys = [bits_of(host), u128::from(subnet_key(host)) << 32 | u128::from(row)];
+        let hashed =
+            keys.map(|key| FixedState::default().hash_one(key) as u32 & (self.hashed[0].len() as u32 - 1));
+        self.hashed.iter().zip(hashed).for_each(|(buckets, place)| prefetch_index(buckets, place as usize));
+        prefetch_index(&self.rows, row as usize);
+        Place { row, hashed }
+    }
+
     /// Adds some packets and bytes to the target at one level, and says whether that makes it warm.
     #[inline(always)]
     pub(super) fn pour(
         &mut self,
         level: Level,
-        (row, host): (RowId, IpAddr),
+        place: Place,
         class: Class,
         amounts: [f32; 2],
         now: Time,
     ) -> bool {
-        let (levels, of_row) = &mut self.rows[row as usize];
-        let [hosts, subnets] = &mut self.hashed;
-        let mask = hosts.len() - 1;
-        let place = |key: u128| FixedState::default().hash_one(key) as usize & mask;
+        let ((levels, of_row), [hosts, subnets]) = (&mut self.rows[place.row as usize], &mut self.hashed);
+        self.poured += usize::from(level == Level::Host);
         let (bucket, load) = match level {
-            Level::Host => {
-                self.poured += 1;
-                (&mut hosts[place(bits_of(host))], levels.host.load(class, amounts))
-            }
-            Level::Subnet => (
-                &mut subnets[place(u128::from(subnet_key(host)) << 32 | u128::from(row))],
-                levels.wide[0].load(amounts),
-            ),
+            Level::Host => (&mut hosts[place.hashed[0] as usize], levels.host.load(class, amounts)),
+            Level::Subnet => (&mut subnets[place.hashed[1] as usize], levels.wide[0].load(amounts)),
             Level::Prefix => (of_row, levels.wide[1].load(amounts)),
         };
         bucket.pour(load, levels.shapes[level as usize], now)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{ShardId, Time};
+use floodwall_model::{RowId, ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Run, Sign, Sum, Tag, Weight};
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
@@ -11,6 +11,7 @@ use ipnet::IpNet;
 use super::address::Address;
 use super::recent::{Recent, Record};
 use super::routes::{Route, Routes};
+use super::totals::{Owner, Totals};
 use super::watched::{Filter, Watched};
 use super::{Origin, Origins};
 use crate::slice_of;
@@ -82,6 +83,8 @@ pub(super) struct Family<A> {
     filter: Filter<A>,
     pub(super) recent: Recent<A>,
     sums: Sums<A>,
+    pub(super) totals: Totals<A>,
+    found: Vec<(RowId, u32)>,
 }
 
 struct Sums<A> {
@@ -97,7 +100,7 @@ impl<A: Address> Sums<A> {
             Some((origin, was_backfill, run)) if (origin, was_backfill) == (record.origin, is_backfill) => {
                 run
             }
-            _ => out.runs.insert_full((origins.get(record.origin), is_backfill)).0 as u32,
+            _ => out.runs.insert_full((*origins.get(record.origin), is_backfill)).0 as u32,
         };
         self.last_run = Some((record.origin, is_backfill, run));
         let sum = self.all.entry((record.host, Key::new(run, record))).or_default();
@@ -111,6 +114,8 @@ impl<A: Address> Family<A> {
             staged: Vec::with_capacity(BATCH),
             filter: Filter::of([].into_iter()),
             recent: Recent::new(),
+            totals: Totals::new(seed),
+            found: Vec::new(),
             sums: Sums { all: IndexMap::with_hasher(FixedState::with_seed(seed)), last_run: None },
         }
     }
@@ -128,21 +133,29 @@ impl<A: Address> Family<A> {
             (watched[(place - count) % BATCH], places[count % BATCH]) = (place as u8, place as u8);
             count += usize::from(!self.filter.may_contain(record.host));
         }
+        places[..count].iter().for_each(|place| self.recent.push(self.staged[usize::from(*place)].0));
         for place in &watched[..self.staged.len() - count] {
-            self.sums.add(&self.staged[usize::from(*place)].0, false, origins, out);
+            let record = &self.staged[usize::from(*place)].0;
+            match self.totals.offer(record, self.filter.may_name(record.host), origins.get(record.origin)) {
+                None => self.sums.add(record, false, origins, out),
+                Some(Owner::Host) => {}
+                // One host of a blocked subnet may yet need a rule of its own.
+                Some(Owner::Subnet) => (places[count % BATCH], count) = (*place, count + 1),
+            }
         }
 
         let (mut drawn, mut draws) = ([(0u8, 0.0); BATCH], 0);
         for place in &places[..count] {
             let ((record, rate), draw) = (&self.staged[usize::from(*place)], out.random.f32());
-            self.recent.push(*record);
             drawn[draws % BATCH] = (*place, draw);
             draws +=
                 usize::from(draw < out.routes.highest_chance(record.amounts.map(|amount| amount * rate)));
         }
-        for (place, draw) in &drawn[..draws] {
-            let (record, rate) = &self.staged[usize::from(*place)];
-            let Some(route) = out.routes.get(record.host.into()) else { continue };
+        let host = |(place, _): &(u8, f32)| self.staged[usize::from(*place)].0.host.into();
+        for ((place, draw), route) in
+            drawn.iter().zip(out.routes.get_all(&drawn[..draws], host, &mut self.found))
+        {
+            let ((record, rate), Some(route)) = (&self.staged[usize::from(*place)], route) else { continue };
             let amounts = record.amounts.map(|amount| amount * rate);
             let chance = route.chance.load(record.tag.class(), amounts).min(1.0);
             if *draw < chance && !record.tag.is_doubted() {
@@ -173,6 +186,13 @@ impl<A: Address> Family<A> {
     }
 
     pub(super) fn write_sums(&mut self, read_at: Time, out: &mut Outgoing) {
+        self.totals.poll(read_at, |total| {
+            for shard in
+                out.routes.get(total.target.addr()).into_iter().flat_map(|route| shards(route, out.overlaps))
+            {
+                alarm_for(&mut out.alarms, shard).totals.push(total);
+            }
+        });
         self.sums.last_run = None;
         let count = self.sums.all.len();
         for ((host, key), amounts) in self.sums.all.drain(..) {

@@ -4,6 +4,7 @@ mod address;
 mod family;
 mod recent;
 mod routes;
+mod totals;
 mod watched;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -53,8 +54,8 @@ struct Origins {
 }
 
 impl Origins {
-    fn get(&self, number: u32) -> Origin {
-        self.all[number.wrapping_sub(self.first) as usize]
+    fn get(&self, number: u32) -> &Origin {
+        &self.all[number.wrapping_sub(self.first) as usize]
     }
 
     fn next(&self) -> u32 {
@@ -120,6 +121,7 @@ impl Forwarder {
 
     /// The connection to a replica has ended.
     pub fn handle_lost(&mut self, replica: &NodeName, now: Instant) {
+        self.watched.handle_lost(replica);
         self.lost.insert(replica.clone(), now);
     }
 
@@ -175,6 +177,13 @@ impl Forwarder {
         let new = std::mem::take(&mut self.watched.new);
         self.v4.backfill(&new, &self.origins, &mut self.out);
         self.v6.backfill(&new, &self.origins, &mut self.out);
+        for target in std::mem::take(&mut self.watched.retotalled) {
+            let shard = self.out.routes.get(target.addr()).map(|route| route.shard);
+            let replicas = shard.into_iter().flat_map(|shard| self.out.routes.plan.replicas(shard));
+            let classes = self.watched.totalled(target, replicas.map(|replica| &replica.name));
+            self.v4.totals.set(target, classes);
+            self.v6.totals.set(target, classes);
+        }
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 
@@ -186,7 +195,10 @@ impl Forwarder {
                 alarm.answered =
                     replicas.filter_map(|replica| self.asked.remove_entry(&replica.name)).collect();
             }
-            let is_empty = alarm.signs.is_empty() && alarm.runs.is_empty() && alarm.answered.is_empty();
+            let is_empty = alarm.signs.is_empty()
+                && alarm.runs.is_empty()
+                && alarm.totals.is_empty()
+                && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < plan.shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
                 send(shard, Alarm { sequence: *sequence, read_at, ..alarm });
@@ -196,6 +208,7 @@ impl Forwarder {
         let next = self.plans.at(read_at.epoch());
         if next.version != plan.version {
             self.out.routes = Routes::new(next.clone(), &plan);
+            self.watched.review_totals();
         }
         self.out.overlaps = read_at.epoch() < next.from.saturating_add(OVERLAP_SECONDS);
         self.tidy(now);
@@ -214,6 +227,7 @@ impl Forwarder {
         }
         for (replica, _) in self.lost.extract_if(.., |_, at| now - *at >= WATCH_AFTER_LOSS) {
             self.watched.handle(&replica, &Watch { replaces: true, ..Watch::default() });
+            self.watched.handle_lost(&replica);
         }
         if now - self.filtered_at >= BETWEEN_FILTERS && std::mem::take(&mut self.watched.has_shrunk) {
             self.filtered_at = now;

@@ -3,7 +3,8 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Plan, Row, ShardId};
+use floodwall_model::{Plan, Row, RowId, ShardId};
+use prefetch_index::prefetch_index;
 
 use crate::scale::{Scale, UnitLoads, lowest_limit, signs_per_limit};
 
@@ -41,6 +42,19 @@ impl Routes {
     #[inline]
     pub(super) fn get(&self, host: IpAddr) -> Option<&Route> {
         self.rows.get(self.plan.customers.owners().get(host) as usize)
+    }
+
+    /// The same for many hosts of one family, whose look-ups overlap.
+    #[inline]
+    pub(super) fn get_all<'a, T>(
+        &'a self,
+        items: &[T],
+        host: impl Fn(&T) -> IpAddr,
+        found: &'a mut Vec<(RowId, u32)>,
+    ) -> impl Iterator<Item = Option<&'a Route>> {
+        self.plan.customers.owners().find(items, host, found);
+        found.iter().for_each(|(row, _)| prefetch_index(&self.rows, *row as usize));
+        found.iter().map(|(row, _)| self.rows.get(*row as usize))
     }
 
     /// The highest chance of a sign that so many packets and bytes can have.

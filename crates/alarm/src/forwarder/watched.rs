@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
-use floodwall_model::NodeName;
+use floodwall_model::{ClassSet, NodeName};
 use floodwall_wire::alarm::Watch;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
@@ -22,12 +22,24 @@ pub(super) struct Watched {
     wanted: HashMap<IpNet, u32>,
     /// Those that nobody wanted at the last tick.
     pub(super) new: BTreeSet<IpNet>,
+    /// What each replica in reach takes totals for.
+    totalled: BTreeMap<NodeName, HashMap<IpNet, ClassSet>>,
+    /// The targets for which that has changed since the last tick.
+    pub(super) retotalled: BTreeSet<IpNet>,
     /// Some have gone since the filters were made.
     pub(super) has_shrunk: bool,
 }
 
 impl Watched {
     pub(super) fn handle(&mut self, replica: &NodeName, watch: &Watch) {
+        if watch.replaces {
+            self.handle_lost(replica);
+        }
+        let totalled = self.totalled.entry(replica.clone()).or_default();
+        for (target, classes) in &watch.totalled {
+            _ = if classes.is_empty() { totalled.remove(target) } else { totalled.insert(*target, *classes) };
+            self.retotalled.insert(*target);
+        }
         let mut own = self.by_replica.remove(replica).unwrap_or_default();
         let start = watch.start.iter().map(IpNet::trunc);
         let stop: Vec<IpNet> = match watch.replaces {
@@ -52,6 +64,27 @@ impl Watched {
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);
         }
+    }
+
+    /// A replica has no more say in what is totalled.
+    pub(super) fn handle_lost(&mut self, replica: &NodeName) {
+        self.review_totals();
+        self.totalled.remove(replica);
+    }
+
+    pub(super) fn review_totals(&mut self) {
+        self.retotalled.extend(self.totalled.values().flat_map(HashMap::keys));
+    }
+
+    /// The classes of a target for which all of these replicas that are in reach take totals.
+    pub(super) fn totalled<'a>(
+        &self,
+        target: IpNet,
+        replicas: impl Iterator<Item = &'a NodeName>,
+    ) -> ClassSet {
+        let each = replicas
+            .filter_map(|name| Some(self.totalled.get(name)?.get(&target).copied().unwrap_or_default()));
+        each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
@@ -86,12 +119,19 @@ impl<A: Address> Filter<A> {
     }
 
     #[inline]
+    fn has(&self, level: usize, host: A) -> bool {
+        let (word, bits) = place(host.prefix(A::LENGTHS[level]));
+        self.tables[level][word] & bits == bits
+    }
+
+    #[inline]
+    pub(super) fn may_name(&self, host: A) -> bool {
+        self.has(0, host)
+    }
+
+    #[inline]
     pub(super) fn may_contain(&self, host: A) -> bool {
-        let has = |level: usize| {
-            let (word, bits) = place(host.prefix(A::LENGTHS[level]));
-            self.tables[level][word] & bits == bits
-        };
-        has(0) | has(1) | has(2)
+        self.has(0, host) | self.has(1, host) | self.has(2, host)
     }
 }
 

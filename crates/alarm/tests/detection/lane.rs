@@ -105,7 +105,7 @@ fn a_long_flow_that_two_collectors_get_counts_once_and_is_not_lost_with_either()
 #[test]
 fn different_records_from_one_address_add_up_once_that_is_known() {
     let mut shard = shard();
-    shard.detector.set_distinct([(0, 0, 1)].into());
+    shard.detector.set_dual_export(true, [(0, 0, 1)].into());
     (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }
@@ -233,4 +233,68 @@ fn a_cover_is_read_and_explains_its_traffic_to_the_row() {
     shard.send(&hosts("10.1.4.0/22").into_iter().step_by(11).collect::<Vec<_>>(), Udp, 2400, 0..4000);
     assert_eq!(shard.play(), []);
     assert_eq!(shard.detector.reading(cover, START.epoch() + 2).classes[0].1.packets, 2_400_000);
+}
+
+#[test]
+fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_narrower_flood() {
+    for (flooded, target, per_second) in
+        [(victim(), "10.1.2.3/32", 4000), (hosts("10.1.2.0/24"), "10.1.2.0/24", 4000)]
+    {
+        let (mut shard, target) = (shard(), target.parse().unwrap());
+        shard.send(&flooded, Ntp, per_second, 0..12_000);
+        shard.send(&victim(), Icmp, 200, 9000..12_000);
+        shard.play_until(3000);
+        let bytes = shard.bytes;
+        shard.play_until(8000);
+        let totalled = shard.bytes - bytes;
+        assert!(
+            totalled < if flooded.len() == 1 { 4000 } else { 90_000 },
+            "{totalled} bytes for 20,000 records"
+        );
+        let seen = shard.detector.reading(target, START.epoch() + 6);
+        assert_eq!(
+            seen.classes.iter().map(|(class, volume)| (*class, volume.packets)).collect::<Vec<_>>(),
+            [(Ntp, 4_000_000)]
+        );
+        assert_eq!(seen.collectors.iter().map(|(_, volume)| volume.packets).sum::<u64>(), 4_000_000);
+        let next = shard.play();
+        assert!(
+            targets(&next) == ["10.1.2.3/32"]
+                && next[0].classes.contains(Icmp)
+                && delay(&next[0], 9000) <= 540,
+            "{next:?}"
+        );
+    }
+}
+
+#[test]
+fn a_flood_whose_rule_is_withdrawn_is_proved_again() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 200, 0..12_000);
+    shard.play_until(8000);
+    shard.set_rule(victim()[0].into(), None);
+    assert!(delay(&shard.play()[0], 8000) <= 560);
+}
+
+#[test]
+fn a_subnet_flood_is_blocked_in_time_while_a_collector_is_dead_or_deaf() {
+    for (dies_at, watch_ms) in [(0, 0), (1800, 0), (2000, 0), (i64::MAX / 2, 100_000)] {
+        let mut shard = shard();
+        (shard.dead_from, shard.watch_ms[0]) = (START.plus_ms(dies_at), watch_ms);
+        shard.send(&hosts("10.1.2.0/27"), Udp, 2000, 1777..3777);
+        let crossings = shard.play();
+        assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
+        assert!(delay(&crossings[0], 1777) <= 1500, "{crossings:?}");
+    }
+}
+
+#[test]
+fn samples_that_arrived_over_ten_seconds_ago_support_a_fresh_crossing() {
+    for (fresh, blocked) in [(0, 0), (60, 1)] {
+        let mut shard = shard();
+        shard.send(&victim(), Udp, 90, 1000..2000);
+        shard.send(&victim(), Udp, 50, 2000..14_000);
+        shard.send_late(&victim(), Udp, fresh, 1000..2000, 12_000);
+        assert_eq!(shard.play().len(), blocked);
+    }
 }

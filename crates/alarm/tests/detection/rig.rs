@@ -73,6 +73,8 @@ pub(crate) struct Shard {
     pub(crate) commits: bool,
     /// How long a watch takes to reach each collector.
     pub(crate) watch_ms: Vec<i64>,
+    /// When the first collector dies.
+    pub(crate) dead_from: Time,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     pub(crate) bytes: usize,
     pub(crate) random: StdRng,
@@ -107,6 +109,7 @@ impl Shard {
             rules: BTreeMap::new(),
             commits: true,
             watch_ms: vec![0; collectors],
+            dead_from: Time(i64::MAX),
             all_crossings: Vec::new(),
             bytes: 0,
             random: StdRng::seed_from_u64(1),
@@ -222,6 +225,9 @@ impl Shard {
         self.detector.handle_time(now);
         for (collector, (forwarder, watches)) in (0..).zip(self.forwarders.iter_mut().zip(&mut self.watches))
         {
+            if collector == 0 && now >= self.dead_from {
+                continue;
+            }
             while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
                 forwarder.handle_watch(&"a".into(), &watch);
             }
