@@ -64,7 +64,7 @@ struct Placed {
 }
 
 pub(crate) struct Cluster {
-    binary: PathBuf,
+    pub binary: PathBuf,
     folder: PathBuf,
     pub nodes: Vec<Node>,
     pub token: String,
@@ -160,8 +160,11 @@ impl Cluster {
         cluster.token = output(&mut cluster.command("token"))?.trim().into();
         cluster.filter_packets()?;
         // Rows without limits of their own go by the defaults, which block only once they are stated.
+        let stated = fs::read_to_string(dir.join("floodwall.toml"))?;
         for key in ["host_pps", "host_bps", "subnet_pps", "subnet_bps", "prefix_pps", "prefix_bps"] {
-            cluster.edit_settings(&format!("# {key} ="), &format!("{key} ="))?;
+            if !stated.contains(&format!("\n{key} =")) {
+                cluster.edit_settings(&format!("# {key} ="), &format!("{key} ="))?;
+            }
         }
         for (old, new) in &plan.settings {
             cluster.edit_settings(old, new)?;

@@ -52,6 +52,9 @@ struct Options {
     /// Report missed deadlines but fail only on wrong answers, for a busy machine.
     #[arg(long)]
     no_deadlines: bool,
+    /// The binary of the last release, for `upgrade`.
+    #[arg(long)]
+    previous: Option<PathBuf>,
     #[command(flatten)]
     soak: soak::Options,
     /// Set for the child that runs one scenario, inside its namespaces.
@@ -82,7 +85,8 @@ fn main() -> Result<ExitCode> {
 
 fn one(options: &Options, name: &str) -> Result<bool> {
     let (binary, folder) = (options.binary()?, options.folder(name)?);
-    let report = scenarios::find(name)?(&Setting { binary, folder, seed: options.seed, soak: options.soak })?;
+    let (seed, soak, previous) = (options.seed, options.soak, options.previous.clone());
+    let report = scenarios::find(name)?(&Setting { binary, previous, folder, seed, soak })?;
     eprintln!("{}", report.text(SHOWN));
     Ok(report.passes(!options.no_deadlines))
 }

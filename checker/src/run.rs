@@ -26,8 +26,10 @@ const THREAD_RATE: f64 = 100_000.0;
 const MOST_THREADS: usize = 24;
 
 /// What a scenario is given.
+#[derive(Clone)]
 pub(crate) struct Setting {
     pub binary: PathBuf,
+    pub previous: Option<PathBuf>,
     pub folder: PathBuf,
     pub seed: u64,
     pub soak: crate::scenarios::soak::Options,

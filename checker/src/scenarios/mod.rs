@@ -23,6 +23,7 @@ mod shards;
 pub(crate) mod soak;
 mod strain;
 mod timing;
+mod upgrade;
 
 use anyhow::{Context, Result};
 
@@ -141,8 +142,9 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("customer-files", files::customer_files),
 ];
 
-/// These take many minutes, and run only when named.
-const LONG: [(&str, Scenario); 4] = [
+/// These take many minutes or need another binary, and run only when named.
+const LONG: [(&str, Scenario); 5] = [
+    ("upgrade", upgrade::upgrade),
     ("soak", soak::soak),
     ("chance", chance::chance),
     ("ten-minutes", lifecycle::ten_minutes),
