@@ -116,6 +116,41 @@ A plan's first window is fixed before it is committed, and any commit can be lat
 Edited files that controllers start with keep three seconds, since they must serve within ten. For the same reason a
 controller that restarts during a reload no longer waits for that plan before it serves.
 
+## Checks as strict as the rewritten contract
+
+The checks of 0.3.0 excused too much, and stated a contract that has since changed. The seeds named above this section, and under
+"Still open", replay only on the commits given there, because a seed now draws other traffic: floods sampled at random, at worths from 20 up
+and at mixed rates, of five protocols at once, and on hosts with traffic of their own.
+
+| before | now |
+| --- | --- |
+| After one stall, no later window had to be complete. | Only windows that overlap the stall are excused. Later ones may wait for its lag, which the collector remembers for longer than a run. |
+| A window that named any missing router was not checked for double counting. | Doubt comes from the record of what was done, and never from the answer. Every window is asked about in turn, so a stretch around a disturbance is checked whole. |
+| Steady loss of 0.1% excused every window of the run. | The simulator loses the datagrams itself, and excuses the windows that each could have held. |
+| `complete` was final only while every shard kept its majority. | It is final. |
+| A stall excused a flood. | The flood is due 3 s after its backlog arrives. |
+| A burst was owed a block from 1.25 times, and 0.8 times was always safe. | 1.5 times from steady routers; 0.75 times always; under 0.9 times from steady routers; and a lasting flood within a second of an ideal detector's proof of 1.02 times its limit. |
+| Any filter on the target was a block. | The filter must leave less than the limit, match no idle protocol, widen within a second and never narrow. |
+| A provisional filter could lapse after 10 s, and controllers that could not vote owed nothing. | No filter lapses, and a majority in touch blocks. |
+| | Windows settle in 4 s even when disturbed, and list a silent router or a lost majority while open. |
+
+Two guesses of mine were wrong, and the checks changed. I took "the longest lag recently seen" to mean a minute: 76 of 600 seeds failed, where the
+collector's memory is 150 to 300 s by design. And I excused a loss only for windows within the usual lag, though after a stall a lost datagram may hold older records (5 of 200 seeds).
+
+On the code just before the new detector and rules, 189 of 600 seeds failed. Of those, 69 blocked innocent traffic and 26 narrowed a filter. With them, 3,000 new
+seeds, a third from each range, and then about 1,700 more on the new counting lane, showed these kinds:
+
+| kind | how often in the 3,000 | seeds |
+| --- | --- | --- |
+| A flood of five protocols at a low worth gets a filter that leaves more than the limit. The remainder had to beat chance anew, which takes 18 s at 1.2 times a worth of 20. | over 21 | 20, 1069 |
+| A leader's settlement removes a provisional filter, which is then committed under the same id 20 ms to 1.4 s later. | 17 | 101, 1000001244 |
+| A settlement takes away a provisional widening that restarted controllers had forgotten. | 15 | 1000001024 |
+| A restarted collector releases seconds of records at once, and a host's flood also gets a rule on its subnet. | 1 | 1666, 2133, 1000002490 |
+| A steady sFlow router that pauses for 110 ms is taken for stalled. | 2 | 1000001428 |
+| An open window does not list a silent router. With the new counting lane this remained only for the current second. | 139 | 2068 |
+
+Delay and loss between all nodes still count as being out of reach, so no deadline is checked during such a spell.
+
 ## Still open
 
 **No range of 10,000 has passed whole.** The last had one failure, and the 10,000 harder seeds beside it one. Neither was a false,
