@@ -5,7 +5,6 @@
 //! since the silence began is a rate that it really had. So until the backlog is over, a sample is evidence only where
 //! it keeps its destination to that mean, at its stamp or spread over the silence. The rest are counted at their stamps.
 
-use std::collections::VecDeque;
 use std::net::IpAddr;
 
 use crate::clock::STEADY;
@@ -78,8 +77,8 @@ pub(crate) struct Stall {
     pub(crate) is_backlog: bool,
     /// Since when the pace has kept to the mean.
     calm_since: Ms,
-    /// One for each tenth of a second since the last silence, oldest first. They span a second, or enough samples.
-    looks: VecDeque<Look>,
+    /// One for each tenth of a second since the last silence, oldest first.
+    looks: Vec<Look>,
 }
 
 impl Stall {
@@ -128,21 +127,23 @@ impl Stall {
         if elapsed > SLOWEST * self.silent || now - self.silence.to > LONGEST {
             return true;
         }
-        let Some(last) = self.looks.back().copied().filter(|last| now - last.from >= STEADY) else {
+        let Some(last) = self.looks.last().copied().filter(|last| now - last.from >= STEADY) else {
             return false;
         };
-        self.looks.push_back(Look { from: now, samples });
-        let second =
-            self.looks.pop_front_if(|first| now - first.from >= SECOND && samples - first.samples >= LEAST);
+        self.looks.push(Look { from: now, samples });
         let pace = |look: Look| (samples - look.samples) / (now - look.from) as f32;
         let mean = PACE * samples / elapsed as f32;
         self.calm_since = if pace(last) > mean { now } else { self.calm_since };
         // An agent that sends half of what it owes at once is not throttled. One that is may only seem to be done.
         let is_unthrottled = 2.0 * self.at_once >= usual * (self.silence.to - self.began) as f32;
         let is_made_up = samples >= usual * (elapsed - STEADY) as f32;
+        let second = self
+            .looks
+            .iter()
+            .rfind(|look| now - look.from >= SECOND && (is_made_up || samples - look.samples >= LEAST));
         (is_unthrottled && self.calm_since < now)
             || (is_made_up && now - self.calm_since >= SECOND / 2)
-            || second.is_some_and(|second| pace(second) <= mean.max(USUAL * usual))
+            || second.is_some_and(|second| pace(*second) <= mean.max(USUAL * usual))
     }
 }
 
@@ -247,8 +248,8 @@ impl Backlog {
             self.pause.observe(if missing > 0 { 0 } else { pause }, now);
         }
         if (self.stall.is_none() || is_habit) && missing <= 0 && (pause - stamped).abs() < STEADY / 2 {
-            self.records.observe(turn.records, pause);
-            self.numbers.observe(turn.numbers as usize, pause);
+            self.records.observe(turn.records, stamped.max(0));
+            self.numbers.observe(turn.numbers as usize, stamped.max(0));
         }
         let is_evidence =
             self.suspicion.as_mut().is_none_or(|suspicion| suspicion.surplus.admits(turn.records, pause));
@@ -261,7 +262,7 @@ impl Backlog {
             if silence.from - self.stalling.to > SLOWEST * SECOND { silence.to } else { self.stalling.from };
         self.stalling = Span { from, to: silence.to };
         let (all, usual_pause) = (Group::default(), self.pause.get());
-        let looks = VecDeque::new();
+        let looks = Vec::new();
         let stall = self.stall.get_or_insert_with(|| {
             Box::new(Stall {
                 began: silence.from,

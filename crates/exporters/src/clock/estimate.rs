@@ -5,13 +5,19 @@
 
 use super::STEADY;
 use super::scale::Offset;
-use crate::span::{Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
+/// A little under a second, so that a timer of one second ends a round each time.
+const ROUND: Ms = 950;
 /// Bounds that are this close agree.
 const LEVEL: Ms = 60;
 /// A delay that has stayed level for this long, or has lasted this long, is taken for a step after all.
-const LONGEST_LEVEL: Ms = 17 * SECOND;
+pub(super) const LONGEST_LEVEL: Ms = 17 * SECOND;
 const LONGEST_DELAY: Ms = 120 * SECOND;
+/// Jitter makes no datagram this late, or for this long.
+const MOMENT: Ms = 250;
+/// A delay that a step has hidden shows again within this time, if it is draining.
+const AFTERMATH: Ms = 1_500;
 /// How far the estimate rises in a round where whole seconds hide drift. It is five times a poor crystal's.
 const CREEP: Ms = 1;
 
@@ -26,7 +32,9 @@ pub(super) struct Estimate {
     pub(super) offset: Offset,
     /// Since when datagrams have been late.
     pub(super) late_since: Option<Ms>,
-    /// The tightest bounds of the last rounds, and of the present one. A round lasts a second.
+    /// The last time that they were late for more than a moment.
+    delayed: Span,
+    /// The tightest bounds of the last rounds, and of the present one.
     ended: [Bounds; 3],
     round: Bounds,
     round_began: Ms,
@@ -36,7 +44,20 @@ pub(super) struct Estimate {
 impl Estimate {
     pub(super) fn new(bounds: Bounds, now: Ms) -> Self {
         let (ended, round) = ([bounds; 3], bounds);
-        Self { offset: bounds.high, late_since: None, ended, round, round_began: now, uneven_at: now }
+        Self {
+            offset: bounds.high,
+            late_since: None,
+            delayed: Span::at(LONG_AGO),
+            ended,
+            round,
+            round_began: now,
+            uneven_at: now,
+        }
+    }
+
+    /// When a delay began, if it has not been over for long. A step ahead can make it seem over.
+    pub(super) fn delayed_since(&self, now: Ms) -> Option<Ms> {
+        (now - self.delayed.to < AFTERMATH).then_some(self.delayed.from)
     }
 
     /// Takes in a datagram. Where the stream has been late by a level amount for three rounds, `is_step` says whether
@@ -44,11 +65,15 @@ impl Estimate {
     pub(super) fn observe(&mut self, bounds: Bounds, now: Ms, is_step: impl Fn(Ms) -> bool) -> Option<Ms> {
         self.offset = self.offset.min(bounds.high);
         if bounds.low - self.offset > STEADY {
-            self.late_since.get_or_insert(now);
+            let from = *self.late_since.get_or_insert(now);
+            if now - from > MOMENT || bounds.low - self.offset > MOMENT {
+                let sent = now - (bounds.high - self.offset);
+                self.delayed = Span { from: self.delayed_since(now).unwrap_or(sent), to: now };
+            }
         } else if bounds.high - self.offset <= STEADY {
             self.late_since = None;
         }
-        if now - self.round_began < SECOND {
+        if now - self.round_began < ROUND {
             self.round =
                 Bounds { low: self.round.low.max(bounds.low), high: self.round.high.min(bounds.high) };
             return None;
@@ -80,7 +105,7 @@ impl Estimate {
         let rise = high.max(last.low).min(self.round.high) - self.offset;
         let has_lasted = now - self.uneven_at > LONGEST_LEVEL || now - since > LONGEST_DELAY;
         ((is_level && high - self.offset > STEADY && is_step(rise)) || has_lasted).then(|| {
-            (self.offset, self.late_since) = (self.offset + rise, None);
+            (self.offset, self.late_since, self.delayed) = (self.offset + rise, None, Span::at(LONG_AGO));
             since
         })
     }

@@ -62,8 +62,9 @@ impl Front {
 
     /// Takes a fine header, whose own pauses say how often its router sends, whatever the path does.
     pub(super) fn observe_header(&mut self, header: Stamp, arrived: Ms) {
+        let usual_pause = self.usual_advance.low();
         self.usual_advance.observe(header - self.stamp, arrived);
-        self.observe(Ends::of(header, 1, u64::MAX), arrived, self.usual_advance.least());
+        self.observe(Ends::of(header, 1, u64::MAX), arrived, usual_pause);
     }
 
     /// Takes a datagram's flows, and its stream's usual pause.

@@ -24,7 +24,7 @@ mod repeats;
 mod scale;
 
 use self::dial::Dial;
-use self::estimate::Estimate;
+use self::estimate::{Estimate, LONGEST_LEVEL};
 pub(crate) use self::fence::Fence;
 use self::fence::Placement;
 use self::front::{CREDIT, Front, HARMLESS};
@@ -147,7 +147,13 @@ impl Clock {
     /// Since when a step back may have misplaced its records.
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
         let suspected = self.front.as_ref().and_then(Front::suspected_since);
-        self.estimate.late_since.into_iter().chain(suspected).min().map(|since| since - self.grain() - STEADY)
+        self.estimate
+            .late_since
+            .into_iter()
+            .chain(self.estimate.delayed_since(self.dial.newest_arrived))
+            .chain(suspected)
+            .min()
+            .map(|since| since - self.grain() - STEADY)
     }
 
     /// Whether records must wait beyond the next tick.
@@ -188,7 +194,13 @@ impl Clock {
             return true;
         }
         let last_heard = self.dial.newest_arrived;
-        self.usual_pause = arrival.pause;
+        // The pauses that a delay makes are not usual.
+        self.usual_pause = if self.estimate.late_since.is_some() {
+            self.usual_pause.min(arrival.pause)
+        } else {
+            arrival.pause
+        };
+        let arrival = Arrival { pause: self.usual_pause, ..arrival };
         if now - last_heard - arrival.pause > STEADY {
             self.pause = Span { from: last_heard + arrival.pause, to: now };
         }
@@ -228,6 +240,8 @@ impl Clock {
 
         let before = self.estimate.offset;
         if runs_back {
+            let paused = (now - last_heard - arrival.pause > 2 * STEADY).then_some(last_heard);
+            self.note_step_in_a_delay(self.estimate.delayed_since(last_heard).or(paused), now);
             self.estimate = Estimate::new(bounds, now);
             let (back, affected) =
                 (self.estimate.offset - before, Span { from: last_heard - self.grain(), to: now });
@@ -244,8 +258,13 @@ impl Clock {
             let paused = if since - self.pause.to < 2 * SECOND { self.pause.to - self.pause.from } else { 0 };
             let is_sudden = now - since < 3 * SECOND + SECOND.max(2 * arrival.pause) + STEADY;
             let has_stepped = now - self.stepped_back_at < DECIDED;
-            let is_step =
-                |rise: Ms| has_stepped || (is_sudden && 2 * paused < rise && standing >= (rise - CREDIT) / 2);
+            let is_step = |rise: Ms| {
+                has_stepped
+                    || (is_sudden
+                        && rise <= SECOND + arrival.pause
+                        && 2 * paused < rise
+                        && standing >= (rise - CREDIT) / 2)
+            };
             if let Some(since) = self.estimate.observe(bounds, now, is_step) {
                 let rise = self.estimate.offset - before;
                 self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
@@ -289,6 +308,13 @@ impl Clock {
         self.note_step(affected);
     }
 
+    /// A step takes whatever delay there is into the offset. Records may be late by that for as long as delays last.
+    fn note_step_in_a_delay(&mut self, since: Option<Ms>, now: Ms) {
+        since
+            .into_iter()
+            .for_each(|since| self.note_step(Span { from: since - self.grain(), to: now + LONGEST_LEVEL }));
+    }
+
     fn note_step(&mut self, affected: Span) {
         self.stepped = Some(self.stepped.map_or(affected, |earlier| earlier.cover(affected)));
     }
@@ -302,11 +328,12 @@ impl Clock {
             // Its whole seconds have stamped no flow, so there is nothing to keep apart.
             self.placement.offset = target;
         } else {
-            let tolerated = (2 * self.coarseness()).clamp(STEADY, SECOND);
+            let tolerated = (2 * self.coarseness()).clamp(STEADY, SECOND + STEADY);
             let filled = self.placement.filled;
             if self.placement.follow(target, tolerated, lag, arrived) {
                 let from = filled.min(arrived) - self.grain();
                 self.note_step(Span { from, to: arrived.max(filled) });
+                self.note_step_in_a_delay(self.estimate.delayed_since(arrived), arrived);
                 // If a delay is ending, what follows is a backlog. If the clock stepped, old stamps follow.
                 self.backlog = Some((arrived + 4 * SECOND, None));
                 self.shaken_until = arrived + lag + SECOND;

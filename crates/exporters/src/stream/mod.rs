@@ -133,7 +133,7 @@ impl Stream {
         }
         // Missing datagrams explain a pause only if they are lost, so those that may have overtaken others wait for them.
         let pause = (arrived - self.pace.last_heard).max(-self.timeline.age(&datagram.header));
-        if pause > STEADY
+        if pause > STEADY + self.pace.median_pause()
             && order == Order::Next
             && !self.timeline.has_stamps()
             && !datagram.records.is_empty()

@@ -19,7 +19,7 @@ const NFPROBE: [(i64, i64, i64, u64); 8] = [
 ];
 
 #[test]
-fn a_long_record_across_a_corrected_estimate_counts_once_and_whole_and_is_evidence_at_its_own_rate() {
+fn the_long_records_of_a_probe_that_starts_behind_count_once_and_whole_and_are_evidence_at_their_own_rate() {
     let mut rig = Rig::with(Format::Ipfix, |router| (router.sampling, router.sending) = (false, false));
     let origin = 3_000;
     for (number, (arrived, start, end, packets)) in (0..).zip(NFPROBE) {

@@ -242,9 +242,13 @@ pub(crate) struct Run {
 impl Run {
     /// A step beside another fault sends the same bytes as a delay that stays, and may be taken for one for this long.
     pub(crate) fn hidden_for(&self, fault: usize) -> i64 {
-        let (at, Fault::Step { .. }) = self.mix.faults[fault] else { return 0 };
+        let (at, Fault::Step { .. } | Fault::DelayEnds { .. }) = self.mix.faults[fault] else { return 0 };
         let mut others = self.disturbances.iter().enumerate().filter(|(other, _)| *other != fault);
-        if others.any(|(_, other)| other.start - 4_000 < at && at < other.end + 2_000) { 25_000 } else { 0 }
+        if others.any(|(_, other)| other.start < self.disturbances[fault].end && at < other.end + 2_000) {
+            25_000
+        } else {
+            0
+        }
     }
     /// The victim's samples in true time, as they arrived.
     pub(crate) fn truth(&self) -> Vec<Evidence> {

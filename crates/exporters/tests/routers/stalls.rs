@@ -202,7 +202,7 @@ fn a_datagram_that_was_sent_before_a_stall_and_overtaken_is_no_part_of_its_backl
 }
 
 #[test]
-fn samples_after_a_short_stall_around_a_windows_edge_stay_whole_in_their_window_while_the_clock_drifts() {
+fn an_agent_that_pauses_around_each_windows_edge_has_complete_windows_and_no_sample_spread_across_one() {
     for drift_ppm in [-200, 200] {
         let mut rig = Rig::with(Format::Sflow, |router| (router.drift_ppm, router.period) = (drift_ppm, 5));
         for edge in (8_000..60_000).step_by(1_000) {

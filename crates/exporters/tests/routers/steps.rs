@@ -194,3 +194,17 @@ fn a_step_ahead_that_is_taken_back_keeps_long_flows_from_being_evidence_only_bri
         }
     }
 }
+
+#[test]
+fn a_step_back_of_the_uptime_that_a_slow_timer_hides_is_no_burst_and_is_followed_within_five_seconds() {
+    for step in [-950, -640, -270] {
+        for drift_ppm in [-200, 200] {
+            let mut rig =
+                Rig::with(Format::NetflowV9, |router| (router.period, router.drift_ppm) = (1_000, drift_ppm));
+            rig.run_to(10_500).router().uptime += step;
+            rig.run_to(25_000).assert_innocent();
+            rig.assert_never_silently_wrong(50);
+            rig.assert_undisturbed(16..20);
+        }
+    }
+}
