@@ -1,5 +1,6 @@
 // A router that exports NetFlow v5, and whose traffic the tests choose.
 
+import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 
 const SAMPLING = 100;
@@ -16,6 +17,8 @@ export class Router {
   /** The addresses that get SYNs. The others get UDP. @type {Set<string>} */
   syns = new Set();
   isSilent = false;
+  /** Adds 12,000 records a second, scattered over the even addresses of 198.18.128.0/17. */
+  isScattering = false;
 
   /** @param {string} address its own, on loopback */
   constructor(address) {
@@ -29,7 +32,8 @@ export class Router {
     let sentAt = Date.now();
     this.#exporting = setInterval(() => {
       for (; sentAt + DATAGRAM_MS <= Date.now(); sentAt += DATAGRAM_MS)
-        if (!this.isSilent) this.#socket.send(this.#datagram(sentAt + DATAGRAM_MS), Number(port), host);
+        for (const traffic of this.isSilent ? [] : [this.traffic, ...(this.isScattering ? scatter() : [])])
+          this.#socket.send(this.#datagram(traffic, sentAt + DATAGRAM_MS), Number(port), host);
     }, DATAGRAM_MS / 2);
   }
 
@@ -43,17 +47,17 @@ export class Router {
     this.#sequence += 50;
   }
 
-  /** NetFlow v5, with a record of 500-byte packets for each address. @param {number} flowsAt */
-  #datagram(flowsAt) {
-    const [now, bytes] = [Date.now(), Buffer.alloc(24 + 48 * this.traffic.size)];
+  /** NetFlow v5, with a record of 500-byte packets for each address. @param {Map<string, number>} traffic @param {number} flowsAt */
+  #datagram(traffic, flowsAt) {
+    const [now, bytes] = [Date.now(), Buffer.alloc(24 + 48 * traffic.size)];
     const uptime = 1_000_000 + now - Math.floor(performance.timeOrigin);
     bytes.writeUInt16BE(5, 0);
-    bytes.writeUInt16BE(this.traffic.size, 2);
+    bytes.writeUInt16BE(traffic.size, 2);
     [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) =>
       bytes.writeUInt32BE(word, 4 + 4 * index),
     );
     bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
-    [...this.traffic].forEach(([address, packets], index) => {
+    [...traffic].forEach(([address, packets], index) => {
       const record = bytes.subarray(24 + 48 * index);
       record.set([192, 0, 2, 1, ...address.split(".").map(Number)]);
       [packets, 500 * packets, uptime - now + flowsAt, uptime - now + flowsAt].forEach((word, index) =>
@@ -63,7 +67,13 @@ export class Router {
       record.writeUInt16BE(443, 34);
       record.set(this.syns.has(address) ? [SYN, TCP] : [0, UDP], 37);
     });
-    this.#sequence += this.traffic.size;
+    this.#sequence += traffic.size;
     return bytes;
   }
+}
+
+/** Four full datagrams. */
+function scatter() {
+  const address = () => `198.18.${randomInt(128, 256)}.${2 * randomInt(128)}`;
+  return Array.from({ length: 4 }, () => new Map(Array.from({ length: 30 }, () => [address(), 1])));
 }

@@ -115,25 +115,25 @@ test("with every enforcer dead, edges and drops are unknown, and a withdrawal sa
 });
 
 test("a light address's count is shown as an upper end", async (t) => {
-  for (let host = 1; host <= 25; host++) first.traffic.set(`198.18.4.${host}`, host === 1 ? 1500 : 1);
-  t.after(() => [...first.traffic.keys()].slice(1).forEach((address) => first.traffic.delete(address)));
-  // Beside the one heavy host, the others are too light to be listed, and this one has no traffic at all.
+  first.isScattering = true;
+  t.after(() => (first.isScattering = false));
+  // Its neighbours are too light to be listed, and it has no traffic at all.
   const epoch = await eventually("a complete second has the neighbours' traffic", async () => {
     const { points } = await cluster.get(
       SERVER,
-      `series/seconds?within=198.18.4.200&from=${Math.floor(Date.now() / 1000) - 6}`,
+      `series/seconds?within=198.18.200.201&from=${Math.floor(Date.now() / 1000) - 6}`,
     );
     return points?.findLast(
       (/** @type {Point} */ point) => point.status === "complete" && point.count?.packets,
     )?.epoch;
   });
-  await seeFigure(await signedIn(`?within=198.18.4.200&at=${epoch}`), "Packets", /^≤ /);
+  await seeFigure(await signedIn(`?within=198.18.200.201&at=${epoch}`), "Packets", /^≤ /);
   assert.match(
-    await cluster.output("top", "--by", "protocol", "--within", "198.18.4.200", "--at", `${epoch}`),
+    await cluster.output("top", "--by", "protocol", "--within", "198.18.200.201", "--at", `${epoch}`),
     /udp +≤ /,
   );
   assert.equal(
-    (await cluster.get(SERVER, `windows/${epoch}/counts`, { targets: ["198.18.4.200"] })).rows[0].exact,
+    (await cluster.get(SERVER, `windows/${epoch}/counts`, { targets: ["198.18.200.201"] })).rows[0].exact,
     false,
   );
 });
