@@ -82,7 +82,7 @@ test("a SYN flood is measured against the SYN limit, and an edge that cannot cou
   await seeFigure(page, "Against the limit", "of 50.0 kpps");
   await see(page, "the syn limit of 50.0 kpps");
   await seeFigure(page, "Dropped at the edge", /^–$/);
-  await cluster.prints(/198\.18\.7\.7\/32 .* - +3\.2× syn/, "rules");
+  await cluster.prints(/198\.18\.7\.7\/32 .* - +≥ 3\.2× syn/, "rules");
   assert.equal((await listed("rules", "198.18.7.7")).live?.dropping, null);
 });
 
@@ -161,6 +161,7 @@ test("a long name is shown whole, and no column leaves the window", async (t) =>
   const page = await signedIn("attacks");
   await see(page, LONG_NAME, "tbody");
   const isCut = (/** @type {Element} */ element) => element.scrollWidth > element.clientWidth;
+  assert.ok(Number((await page.locator("#bar").boundingBox())?.height) < 50, "the bar is one line");
   assert.equal(await page.locator(".panel.main .body").evaluate(isCut), false);
   for (const cell of await page.locator("tr", { hasText: LONG_NAME }).locator("td").all())
     assert.equal(await cell.evaluate(isCut), false, `${await cell.textContent()}`);

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Result, bail};
 use floodwall_api::routes::review::Review;
-use floodwall_api::routes::rule::{Rule, Share, Stage, Story};
+use floodwall_api::routes::rule::{Live, Rule, Share, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, NewRule, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
 use floodwall_config::rate::{self, Unit};
@@ -196,7 +196,7 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
             moment(rule.detected_at),
             or_dash(live.map(|live| units::bounded(live.seen, live.seen_complete, units::traffic))),
             or_dash(live.map(|live| units::bounded(live.dropping, live.dropping_complete, units::traffic))),
-            or_dash(live.and_then(|live| load(live.load, rule))),
+            or_dash(live.and_then(|live| present_load(live, rule))),
             note(rule),
         ]);
     }
@@ -225,6 +225,13 @@ fn note(rule: &Rule) -> String {
     let first = rule.ended_because.clone().or(rule.reason.clone()).or(outlook);
     let suppression = rule.suppressed_until.map(|until| format!("suppressed until {}", moment(until)));
     first.iter().chain(&suppression).chain(&rule.still_dropped).cloned().collect::<Vec<_>>().join("; ")
+}
+
+fn present_load(live: &Live, rule: &Rule) -> Option<String> {
+    if live.seen_complete && live.dropping_complete {
+        return load(live.load, rule);
+    }
+    Some(format!("≥ {}", load(live.load.filter(|load| *load > 0.0), rule)?))
 }
 
 /// Such as `3.2× syn`.

@@ -172,12 +172,7 @@ async fn doubt(api: &Api, view: &Result<View, Error>) -> Option<String> {
         Err(error) => return Some(error.to_string()),
     };
     // A fault shows in the cluster's health before it shows in a settled window.
-    let hiding = problems::list(State(api.clone()))
-        .await
-        .0
-        .problems
-        .into_iter()
-        .filter(|problem| problem.hides_traffic);
+    let hiding = problems::now(api).await.into_iter().filter(|problem| problem.hides_traffic);
     let mut reasons: Vec<_> = hiding.flat_map(|problem| problem.faults).collect();
     if reasons.is_empty() {
         reasons.extend(

@@ -31,9 +31,13 @@ pub struct Problem {
 /// Everything that needs attention, as this controller sees it. It needs no leader.
 #[utoipa::path(get, path = "/problems", tag = "cluster", responses((status = OK, body = Problems)))]
 pub(super) async fn list(State(api): State<Api>) -> Json<Problems> {
+    Json(Problems { problems: now(&api).await, notes: notes(&api).await })
+}
+
+pub(super) async fn now(api: &Api) -> Vec<Problem> {
     let (status, exporters) =
         (cluster::status(State(api.clone())).await, cluster::exporters(State(api.clone())).await);
-    Json(Problems { problems: of(&api, &status, &exporters.exporters), notes: notes(&api).await })
+    of(api, &status, &exporters.exporters)
 }
 
 async fn notes(api: &Api) -> Vec<String> {

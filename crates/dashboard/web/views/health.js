@@ -1,5 +1,6 @@
 // Nodes, shards and exporters, with whatever needs attention first.
 
+import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
 import { UNKNOWN, bounded, delay, duration, si, whole } from "../format.js";
 import { live } from "../live.js";
@@ -8,6 +9,7 @@ import { empty, figure, filterBox, mainPanel, panel, slot, state, table } from "
 /** @import { Tone } from "../ui/parts.js" */
 
 const MOST_EXPORTERS = 500;
+const NOTES_LIFE_MS = 10_000;
 const EXPORTER_TONES = /** @type {const} */ ({
   silent: "bad",
   gone: "bad",
@@ -19,6 +21,8 @@ const byName = new Intl.Collator("en", { numeric: true }).compare;
 /** @param {Record<string, string | undefined>} query @returns {View} */
 export function healthView({ q = "" }) {
   const [figures, nodes, exporters] = [slot(".figures"), slot(".stack"), slot(".stack")];
+  /** @type {Answer<{ notes: string[] }>} */
+  const problems = new Answer(() => call("GET", "problems"), NOTES_LIFE_MS);
   const filter = filterBox("Filter nodes and exporters", q, (text) => {
     q = text;
     draw();
@@ -28,7 +32,12 @@ export function healthView({ q = "" }) {
     const [{ health }, text] = [live.latest, q.trim().toLowerCase()];
     if (!health) return;
     figures.draw(headline(health));
-    nodes.draw(shardsPanel(health), nodesPanel(health, text));
+    const notes = problems.value?.notes.map((note) => empty(note)) ?? [];
+    nodes.draw(
+      notes.length > 0 && panel("Slow to block, or never blocked", null, notes),
+      shardsPanel(health),
+      nodesPanel(health, text),
+    );
     exporters.draw(exportersPanel(health, text));
   }
 
