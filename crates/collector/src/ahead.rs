@@ -5,18 +5,22 @@
 //! the turn. So a collector that has the turn and finds nothing queued may read the socket itself, and learn
 //! as ever that it is empty.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use floodwall_udp::{Datagram, Receiver};
 
 /// A chunk is handed over once it has this many bytes, bookkeeping included.
 const CHUNK_BYTES: usize = 128 << 10;
-/// About 16 MiB. With all of them full, the kernel's queue fills and drops.
-const CHUNKS: usize = 96;
+/// About 64 MiB, which outlasts the sketching of a second at any rate that can be kept up. With all of them full, the
+/// kernel's queue fills and drops.
+const CHUNKS: usize = 384;
+/// No chunk is added while one that has waited this long is still queued, since a longer queue only delays blocks.
+const LONGEST_WAIT: Duration = Duration::from_millis(400);
 /// How long the thread leaves an empty socket alone.
 const NAP: Duration = Duration::from_micros(500);
 
@@ -95,14 +99,19 @@ impl Ahead {
 
 fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>) {
     let (free, freed) = channel();
-    let mut unused = std::iter::repeat_with(Chunk::default).take(CHUNKS);
-    while let Some(mut chunk) = freed.try_recv().ok().or_else(|| unused.next()).or_else(|| freed.recv().ok())
-    {
+    // When each chunk that has not come back was queued.
+    let mut queued_at = VecDeque::<Instant>::new();
+    loop {
+        let has_room = queued_at.len() < CHUNKS
+            && queued_at.front().is_none_or(|oldest| oldest.elapsed() < LONGEST_WAIT);
+        let returned = if has_room { freed.try_recv().ok() } else { freed.recv().ok() };
+        let mut chunk: Chunk = returned.inspect(|_| _ = queued_at.pop_front()).unwrap_or_default();
         let turn = turn.lock().unwrap();
         if turn.is_last {
             return;
         }
         let more = fill(&mut chunk, &mut receiver);
+        queued_at.push_back(Instant::now());
         if queue.send(Queued { chunk, free: free.clone() }).is_err() {
             return;
         }
@@ -120,10 +129,10 @@ fn fill(chunk: &mut Chunk, receiver: &mut Receiver) -> bool {
     chunk.envelopes.clear();
     while chunk.payloads.len() + size_of_val(&chunk.envelopes[..]) < CHUNK_BYTES {
         let more = receiver.receive().unwrap_or(false);
-        for Datagram { source, payload, stamp_us, drops } in receiver.datagrams() {
+        receiver.datagrams().for_each(|Datagram { source, payload, stamp_us, drops }| {
             chunk.payloads.extend_from_slice(payload);
             chunk.envelopes.push(Envelope { source, len: payload.len(), stamp_us, drops });
-        }
+        });
         if !more {
             return false;
         }

@@ -65,18 +65,16 @@ impl Apart {
         Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
     }
 
-    /// Notes some records, and says where they go if their source is kept apart. Otherwise they belong in the common
-    /// sketch.
+    /// Notes some records of the datagram that was last begun.
     #[inline(always)]
-    pub(crate) fn place(&mut self, flows: &Flows) -> Option<Place> {
-        let place = self.current?;
-        self.sources[place].1.keep_prints(flows.records, flows.sending.sequence);
-        Some(place as Place)
+    pub(crate) fn note(&mut self, flows: &Flows) {
+        if let Some(place) = self.current {
+            self.sources[place].1.keep_prints(flows.records, flows.sending.sequence);
+        }
     }
 
-    /// Notes the source of the records that follow.
-    #[inline(never)]
-    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) {
+    /// Says where a datagram's records go if their source is kept apart. Otherwise they belong in the common sketch.
+    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) -> Option<Place> {
         let place = *self.index.entry(sending.source).or_insert_with(|| {
             let tracked = Tracked {
                 exporter,
@@ -96,6 +94,7 @@ impl Apart {
             (&mut self.sources[place].1, Stretch { from: sending.earliest, to: sending.latest });
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         self.current = (!tracked.folded).then_some(place);
+        self.current.map(|place| place as Place)
     }
 
     /// `shared` lists the sources that a replica also has from another collector.

@@ -41,7 +41,6 @@ impl Unparcelled {
 pub(crate) struct Counting {
     plans: Plans,
     common: Sketcher,
-    pub(crate) apart: Apart,
     unparcelled: BTreeMap<Place, Unparcelled>,
     /// Serves all the sources that are kept apart in turn.
     for_parcels: Sketcher,
@@ -61,7 +60,6 @@ impl Counting {
             common: Sketcher::new(plans.clone()),
             for_parcels: Sketcher::new(plans.clone()),
             plans,
-            apart: Apart::new(now),
             unparcelled: BTreeMap::new(),
             streams: Streams::new(incarnation, first_window),
             verdicts: BTreeMap::new(),
@@ -103,7 +101,13 @@ impl Counting {
 
     /// Makes deltas if they are due. Everything that arrived up to `through`, which is `read_at` in true time, has
     /// been added.
-    pub(crate) fn handle_tick(&mut self, exporters: &mut Exporters, through: Instant, read_at: Time) {
+    pub(crate) fn handle_tick(
+        &mut self,
+        exporters: &mut Exporters,
+        apart: &mut Apart,
+        through: Instant,
+        read_at: Time,
+    ) {
         while let Some(verdict) = exporters.poll_verdict() {
             self.verdicts.insert(verdict.epoch, verdict.gaps);
         }
@@ -121,15 +125,15 @@ impl Counting {
             (self.ended, self.sent_at) = (ended, through);
             self.streams.begin(read_at.epoch(), exporters.first_window(), &self.plans);
             self.streams.set_outlook(exporters.outlook());
-            self.fill_streams(through);
+            self.fill_streams(apart, through);
             let progress = Progress { read_at, seen_through, sketched_through: ended };
             self.deltas.extend(self.streams.take_deltas(progress));
         }
     }
 
-    fn fill_streams(&mut self, now: Instant) {
+    fn fill_streams(&mut self, apart: &mut Apart, now: Instant) {
         let (streams, plans) = (&mut self.streams, &self.plans);
-        let folded = self.apart.poll(now, self.common.oldest_held(), |place, parcel| {
+        let folded = apart.poll(now, self.common.oldest_held(), |place, parcel| {
             let mut unparcelled = self.unparcelled.remove(&place).unwrap_or_default();
             unparcelled.sketch(&mut self.for_parcels);
             streams.add_parcel(&parcel, unparcelled.sketches, plans);

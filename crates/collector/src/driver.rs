@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use floodwall_exporters::Refusal;
 use floodwall_model::{Instant, Plan, Role, SLICE_MS};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
 use rand::Rng;
 
-use crate::Socket;
-use crate::collector::{Collector, Moment};
+use crate::collector::Collector;
+use crate::intake::Moment;
 use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
+use crate::{Received, Socket};
 
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
 pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
@@ -82,8 +84,9 @@ struct Driver<S> {
 impl<S: Socket> Driver<S> {
     async fn run(mut self) {
         let clock = self.uplink.env.clock.clone();
+        let mut emptied = true;
         loop {
-            let emptied = self.read(&clock);
+            emptied = self.read(&clock, !emptied);
             let now = moment(&clock);
             // What is still in the queue at a tick waits for the next one, so the tick waits for the queue.
             let patience = if emptied { Duration::ZERO } else { self.between_ticks / 2 };
@@ -143,7 +146,7 @@ impl<S: Socket> Driver<S> {
     }
 
     /// Reads the socket for a while. Returns whether it got to the end.
-    fn read(&mut self, clock: &Clock) -> bool {
+    fn read(&mut self, clock: &Clock, is_behind: bool) -> bool {
         let (now, queue) = (moment(clock), self.socket.queue());
         let asked = now.instant..clock.instant();
         self.collector.handle_clock(now);
@@ -151,23 +154,17 @@ impl<S: Socket> Driver<S> {
             self.collector.handle_doubtful_time();
         }
         self.metrics.handle_queue(queue);
-        let (mut datagrams, mut bytes) = (0, 0);
-        let emptied = loop {
-            let more = self.socket.read(|datagram| {
-                (datagrams, bytes) = (datagrams + 1, bytes + datagram.payload.len() as u64);
-                if let Err(refusal) = self.collector.handle_datagram(datagram) {
-                    self.metrics.handle_refusal(refusal, datagram.source, now.instant);
-                }
-            });
-            if !more || clock.instant() - now.instant >= LONGEST_READ {
-                break !more;
-            }
+        let (socket, metrics) = (&mut self.socket, &mut self.metrics);
+        let emptied = if is_behind && queue.is_heavy {
+            self.collector.read_beside_lanes(|intake| {
+                read(socket, metrics, clock, |datagram| intake.handle_datagram(datagram))
+            })
+        } else {
+            read(socket, metrics, clock, |datagram| self.collector.handle_datagram(datagram))
         };
         if emptied {
             self.collector.handle_empty(asked, queue.drops);
         }
-        self.metrics.datagrams.inc_by(datagrams);
-        self.metrics.datagram_bytes.inc_by(bytes);
         emptied
     }
 
@@ -214,6 +211,30 @@ impl<S: Socket> Driver<S> {
             self.outbox.keep(id, frame, now);
         }
     }
+}
+
+/// Hands datagrams over for up to [`LONGEST_READ`]. Returns whether the socket is empty.
+fn read(
+    socket: &mut impl Socket,
+    metrics: &mut Metrics,
+    clock: &Clock,
+    mut handle: impl FnMut(Received) -> Result<(), Refusal>,
+) -> bool {
+    let (began, mut datagrams, mut bytes) = (clock.instant(), 0, 0);
+    let emptied = loop {
+        let more = socket.read(|datagram| {
+            (datagrams, bytes) = (datagrams + 1, bytes + datagram.payload.len() as u64);
+            if let Err(refusal) = handle(datagram) {
+                metrics.handle_refusal(refusal, datagram.source, began);
+            }
+        });
+        if !more || clock.instant() - began >= LONGEST_READ {
+            break !more;
+        }
+    };
+    metrics.datagrams.inc_by(datagrams);
+    metrics.datagram_bytes.inc_by(bytes);
+    emptied
 }
 
 /// A message costs about the same however little it holds, and their number is collectors times shards. So

@@ -7,17 +7,19 @@
 //! ```
 //!
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O. It all
-//! runs on one thread until the load is heavy. Then `ahead` receives on a second.
+//! runs on one thread until the load is heavy. Then `ahead` receives on a second, and the two lanes get one each.
 
 mod ahead;
 mod apart;
 mod collector;
 mod counting;
 mod driver;
+mod intake;
 pub mod memory;
 mod metrics;
 mod old_spool;
 mod outbox;
+mod samples;
 mod saver;
 mod sightings;
 mod socket;

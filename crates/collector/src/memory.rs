@@ -47,7 +47,11 @@ impl MemorySocket {
 
 impl Socket for MemorySocket {
     fn queue(&mut self) -> Queue {
-        Queue { capacity_bytes: self.capacity_bytes, drops: self.shared.lock().unwrap().drops }
+        Queue {
+            capacity_bytes: self.capacity_bytes,
+            drops: self.shared.lock().unwrap().drops,
+            is_heavy: false,
+        }
     }
 
     fn read(&mut self, mut each: impl FnMut(Received)) -> bool {

@@ -8,7 +8,8 @@ use floodwall_model::{Instant, Time};
 use floodwall_node::{Disk, DiskError};
 use floodwall_wire::Message;
 
-use crate::collector::{Collector, Learned, Moment};
+use crate::collector::{Collector, Learned};
+use crate::intake::Moment;
 use crate::outbox::{Outbox, SpoolChanges};
 use crate::store::{Saved, Store};
 

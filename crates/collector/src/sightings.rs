@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use floodwall_flow::Record;
 use floodwall_model::{Instant, Plan, ShardId, Time};
+use floodwall_sketch::Sample;
 use floodwall_wire::delta::Sighting;
 use ipnet::IpNet;
 
@@ -27,6 +28,27 @@ const PAGE: (usize, Duration) = (1920, Duration::from_millis(100));
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
 const SPARE_PAGES: usize = 48;
+
+/// What a sighting needs of a record besides its sample.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// The first bytes of its source address.
+    subnet: [u8; 6],
+    /// Both zero for a protocol without ports.
+    ports: [u16; 2],
+}
+
+impl Origin {
+    #[inline(always)]
+    pub(crate) fn of(record: &Record) -> Self {
+        let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
+        let subnet = match record.src {
+            IpAddr::V4(source) => std::array::from_fn(|at| source.octets().get(at).copied().unwrap_or(0)),
+            IpAddr::V6(source) => std::array::from_fn(|at| source.octets()[at]),
+        };
+        Self { subnet, ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)) }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Sightings {
@@ -60,21 +82,20 @@ impl Sightings {
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, record: &Record, start: Time, end: Time, rate: u32) {
-        let scale = rate as f32 * (1000.0 / end.ms_since(start).max(1000) as f32);
+    pub(crate) fn add(&mut self, sample: &Sample, origin: Origin) {
+        let span_ms = sample.end.ms_since(sample.start);
+        let scale =
+            if span_ms > 1000 { sample.rate as f32 * 1000.0 / span_ms as f32 } else { sample.rate as f32 };
         let scaled = |amount: u64| amount.min(i64::MAX as u64) as i64 as f32 * scale;
-        let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
         let rest = Rest {
-            ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)),
-            epoch_offset: (end.ms_since(self.began.1) as i32).div_euclid(1000) as i16,
-            packets: scaled(record.packets),
-            bytes: scaled(record.bytes),
+            ports: origin.ports,
+            epoch_offset: (sample.end.ms_since(self.began.1) as i32).div_euclid(1000) as i16,
+            packets: scaled(sample.packets),
+            bytes: scaled(sample.bytes),
         };
-        match (record.dst, record.src) {
-            (IpAddr::V4(dst), IpAddr::V4(src)) => push(&mut self.open.v4, dst.to_bits(), &src.octets(), rest),
-            (IpAddr::V6(dst), IpAddr::V6(src)) => push(&mut self.open.v6, dst.to_bits(), &src.octets(), rest),
-            // No format pairs addresses of different families.
-            _ => {}
+        match sample.dst {
+            IpAddr::V4(dst) => push(&mut self.open.v4, dst.to_bits(), &origin.subnet, rest),
+            IpAddr::V6(dst) => push(&mut self.open.v6, dst.to_bits(), &origin.subnet, rest),
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Queue {
     pub capacity_bytes: u32,
     /// How many datagrams the socket has dropped so far. It wraps.
     pub drops: u32,
+    /// Datagrams come so fast that more threads are worth starting, and there are cores for them.
+    pub is_heavy: bool,
 }
 
 /// Where the collector's datagrams come from.

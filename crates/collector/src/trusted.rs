@@ -17,6 +17,9 @@ impl Trusted {
 
     #[inline(always)]
     pub(crate) fn contains(&self, address: IpAddr) -> bool {
+        if self.0.is_empty() {
+            return false;
+        }
         let next = self.0.partition_point(|(_, last)| *last < address);
         self.0.get(next).is_some_and(|(first, _)| *first <= address)
     }

@@ -34,6 +34,7 @@ pub struct UdpSocket {
     clock: Clock,
     arrivals: Arrivals,
     ahead: Option<Ahead>,
+    has_spare_cores: bool,
     /// How many more datagrams keep the thread that reads ahead, if they come by when.
     quota: (usize, Instant),
     /// How long the queue is left alone: as long as it takes to get a quarter full, at its last speed.
@@ -64,6 +65,7 @@ impl UdpSocket {
             clock,
             arrivals,
             ahead: None,
+            has_spare_cores: std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 2),
             quota,
             nap,
             longest_nap,
@@ -98,20 +100,22 @@ impl Socket for UdpSocket {
         if self.quota.0 == 0 {
             self.quota = (LIGHT.0, now + LIGHT.1);
         }
-        Queue { capacity_bytes: queue.capacity_bytes, drops: queue.drops }
+        Queue {
+            capacity_bytes: queue.capacity_bytes,
+            drops: queue.drops,
+            is_heavy: self.ahead.is_some() && self.has_spare_cores,
+        }
     }
 
     fn read(&mut self, mut each: impl FnMut(Received)) -> bool {
-        let mut hand_over = |datagrams: &mut dyn Iterator<Item = Datagram>| {
-            self.arrivals.refresh();
-            for Datagram { source, payload, stamp_us, drops } in datagrams {
-                self.quota.0 = self.quota.0.saturating_sub(1);
-                each(Received { source, payload, arrived: self.arrivals.instant(stamp_us), drops });
-            }
+        let mut hand_over = |arrivals: &Arrivals, Datagram { source, payload, stamp_us, drops }: Datagram| {
+            self.quota.0 = self.quota.0.saturating_sub(1);
+            each(Received { source, payload, arrived: arrivals.instant(stamp_us), drops });
         };
         let mut turn = match self.ahead.as_ref().map(Ahead::next) {
             Some(Next::Queued(queued)) => {
-                hand_over(&mut queued.datagrams());
+                self.arrivals.refresh();
+                queued.datagrams().for_each(|datagram| hand_over(&self.arrivals, datagram));
                 return true;
             }
             Some(Next::Turn(turn)) => Some(turn),
@@ -123,7 +127,8 @@ impl Socket for UdpSocket {
         turn.iter_mut().for_each(|turn| turn.is_last = is_last);
         drop(turn);
         self.ahead.take_if(|_| is_last);
-        hand_over(&mut self.receiver.datagrams());
+        self.arrivals.refresh();
+        self.receiver.datagrams().for_each(|datagram| hand_over(&self.arrivals, datagram));
         more
     }
 

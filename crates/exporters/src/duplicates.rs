@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 
-/// A generation ends at either limit. Two are kept, about 3 MiB each when full.
-const GENERATION: (usize, Ms) = (200_000, 120 * SECOND);
+/// A generation ends at either limit. Two are kept, about 1 MiB each when full.
+const GENERATION: (usize, Ms) = (65_536, 120 * SECOND);
 /// Further streams have no log.
 const LOGS: usize = 8_192;
 

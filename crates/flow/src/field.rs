@@ -94,10 +94,10 @@ pub(crate) mod id {
 /// An unsigned number of one to eight bytes in a record. An absent one has no bytes and reads as zero.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Number {
-    offset: u16,
+    /// Where it ends in a record, which is where the eight bytes that end with it start in a [`Row`].
+    end: u16,
     len: u8,
-    /// Right shift and mask that turn the eight bytes at `offset` into the value.
-    shift: u8,
+    /// Leaves its value of those eight bytes.
     mask: u64,
 }
 
@@ -114,7 +114,8 @@ impl Number {
     /// One load serves every width, and needs no check of its bounds.
     #[inline(always)]
     pub(crate) fn read(&self, record: &Row) -> u64 {
-        u64::from_be_bytes(bytes_at(record, self.offset)) >> (self.shift % 64) & self.mask
+        u64::from_be_bytes(*record[self.end.into()..].first_chunk().expect("a row has room for any offset"))
+            & self.mask
     }
 
     #[inline]
@@ -132,12 +133,15 @@ impl Number {
     }
 }
 
-/// A record's fixed fields, and whatever follows them for as far as any offset can reach.
-pub(crate) type Row = [u8; (1 << 16) + 16];
+/// Eight bytes of anything, a record's fixed fields, and whatever follows them for as far as any offset can reach.
+pub(crate) type Row = [u8; LEAD + (1 << 16) + 16];
+const LEAD: usize = 8;
 
 #[inline(always)]
 pub(crate) fn bytes_at<const N: usize>(record: &Row, offset: u16) -> [u8; N] {
-    *record[offset.into()..].first_chunk().expect("a row has room for the longest field at any offset")
+    *record[LEAD + usize::from(offset)..]
+        .first_chunk()
+        .expect("a row has room for the longest field at any offset")
 }
 
 /// Room to lay out the records of a set. Only the start of it is ever touched.
@@ -153,7 +157,7 @@ impl Scratch {
         if self.bytes.is_empty() {
             self.bytes = vec![0; 2 * size_of::<Row>()];
         }
-        self.len = 0;
+        self.len = LEAD;
     }
 
     /// A set's length has 16 bits, so its records always fit.
@@ -215,7 +219,7 @@ impl Offsets {
     pub(crate) fn numbers(&self, id: u16) -> impl Iterator<Item = Number> {
         self.0.iter().filter(move |field| field.id == id && (1..=8).contains(&field.len)).map(|field| {
             let len = field.len as u8;
-            Number { offset: field.offset, len, shift: 64 - 8 * len, mask: u64::MAX }
+            Number { end: field.offset + field.len, len, mask: u64::MAX >> (64 - 8 * len) }
         })
     }
 

@@ -193,10 +193,10 @@ impl FlowLayout {
         let records = &mut out.records;
         match self.headers {
             Headers::Fields(pair @ Pair { v6: false, .. }, _) => {
-                self.flows(rows, rate, header_unix_ms, records, |fields| pair.read::<4>(fields))
+                self.flows(rows, rate, header_unix_ms, records, move |fields| pair.read::<4>(fields))
             }
             Headers::Fields(pair, _) => {
-                self.flows(rows, rate, header_unix_ms, records, |fields| pair.read::<16>(fields))
+                self.flows(rows, rate, header_unix_ms, records, move |fields| pair.read::<16>(fields))
             }
             _ => self.flows(rows, rate, header_unix_ms, records, |_| [Record::default().dst; 2]),
         }
@@ -223,7 +223,7 @@ impl FlowLayout {
             true => [Direction::Ingress, Direction::Egress, Direction::Unknown],
             false => [Direction::Unknown; 3],
         };
-        records.extend(rows.iter().map(|fields| {
+        records.extend(rows.iter().map(move |fields| {
             let [src, dst] = addresses(fields);
             let (protocol, src_port, dst_port) = (
                 self.protocol.read(fields) as u8,

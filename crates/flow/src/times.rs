@@ -81,6 +81,18 @@ impl TimeFields {
     #[inline(always)]
     pub(crate) fn read(&self, record: &Row, header_unix_ms: i64) -> FlowTimes {
         let raw = [self.start.read(record), self.end.read(record)];
+        match self.unit {
+            _ if self.duration.is_some() || raw == [0, 0] || (raw[0] | raw[1]) >> 48 != 0 => {
+                self.convert(raw, record, header_unix_ms)
+            }
+            Unit::Uptime => FlowTimes::Uptime { start_ms: raw[0] as u32, end_ms: raw[1] as u32 },
+            Unit::Milliseconds => FlowTimes::Unix { start_ms: raw[0] as i64, end_ms: raw[1] as i64 },
+            _ => self.convert(raw, record, header_unix_ms),
+        }
+    }
+
+    #[inline(never)]
+    fn convert(&self, raw: [u64; 2], record: &Row, header_unix_ms: i64) -> FlowTimes {
         // Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
         let signed = |value: u64| value.min(1 << 48) as i64;
         let [mut start_ms, mut end_ms] = match self.unit {

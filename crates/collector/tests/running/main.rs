@@ -328,3 +328,25 @@ async fn a_router_that_falls_silent_is_named_before_its_windows_are_closed() {
         notes.0.iter().flat_map(|delta| &delta.outlook).filter(|(epoch, _)| *epoch == latest - 1);
     assert_eq!((outlook.next_back().unwrap().1[0].reason.text(), notes.close(latest)), ("silent", None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn lanes_that_are_fed_on_other_threads_count_every_record_and_prove_a_flood() {
+    for is_detecting in [false, true] {
+        let mut rig = if is_detecting { Rig::detecting(SECOND.packets * 2).await } else { Rig::warm().await };
+        rig.set_reading_time(Duration::from_millis(6));
+        let (first, until, mut sent) = (rig.epoch() + 1, rig.epoch() + 4, 0);
+        sleep_ms(1_500).await;
+        while rig.epoch() < until {
+            (0..5).for_each(|_| rig.send_record(rig.world.now()));
+            sent += 5;
+            sleep_ms(7).await;
+        }
+        sleep_ms(5_000).await;
+        if is_detecting {
+            assert_ne!(rig.crossings(), 0);
+        } else {
+            let counted = (first..=until).map(|epoch| rig.notes(0).close(epoch).unwrap().total.records);
+            assert_eq!(counted.sum::<u64>(), sent);
+        }
+    }
+}

@@ -77,7 +77,7 @@ pub(crate) struct Rig {
     sequence: u32,
 }
 
-/// A socket whose queue can take a while to get through.
+/// A socket whose queue can take a while to get through. The lanes are then fed on other threads.
 #[derive(Clone)]
 struct SlowSocket {
     socket: MemorySocket,
@@ -87,7 +87,7 @@ struct SlowSocket {
 
 impl Socket for SlowSocket {
     fn queue(&mut self) -> Queue {
-        self.socket.queue()
+        Queue { is_heavy: !self.takes.lock().unwrap().is_zero(), ..self.socket.queue() }
     }
 
     fn read(&mut self, each: impl FnMut(Received)) -> bool {

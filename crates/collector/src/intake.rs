@@ -1,0 +1,143 @@
+//! The collector's receiving half: datagrams in, samples out.
+
+use std::ops::Range;
+
+use floodwall_exporters::{Exporters, Flows, Refusal};
+use floodwall_model::{Class, Instant, Plan, Time};
+use floodwall_sketch::{Sample, Treatment};
+
+use crate::Received;
+use crate::apart::Apart;
+use crate::samples::{Run, Samples};
+use crate::sightings::Origin;
+use crate::trusted::Trusted;
+
+/// One moment by both clocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Moment {
+    pub(crate) instant: Instant,
+    pub(crate) time: Time,
+}
+
+impl Moment {
+    /// True time at another instant.
+    pub(crate) fn time_at(self, instant: Instant) -> Time {
+        self.time.plus_ms((instant.0 - self.instant.0) / 1000)
+    }
+}
+
+pub(crate) struct Intake {
+    pub(crate) exporters: Exporters,
+    pub(crate) sink: Sink,
+    /// Every datagram that arrived before this has been handled, or counted in `drops`.
+    pub(crate) read_through: Instant,
+    /// The socket's drop count, as far as it has been accounted for.
+    drops: u32,
+}
+
+/// Where the exporters' flows go.
+pub(crate) struct Sink {
+    pub(crate) now: Moment,
+    pub(crate) samples: Samples,
+    pub(crate) apart: Apart,
+    trusted: Trusted,
+}
+
+impl Sink {
+    #[inline(always)]
+    fn add(&mut self, flows: &Flows, arrived: Instant) {
+        if flows.first {
+            self.begin(flows, arrived);
+        }
+        self.apart.note(flows);
+        let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
+        // Written in place: a sample that is made elsewhere and then moved stalls the processor.
+        self.samples.all.extend(flows.records.iter().map(
+            #[inline(always)]
+            |record| {
+                let sample = Sample {
+                    dst: record.dst,
+                    class: Class::of(
+                        record.protocol,
+                        record.src_port,
+                        record.tcp_flags,
+                        record.later_fragment,
+                    ),
+                    treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
+                    protocol_unknown: record.protocol_unknown,
+                    is_rest: flows.is_rest,
+                    start: flows.start,
+                    end: flows.end,
+                    packets: record.packets,
+                    bytes: record.bytes,
+                    rate: flows.rate,
+                };
+                (sample, Origin::of(record))
+            },
+        ));
+    }
+
+    #[inline(never)]
+    fn begin(&mut self, flows: &Flows, arrived: Instant) {
+        let (exporter, sending) = (flows.stream.source.ip(), flows.sending);
+        self.samples.runs.push(Run {
+            exporter,
+            source: sending.source,
+            place: self.apart.begin(exporter, sending),
+            sent: sending.latest,
+            arrived: (arrived, self.now.time_at(arrived)),
+            first: self.samples.all.len(),
+        });
+    }
+}
+
+impl Intake {
+    /// `since` is a moment from which the socket has been listening.
+    pub(crate) fn new(exporters: Exporters, plan: &Plan, since: Moment) -> Self {
+        let (apart, trusted) = (Apart::new(since.instant), Trusted::new(&plan.policy.trusted));
+        Self {
+            exporters,
+            sink: Sink { now: since, samples: Samples::default(), apart, trusted },
+            read_through: since.instant,
+            drops: 0,
+        }
+    }
+
+    pub(crate) fn set_plan(&mut self, plan: &Plan) {
+        self.exporters.set_settings(plan.policy.exporters.clone());
+        self.sink.trusted = Trusted::new(&plan.policy.trusted);
+    }
+
+    pub(crate) fn handle_datagram(&mut self, datagram: Received) -> Result<(), Refusal> {
+        let Received { source, payload, arrived, drops } = datagram;
+        self.handle_drops(drops, arrived);
+        self.read_through = self.read_through.max(arrived);
+        self.exporters
+            .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.add(flows, arrived))
+    }
+
+    /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that
+    /// it had dropped `drops`.
+    ///
+    /// The kernel attaches its drop count only to the next datagram, and there may be none.
+    pub(crate) fn handle_empty(&mut self, asked: Range<Instant>, drops: u32) {
+        self.handle_drops(drops, asked.end);
+        self.read_through = self.read_through.max(asked.start);
+    }
+
+    fn handle_drops(&mut self, drops: u32, by: Instant) {
+        // A count from before the reading can be older than one that came on a datagram.
+        let new = drops.wrapping_sub(self.drops);
+        if new.cast_signed() > 0 {
+            self.drops = drops;
+            self.exporters.handle_socket_drops(new, by);
+        }
+    }
+
+    /// Lets the exporters pass on what they have held back. Returns `read_through` in true time.
+    pub(crate) fn handle_tick(&mut self) -> Time {
+        let (through, read_at) = (self.read_through, self.sink.now.time_at(self.read_through));
+        self.exporters.handle_tick(through, read_at, &mut |flows: &Flows| self.sink.add(flows, through));
+        read_at
+    }
+}

@@ -1,0 +1,72 @@
+//! Samples on their way from the exporters to the lanes.
+//!
+//! Each lane goes through a batch in a loop of its own. Under a heavy load, the lanes do so on other threads while
+//! the next batch is decoded.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use floodwall_alarm::Forwarder;
+use floodwall_model::{Instant, Time};
+use floodwall_sketch::{Sample, Treatment};
+use floodwall_wire::dual::Source;
+
+use crate::apart::Place;
+use crate::counting::Counting;
+use crate::sightings::{Origin, Sightings};
+
+/// What the samples of one datagram share.
+pub(crate) struct Run {
+    pub(crate) exporter: IpAddr,
+    pub(crate) source: Source,
+    /// That of the source, if it is kept apart.
+    pub(crate) place: Option<Place>,
+    pub(crate) sent: Time,
+    /// By both clocks.
+    pub(crate) arrived: (Instant, Time),
+    /// Where its samples begin.
+    pub(crate) first: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Samples {
+    pub(crate) runs: Vec<Run>,
+    pub(crate) all: Vec<(Sample, Origin)>,
+}
+
+impl Samples {
+    fn by_run(&self) -> impl Iterator<Item = (&Run, &[(Sample, Origin)])> {
+        let range = |nth: usize| Range {
+            start: self.runs[nth].first,
+            end: self.runs.get(nth + 1).map_or(self.all.len(), |next| next.first),
+        };
+        self.runs.iter().enumerate().map(move |(nth, run)| (run, &self.all[range(nth)]))
+    }
+
+    pub(crate) fn forward(&self, forwarder: &mut Forwarder) {
+        for (run, samples) in self.by_run() {
+            forwarder.begin(run.source, run.sent, run.arrived.1);
+            samples.iter().for_each(|(sample, _)| forwarder.add(sample));
+        }
+    }
+
+    pub(crate) fn count(&self, counting: &mut Counting, sightings: &mut Sightings) {
+        for (run, samples) in self.by_run() {
+            sightings.begin(run.exporter, run.arrived.0, run.arrived.1);
+            for (sample, origin) in samples {
+                counting.add(run.place, sample);
+                if sample.treatment != Treatment::Trusted {
+                    sightings.add(sample, *origin);
+                }
+            }
+        }
+    }
+
+    /// Room for more than `room` samples is not kept.
+    pub(crate) fn clear(&mut self, room: usize) {
+        self.runs.clear();
+        self.runs.shrink_to(room);
+        self.all.clear();
+        self.all.shrink_to(room);
+    }
+}
