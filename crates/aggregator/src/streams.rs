@@ -187,10 +187,9 @@ impl Streams {
         })
     }
 
-    /// Whether a collector had such exporters when it was last heard, however long ago that was.
-    pub(crate) fn had_slow_exporters(&self, id: CollectorId) -> bool {
-        let streams = self.collectors[usize::from(id)].streams.values();
-        streams.max_by_key(|stream| stream.current_at).is_some_and(Stream::has_slow_exporters)
+    /// Whether a collector had such exporters at a time when this replica still heard it.
+    pub(crate) fn had_slow_exporters(&self, id: CollectorId, at: Instant) -> bool {
+        self.live(id, at).max_by_key(|stream| stream.current_at).is_some_and(Stream::has_slow_exporters)
     }
 
     pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {

@@ -52,9 +52,20 @@ impl Lack {
         match why {
             Unclosed::Waiting => true,
             Unclosed::Behind => around.streams.waits_for_exporters(*id, epoch, around.now),
-            Unclosed::Silent => !around.attentive && around.streams.had_slow_exporters(*id),
+            Unclosed::Silent => {
+                !around.attentive && around.streams.had_slow_exporters(*id, around.last_attentive)
+            }
             Unclosed::Lost | Unclosed::NotListening => false,
         }
+    }
+
+    /// Whether it most likely goes on in the next seconds.
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(
+            self,
+            Self::Unclosed(_, Unclosed::Silent)
+                | Self::Gap(_, Gap { reason: Reason::Silent | Reason::Absent, .. })
+        )
     }
 
     fn is_certain(&self) -> bool {
@@ -97,6 +108,7 @@ pub(crate) struct Circumstances<'a> {
     pub(crate) sibling_heard_at: Option<Instant>,
     /// False just after this replica's own start or pause, when silence says nothing about the others.
     pub(crate) attentive: bool,
+    pub(crate) last_attentive: Instant,
 }
 
 /// What a sibling's window held when it took the place of this replica's.
@@ -382,6 +394,7 @@ mod tests {
             arbiter: &Arbiter::default(),
             sibling_heard_at: Some(now),
             attentive: true,
+            last_attentive: now,
         };
         window.judge(0, &around);
         assert_eq!(window.shown_status(now), Status::Open);

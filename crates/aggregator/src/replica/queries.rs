@@ -8,7 +8,7 @@ use floodwall_wire::query::{Backing, Reply, Standing, Status};
 
 use super::Replica;
 use crate::Now;
-use crate::window::Window;
+use crate::window::{Lack, Window};
 
 /// A second is the latest once every running collector has sketched it, or one was heard in it and it ended this long ago.
 const STRAGGLERS_MS: i64 = 900;
@@ -65,8 +65,10 @@ impl Replica {
                 return unavailable("it has restarted since, and the window may have been complete");
             }
             let mut standing = self.describe(epoch, window, status);
-            if status == Status::Open && self.siblings.count_live(now.instant) == 0 {
-                standing.missing.push(Missing::majority_of(self.shard));
+            if status == Status::Open {
+                standing.missing.extend(self.silences(epoch, now));
+                standing.missing.sort();
+                standing.missing.dedup();
             }
             return Reply::Standing(standing);
         }
@@ -82,6 +84,19 @@ impl Replica {
         } else {
             Reply::NotFound
         }
+    }
+
+    /// Who is silent now, as far as an open window's own lacks cannot say. Collectors have yet to speak of one that
+    /// is newer than the latest.
+    fn silences(&self, epoch: Epoch, now: Now) -> impl Iterator<Item = Missing> {
+        let is_alone = self.is_attentive(now) && self.siblings.count_live(now.instant) == 0;
+        let latest = match self.latest(now) {
+            Reply::Latest(latest) if latest < epoch => self.windows.ledgers.get(&latest),
+            _ => None,
+        };
+        let lacks =
+            latest.into_iter().flat_map(|window| window.shown_lacks(Status::Open)).filter(Lack::is_silence);
+        lacks.chain(is_alone.then_some(Lack::Alone)).map(|lack| lack.describe(&self.streams, self.shard))
     }
 
     /// The first window of which this replica knows all that its earlier lives did, as to its being seconded.

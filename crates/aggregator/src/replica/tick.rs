@@ -72,8 +72,17 @@ impl Replica {
         }
     }
 
+    /// False just after its own start or pause, when silence says nothing about the others.
+    pub(super) fn is_attentive(&self, now: Now) -> bool {
+        now.instant >= self.attentive_from && now.instant - self.ticked.instant <= PAUSE
+    }
+
     /// Brings the status of some windows up to date.
     pub(super) fn judge(&mut self, epochs: std::ops::RangeInclusive<Epoch>, now: Now) {
+        let attentive = self.is_attentive(now);
+        if attentive {
+            self.last_attentive = now.instant;
+        }
         for (epoch, window) in self.windows.ledgers.range_mut(epochs) {
             let plan = self.plans.at(*epoch).version;
             let around = Circumstances {
@@ -83,7 +92,8 @@ impl Replica {
                 streams: &self.streams,
                 arbiter: &self.arbiter,
                 sibling_heard_at: self.siblings.heard_at(),
-                attentive: now.instant >= self.attentive_from && now.instant - self.ticked.instant <= PAUSE,
+                attentive,
+                last_attentive: self.last_attentive,
             };
             let before = window.status;
             window.judge(*epoch, &around);

@@ -401,7 +401,7 @@ async fn an_open_window_names_a_router_that_its_collector_already_misses() {
     shard.collectors[0].wait = 60;
     shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::Silent, part: 1.0 }];
     shard.run(10.0).await;
-    for epoch in [shard.epoch() - 8, shard.epoch() - 2] {
+    for epoch in [shard.epoch() - 8, shard.epoch() - 2, shard.epoch()] {
         let part = shard.part("a", window_of(epoch)).await;
         assert_eq!((part.status, &*part.missing[0].name, part.missing.len()), (Status::Open, "192.0.2.1", 1));
     }
