@@ -66,6 +66,8 @@ pub(crate) struct Stall {
     /// The last silence, and the length of them all.
     silence: Span,
     silent: Ms,
+    /// They have been long enough to move samples by more than [`SHORT`].
+    is_long: bool,
     now: Ms,
     usual_pause: Ms,
     all: Group,
@@ -117,6 +119,8 @@ impl Stall {
         (self.began, self.silence, self.at_once) = (self.began - hidden, silence, 0.0);
         self.calm_since = silence.to;
         self.silent += silence.to - silence.from + hidden;
+        self.is_long |= silence.to - silence.from + hidden > SHORT
+            || (self.silent > 2 * SHORT && 2 * self.silent > silence.to - self.began);
         self.groups.iter_mut().chain([&mut self.all]).for_each(|group| group.spread = 0.0);
         self.looks = [Look { from: silence.to, samples: self.all.samples }].into();
     }
@@ -181,7 +185,7 @@ impl Backlog {
 
     /// The start of a silence that samples may yet be spread over.
     pub(crate) fn silent_since(&self) -> Option<Ms> {
-        self.stall.as_ref().map(|stall| stall.first.from)
+        self.stall.as_ref().filter(|stall| stall.is_long).map(|stall| stall.first.from)
     }
 
     /// How many sequence numbers lie between the last datagram and one with this number.
@@ -240,11 +244,11 @@ impl Backlog {
             let usual = self.records.get()
                 * (USUAL * (now - stall.began - stall.silent) as f32
                     + stall.usual_pause.max(STEADY / 2) as f32);
-            stall.is_backlog |= stall.silent > SHORT && stall.all.samples + turn.records as f32 > usual;
+            stall.is_backlog |= stall.is_long && stall.all.samples + turn.records as f32 > usual;
         }
 
         let is_habit = now - self.stalling.from > LONGEST;
-        if self.stall.is_none() || is_habit {
+        if self.stall.as_ref().is_none_or(|stall| !stall.is_long) || is_habit {
             self.pause.observe(if missing > 0 { 0 } else { pause }, now);
         }
         if (self.stall.is_none() || is_habit) && missing <= 0 && (pause - stamped).abs() < STEADY / 2 {
@@ -268,6 +272,7 @@ impl Backlog {
                 began: silence.from,
                 silence,
                 silent: 0,
+                is_long: false,
                 at_once: 0.0,
                 first: silence,
                 is_backlog: false,

@@ -341,3 +341,20 @@ fn a_flood_that_begins_late_in_a_slow_drain_is_blocked_within_the_length_of_its_
     (router.packets, router.most_at_once) = (3, 12);
     assert!(most_in_a_second(rig.run_to(36_000), 28_000) > 300);
 }
+
+#[test]
+fn short_pauses_that_recur_become_an_agents_habit_and_cost_no_window_and_no_burst() {
+    for from in (12_000..13_000).step_by(170) {
+        let mut rig = Rig::with(Format::Sflow, |router| router.period = 5);
+        for now in 430..20_000 {
+            let router = rig.run_to(now).router();
+            router.sending = (55..945).contains(&(now % 1_000)) && !(300..410).contains(&(now % 1_000));
+            router.per_second = Some(if (from..from + 1_000).contains(&now) { 1_200 } else { 200 });
+        }
+        rig.assert_undisturbed(5..16);
+        assert!(
+            rig.counted.iter().all(|flow| flow.start == flow.end && (flow.is_evidence || flow.at < 6_000))
+        );
+        assert!(blocked_at(evidence(&rig), 800.0).is_some());
+    }
+}
