@@ -1,5 +1,7 @@
 //! The hardest cases of placing a router's records in time. Each has targets just under what may never be blocked.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use rand::Rng;
 
@@ -8,6 +10,7 @@ use crate::check::Report;
 use crate::cluster::Disk;
 use crate::customers::{DISTURBED, HOST_LIMIT, net, seconds_to_prove};
 use crate::plan::{Format, Plan, Router, TICKS, UDP};
+use crate::routers::address;
 use crate::run::{Run, Setting};
 
 /// Routers of the given formats with everyday traffic, and a target each at `load` times its limit.
@@ -145,23 +148,32 @@ pub(super) fn floods_in_doubt(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. No window is complete and wrong,
-/// and all are complete once sends on both sides of a tick have pinned each clock.
-///
-/// Those that lag by less than a period have the right time. With any other they can send a prompt router's very bytes.
+/// IPFIX routers send on timers of 100 to 340 ms, and even their latest flows lag. Windows are complete after the
+/// first seconds, and as exact as those pauses allow.
 pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
     let mut plan = with_innocents(setting.seed, 46.0, &[Format::Ipfix; 8], 20_000.0, 0.89);
     for (index, router) in plan.routers.iter_mut().enumerate() {
         (router.every, router.lag) = ([10, 17, 23, 34][index / 2], [0.1, 0.4][index % 2]);
         router.clock_error_ms = plan.random.random_range(-2000..2000) * (index % 2) as i64;
     }
-    plan.warm = 24;
+    plan.margin += 34;
     let mut run = Run::start(setting, plan)?;
-    run.record.disturbed.push(0.0..23.5);
+    expect_precision(run.at(7.0), 0..8, 340);
     run.finish()
 }
 
-/// Lagging routers join whose timers divide a second, and so never pin their clocks. No window is complete and wrong.
+/// Expects the health of each of `routers` to state a precision that is no worse than their longest pause allows.
+fn expect_precision(run: &mut Run, routers: Range<usize>, pause_ms: u64) {
+    let (_, health) = run.get("controller-0", "/api/v1/exporters");
+    for name in routers.map(|router| address(router).to_string()) {
+        let found = health["exporters"].as_array().into_iter().flatten().find(|it| it["address"] == name);
+        let holds =
+            found.and_then(|it| it["clock_precision_ms"].as_u64()).is_some_and(|ms| ms <= pause_ms + 50);
+        run.expect(holds, "a coarse exporter's health says how exact it is", format!("{name}: {found:?}"));
+    }
+}
+
+/// Lagging routers join whose timers divide a second, and so never pin their clocks. The same holds.
 pub(super) fn unpinned_timers(setting: &Setting) -> Result<Report> {
     const SECONDS: f64 = 40.0;
     let mut plan = Plan::usual(setting.seed, SECONDS);
@@ -172,9 +184,10 @@ pub(super) fn unpinned_timers(setting: &Setting) -> Result<Report> {
         let stream = plan.traffic(net("172.16.0.0/16"), UDP, 2500.0, 14.0..SECONDS);
         (stream.routers, stream.inner) = (vec![chassis], true);
     }
-    plan.warm = SECONDS as i64;
+    (plan.warm, plan.margin) = (21, plan.margin + 50);
     let mut run = Run::start(setting, plan)?;
-    run.record.disturbed.push(12.0..SECONDS);
+    run.record.disturbed.push(12.0..20.5);
+    expect_precision(run.at(22.0), 8..12, 500);
     run.finish()
 }
 
