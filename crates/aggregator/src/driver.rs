@@ -14,6 +14,7 @@ use floodwall_wire::replica::Exchange;
 use rand::Rng;
 use serde::Serialize;
 
+use crate::answers::Answers;
 use crate::drafts::Drafts;
 use crate::unpacker::Unpacker;
 use crate::{Metrics, Now, Output, Replica};
@@ -29,8 +30,6 @@ const DRAIN: Duration = Duration::from_millis(5);
 /// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
 /// is quick, ready then means that it has everything.
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
-/// The most questions about windows at work at once: as many as three controllers put.
-const MOST_ANSWERS: usize = 48;
 
 /// The aggregator's part of its health report.
 #[derive(Serialize)]
@@ -49,9 +48,8 @@ struct Driver {
     archive: Archive,
     drafts: Drafts,
     unpacker: Unpacker,
-    /// Each question about a window holds a clone while it is being answered.
-    answering: Arc<()>,
-    /// The same for the one job that adds sketches up.
+    answers: Answers,
+    /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
     started: Instant,
     metrics: Metrics,
@@ -83,9 +81,9 @@ pub async fn run(env: Env) {
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
         let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
-        let (answering, summarising) = Default::default();
+        let (answers, summarising) = Default::default();
         let mut driver =
-            Driver { uplink, replica, archive, drafts, unpacker, answering, summarising, started, metrics };
+            Driver { uplink, replica, archive, drafts, unpacker, answers, summarising, started, metrics };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -244,16 +242,14 @@ impl Driver {
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::Second(epoch) => respond(self.replica.second(epoch, now)),
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {
-                Ok(_) if Arc::strong_count(&self.answering) > MOST_ANSWERS => {
-                    respond(Reply::Unavailable("the replica is busy with other queries".into()));
-                }
                 Ok((standing, counts)) => {
-                    let (plan, turn) = (self.uplink.plans().at(epoch).clone(), self.answering.clone());
-                    drop(self.uplink.env.disk.offload(move || {
-                        let findings = counts.frozen().thaw_for(&question).find(&question, Some(&plan));
-                        respond(Reply::Part(standing.into_part(findings)));
-                        drop(turn);
-                    }));
+                    match self.answers.begin(counts, question, self.uplink.plans().at(epoch).clone()) {
+                        Some(find) => {
+                            let work = move || respond(Reply::Part(standing.into_part(find())));
+                            drop(self.uplink.env.disk.offload(work));
+                        }
+                        None => respond(Reply::Unavailable("the replica is busy with other queries".into())),
+                    }
                 }
                 Err(excuse) => respond(excuse),
             },

@@ -85,9 +85,9 @@ impl<A: Aggregators> Reader<A> {
         let is_window = matches!(period, Period::Window(_));
         let _turn = if is_window { &self.windows } else { &self.minutes }.acquire().await;
         let mut for_shards = question.clone();
-        // A customer or a subnet may be on several shards, and within a minute so may anything.
+        // A customer may be on several shards, and within a minute so may anything.
         if let Some(breakdown) = &mut for_shards.breakdown
-            && !(is_window && matches!(breakdown.by, By::Prefix | By::Host))
+            && (!is_window || breakdown.by == By::Customer)
         {
             breakdown.limit = usize::MAX;
         }

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 use floodwall_model::{Class, Plans, Time};
-use floodwall_sketch::{Breakdown, By, Frozen, Question, Sample, Scope, Sketcher, Summary};
+use floodwall_sketch::{Breakdown, By, Frozen, Question, Sample, Scope, Sketch, Sketcher, Summary};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -88,9 +88,19 @@ fn main() {
             let epoch = newest - n as i64 % (MEASURED - 4);
             sketches.iter().filter(move |(to, sketch)| *to == shard && sketch.epochs.contains(&epoch))
         };
-        let window: Vec<_> = (0..COLLECTORS).flat_map(of).map(|(_, sketch)| sketch).collect();
+        let (seconds, rates): (Vec<_>, Vec<_>) = (0..COLLECTORS)
+            .flat_map(of)
+            .map(|(_, sketch)| sketch)
+            .partition(|it| it.epochs.clone().count() == 1);
+        // Each of a rate's windows pays its share of adding the collectors' up.
+        let mut sums = Vec::new();
+        for length in (1..12).map(|power| 1 << power) {
+            let began = Instant::now();
+            sums.extend(Sketch::sum(rates.iter().copied().filter(|it| it.epochs.clone().count() == length)));
+            merging += began.elapsed() / length as u32;
+        }
         let began = Instant::now();
-        let frozen = Frozen::new(&Summary::of_sketches(&plan, window));
+        let frozen = Frozen::new(&Summary::of_sketches(&plan, seconds.into_iter().chain(&sums)));
         merging += began.elapsed();
         let question = Question::rows(Breakdown {
             by: By::Subnet,

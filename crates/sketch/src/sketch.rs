@@ -186,6 +186,14 @@ impl Writer {
         }
     }
 
+    /// The same for an address of either family.
+    pub(crate) fn push_any(&mut self, address: IpAddr, floor: Option<Count>, lines: &[(Class, Count)]) {
+        match address {
+            IpAddr::V4(address) => self.push(address.to_bits(), floor, lines),
+            IpAddr::V6(address) => self.push(V6::from(address), floor, lines),
+        }
+    }
+
     /// Ends the sketch and keeps the buffers for the next.
     pub(crate) fn finish(&mut self, epochs: Range<Epoch>, plan: u64) -> Sketch {
         let families = self.families.each_ref().map(|bytes| Bytes::copy_from_slice(bytes));
@@ -220,10 +228,7 @@ mod tests {
             entries.sort_by_key(|(address, ..)| address.is_ipv6());
             for (address, floor, lines) in &mut entries {
                 *floor = floor.map(|floor| floor.zip(lines.iter().map(|(_, count)| *count).sum(), u64::min));
-                match *address {
-                    IpAddr::V4(address) => writer.push(address.to_bits(), *floor, lines),
-                    IpAddr::V6(address) => writer.push(V6::from(address), *floor, lines),
-                }
+                writer.push_any(*address, *floor, lines);
             }
             let (highest, mut written) = (writer.floor(), entries.iter());
             let sketch = writer.finish(0..1, 0);

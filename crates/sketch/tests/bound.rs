@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use floodwall_model::{Class, Count, Epoch, Plan, Plans, Time};
 use floodwall_sketch::{Answer, Breakdown, By, Key, Question, Sample, Scope, Sketch, Sketcher, Summary};
@@ -19,7 +20,7 @@ fn answer(plan: &Plan, sketches: &[(u16, Sketch)], epoch: Epoch, question: &Ques
         let own = sketches.iter().filter(|(to, sketch)| *to == shard && sketch.epochs.contains(&epoch));
         let own: Vec<_> = own.map(|(_, sketch)| sketch).collect();
         let (early, late) = own.split_at(own.len() / 2);
-        let mut summary = Summary::of_sketches(plan, early.iter().copied());
+        let mut summary = Summary::of_sketches(plan, &Sketch::sum(early.iter().copied()));
         summary.add(&Summary::of_sketches(plan, late.iter().copied()));
         Summary::decode(&summary.for_archive().encode()).unwrap().find(question, Some(plan))
     };
@@ -187,4 +188,19 @@ fn a_spray_over_more_subnets_than_are_kept_apart_keeps_the_bound() {
         found.rows.len() == 2 && (501..=701).contains(&counts[0]) && (1..=201).contains(&counts[1]),
         "{counts:?}"
     );
+}
+
+#[test]
+fn a_subnet_that_two_shards_share_can_be_the_heaviest_though_it_is_on_neither() {
+    let split =
+        |plan: &Arc<Plan>| plan.shard_of(plan.customers.row(0)) != plan.shard_of(plan.customers.row(1));
+    let plan = (2..).map(|shards| plan(["10.0.0.0/16", "10.0.0.0/28"], shards)).find(split).unwrap();
+    let (mut sketcher, at) = (Sketcher::new(Plans::new(plan.clone())), Time::start_of(START));
+    for (host, packets) in [([10, 0, 0, 1], 6), ([10, 0, 0, 99], 6), ([10, 0, 1, 1], 10), ([10, 0, 2, 1], 9)]
+    {
+        sketcher.add(&sample(host.into(), at, at, packets, 0));
+    }
+    let question = Question::rows(Breakdown { limit: 1, ..rows(By::Subnet).breakdown.unwrap() });
+    let [(key, bounds)] = &answer(&plan, &sketcher.take_all(), START, &question).rows[..] else { panic!() };
+    assert_eq!((key.to_string(), bounds.upper.packets), ("10.0.0.0/24".to_owned(), 12));
 }

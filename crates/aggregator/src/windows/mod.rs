@@ -13,7 +13,7 @@ use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
 
-use crate::counts::{Counts, Delivered};
+use crate::counts::{Batches, Counts, Delivered};
 use crate::routes::Routes;
 use crate::streams::StreamId;
 use crate::window::Window;
@@ -39,6 +39,7 @@ const MOST_WAITING_BYTES: usize = 16 << 20;
 pub(crate) struct Windows {
     plans: Plans,
     routes: Routes,
+    batches: Batches,
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
     horizon: Epoch,
@@ -49,6 +50,7 @@ impl Windows {
         Self {
             plans: plans.clone(),
             routes: Routes::new(plans),
+            batches: Batches::default(),
             ledgers: BTreeMap::new(),
             horizon: minute_of(now.time.epoch() - KEEP.as_secs() as Epoch),
         }
@@ -145,8 +147,9 @@ impl Windows {
     }
 
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
-        let snapshot =
-            |window: &mut Window| window.counts.snapshot(self.plans.at(epoch), self.plans.newest());
+        let snapshot = |window: &mut Window| {
+            window.counts.snapshot(self.plans.at(epoch), self.plans.newest(), &mut self.batches)
+        };
         self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
 
@@ -169,6 +172,7 @@ impl Windows {
 
     /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself.
     pub(crate) fn forget_old(&mut self, now: Now) {
+        self.batches.tidy();
         let expired = |window: &Window| {
             let age = now.instant - window.ends_at;
             let at_rest = !window.is_pending() && now.instant - window.changed_at >= KEEP_AFTER_CHANGE;

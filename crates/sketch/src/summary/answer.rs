@@ -170,8 +170,24 @@ impl<'a> Search<'a> {
                 wanted.map(|each| (Key::Protocol(each), sum_of(parts(), each.classes()))).collect()
             }
         };
-        let rows = if rows.len() > *limit { heaviest(rows, *limit) } else { rows };
+        let rows = match by {
+            _ if rows.len() <= *limit => rows,
+            By::Subnet => self.heaviest_and_shared(rows, *limit),
+            _ => heaviest(rows, *limit),
+        };
         (rows, sum_of(parts(), classes))
+    }
+
+    /// A subnet that holds a narrower row may have more traffic on another shard, so it is never cut off here.
+    fn heaviest_and_shared(self, rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
+        let Some(plan) = self.plan.filter(|_| !self.summary.has_spray()) else { return rows };
+        let prefixes = plan.customers.rows().iter().map(|row| (row.prefix, subnet_of(row.prefix.addr())));
+        let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
+        let shared: Vec<_> = narrow.map(|(_, subnet)| Key::Network(subnet)).collect();
+        let (mut rows, own): (Vec<_>, _) =
+            rows.into_iter().partition(|(key, _)| shared.binary_search(key).is_ok());
+        rows.extend(heaviest(own, limit));
+        rows
     }
 
     /// A spray's light subnets show as one row under their prefix, and add their floor to the others.

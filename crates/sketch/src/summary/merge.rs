@@ -1,4 +1,4 @@
-//! Adds sketches up into a summary.
+//! Adds sketches up, into a summary or another sketch.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -9,6 +9,7 @@ use foldhash::fast::FixedState;
 
 use super::{Cell, Line, Summary};
 use crate::encoder::ByClass;
+use crate::sketch::Writer;
 use crate::{Entry, Sketch, WINDOW_BOUND};
 
 /// A listed host with over one part in this many of its limit stays listed.
@@ -44,6 +45,22 @@ struct Sums {
 }
 
 impl Sums {
+    /// The listed lines end up in order of host.
+    fn of<'a>(sketches: impl IntoIterator<Item = &'a Sketch>) -> Self {
+        let mut sums = Self::default();
+        sketches.into_iter().for_each(|sketch| sketch.for_each(|entry| sums.add(entry)));
+        sums.listed.sort_unstable_by_key(|line| line.host);
+        sums
+    }
+
+    /// Each counter's address and place, in order.
+    fn take_places(&mut self) -> Vec<(IpAddr, u32)> {
+        let mut places: Vec<_> =
+            self.places.drain().map(|(packed, place)| (packed.address(), place)).collect();
+        places.sort_unstable();
+        places
+    }
+
     #[inline(always)]
     fn add(&mut self, Entry { address, floor, lines }: Entry<'_>) {
         let Some(floor) = floor else {
@@ -87,16 +104,30 @@ impl Cells<'_> {
     }
 }
 
+impl Sketch {
+    /// One sketch for some that have the same windows and plan. `None` if there are none.
+    pub fn sum<'a>(sketches: impl IntoIterator<Item = &'a Self> + Clone) -> Option<Self> {
+        let (mut sums, mut writer, mut lines) = (Sums::of(sketches.clone()), Writer::default(), Vec::new());
+        for (address, place) in sums.take_places() {
+            let (floor, by_class) = &mut sums.counters[place as usize];
+            lines.splice(.., by_class.drain());
+            writer.push_any(address, Some(*floor), &lines);
+        }
+        let mut by_class = ByClass::default();
+        for host in sums.listed.chunk_by(|a, b| a.host == b.host) {
+            host.iter().for_each(|line| by_class.add(line.class as usize, line.count));
+            lines.splice(.., by_class.drain());
+            writer.push_any(host[0].host?, None, &lines);
+        }
+        sketches.into_iter().next().map(|first| writer.finish(first.epochs.clone(), first.plan))
+    }
+}
+
 impl Summary {
     /// One second of some sketches of one shard. Hosts that were heavy only for their own sketches are unlisted.
     pub fn of_sketches<'a>(plan: &Plan, sketches: impl IntoIterator<Item = &'a Sketch>) -> Self {
-        let mut sums = Sums::default();
-        sketches.into_iter().for_each(|sketch| sketch.for_each(|entry| sums.add(entry)));
-        let mut places: Vec<_> =
-            sums.places.into_iter().map(|(packed, place)| (packed.address(), place)).collect();
-        places.sort_unstable();
-        sums.listed.sort_unstable_by_key(|line| line.host);
-
+        let mut sums = Sums::of(sketches);
+        let places = sums.take_places();
         let mut cells = Cells { plan, names: HashMap::default(), cells: Vec::with_capacity(places.len()) };
         let mut hosts = sums.listed.chunk_by(|a, b| a.host == b.host).peekable();
         for counter in places.into_iter().map(Some).chain([None]) {

@@ -264,6 +264,10 @@ pub(super) fn heaviest(rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Boun
     let with_traffic = rows.iter().enumerate().filter(|(_, (_, bounds))| bounds.upper != Count::ZERO);
     let mut order: Vec<_> =
         with_traffic.map(|(at, (_, bounds))| (Reverse(bounds.upper.packets), at)).collect();
+    if order.len() > limit {
+        order.select_nth_unstable(limit);
+        order.truncate(limit);
+    }
     order.sort_unstable();
-    order.into_iter().take(limit).map(|(_, at)| rows[at].clone()).collect()
+    order.into_iter().map(|(_, at)| rows[at].clone()).collect()
 }

@@ -30,6 +30,11 @@ impl Snapshot {
         snapshot
     }
 
+    /// Whether the two are clones of one.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Whether the summary has been made.
     pub fn is_ready(&self) -> bool {
         LazyLock::get(&self.0).is_some()

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch};
+use floodwall_model::Epoch;
 use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
 use tokio::time::{Instant, sleep};
 
 use super::feed::{Feed, event};
 use super::next_tick;
-use crate::traffic::{Breakdown, Period, Point};
+use crate::traffic::{Breakdown, Period, Point, View};
 use crate::{Api, Error};
 
 /// Windows are kept for two minutes.
@@ -31,8 +31,8 @@ pub(super) struct Seconds {
     name: &'static str,
     breakdown: Breakdown,
     feed: Feed,
-    /// When each second that has been sent is next worth a look, and its total if it was complete.
-    due: Mutex<BTreeMap<Epoch, (Epoch, Option<Count>)>>,
+    /// When each second that has been sent is next worth a look, and what was sent of it.
+    due: Mutex<BTreeMap<Epoch, (Epoch, Option<View>)>>,
 }
 
 impl Seconds {
@@ -53,7 +53,7 @@ impl Seconds {
                     for epoch in (newest - FOLLOWED + 1..=newest).rev() {
                         // The past must not make the next second late.
                         let has_time = epoch == newest || self.api.traffic.now().epoch() == now.epoch();
-                        if has_time && self.complete_total(epoch).is_none() {
+                        if has_time && !self.is_complete(epoch) {
                             self.look_at(epoch).await;
                         }
                     }
@@ -98,29 +98,34 @@ impl Seconds {
             .find(|epoch| due.get(epoch).is_none_or(|(due, _)| *due <= now))
     }
 
-    fn complete_total(&self, epoch: Epoch) -> Option<Count> {
-        self.due.lock().unwrap().get(&epoch).and_then(|(_, total)| *total)
+    fn is_complete(&self, epoch: Epoch) -> bool {
+        let due = self.due.lock().unwrap();
+        due.get(&epoch)
+            .and_then(|(_, sent)| sent.as_ref())
+            .is_some_and(|sent| sent.status == Status::Complete)
     }
 
+    /// The rows are asked for only if the total has changed.
     async fn look_at(&self, epoch: Epoch) {
-        let (traffic, period, mut total) =
-            (&self.api.traffic, Period::Window(epoch), self.complete_total(epoch));
-        let is_unchanged = total.is_some()
-            && traffic
-                .ask(period, &Question::default())
-                .await
-                .ok()
-                .is_none_or(|view| Some(view.answer.total) == total);
-        if !is_unchanged {
-            let view = traffic.ask(period, &Question::rows(self.breakdown.clone())).await.ok();
-            total =
-                view.as_ref().filter(|view| view.status == Status::Complete).map(|view| view.answer.total);
-            // What was once known of a second is better than a gap.
-            if view.is_some() || !self.due.lock().unwrap().contains_key(&epoch) {
-                let point = view.map_or(Point::gap(epoch), Point::of);
-                self.feed.put(epoch, event(self.name, traffic.now(), Ok(point)));
-            }
+        let (traffic, period) = (&self.api.traffic, Period::Window(epoch));
+        let earlier = self.due.lock().unwrap().get(&epoch).map(|(_, sent)| sent.clone());
+        let (is_first_look, sent) = (earlier.is_none(), earlier.flatten());
+        let unchanged = match &sent {
+            Some(sent) => traffic.ask(period, &Question::default()).await.ok().and_then(|now| {
+                (now.answer.total == sent.answer.total).then(|| View { answer: sent.answer.clone(), ..now })
+            }),
+            None => None,
+        };
+        let view = match unchanged {
+            None => traffic.ask(period, &Question::rows(self.breakdown.clone())).await.ok(),
+            view => view,
+        };
+        // What was once known of a second is better than a gap.
+        let view = view.or(sent.clone());
+        if is_first_look || view != sent {
+            let point = view.clone().map_or(Point::gap(epoch), Point::of);
+            self.feed.put(epoch, event(self.name, traffic.now(), Ok(point)));
         }
-        self.due.lock().unwrap().insert(epoch, (epoch + 2 * (traffic.now().epoch() - epoch) + 1, total));
+        self.due.lock().unwrap().insert(epoch, (epoch + 2 * (traffic.now().epoch() - epoch) + 1, view));
     }
 }
