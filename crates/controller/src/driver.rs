@@ -33,7 +33,7 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 /// The most events that are taken in, and the most slices of crossings that are judged, before the controller acts.
 const BATCH: usize = 256;
 const SLICES: usize = 8;
-/// How often a follower looks for provisional filters that the leader has not committed.
+/// How often a controller tells the others of the provisional filters that have not been committed.
 const OVERDUE_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(
@@ -191,6 +191,7 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
+        self.share_overdue();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.node_plan = self.handle.0.roster.newest_plan();
@@ -210,8 +211,9 @@ impl Driver {
 
     fn follow_touch(&mut self) {
         let (consensus, clock) = (&self.handle.0.consensus, &self.handle.0.clock);
-        if self.in_touch_at.take_if(|at| clock.instant() - *at >= IN_TOUCH_FOR).is_some() {
-            self.decide(|decider, _| decider.handle_out_of_touch());
+        self.in_touch_at.take_if(|at| clock.instant() - *at >= IN_TOUCH_FOR);
+        if self.in_touch_at.is_none() {
+            self.decide(Decider::handle_out_of_touch);
             self.tentative = None;
         }
         if (self.caught_up && consensus.is_current()) || (consensus.is_best_informed() && clock.is_synced()) {
@@ -272,6 +274,9 @@ impl Driver {
                 }
                 self.backlog.push(Work::Report(peer.name, report));
             }
+            Event::Message(_, Message::Overdue(floods)) => {
+                self.decide(|decider, context| decider.handle_overdue(floods, context));
+            }
             Event::Message(_, Message::PassedEdge(enforcer, report)) => {
                 self.backlog.push(Work::Report(enforcer, report))
             }
@@ -297,14 +302,11 @@ impl Driver {
 
     fn act(&mut self) {
         self.write_to_nodes();
-        if !self.caught_up || !self.committing.is_empty() {
-            return;
-        }
-        let leadership = self.leadership;
-        let Some(change) = (if leadership.is_some() { self.poll_change() } else { self.poll_overdue() })
+        let Some(leadership) = self.leadership.filter(|_| self.caught_up && self.committing.is_empty())
         else {
             return;
         };
+        let Some(change) = self.poll_change() else { return };
         let handle = self.handle.clone();
         self.committing.spawn(async move {
             let (consensus, began) = (&handle.0.consensus, handle.0.clock.instant());
@@ -316,10 +318,7 @@ impl Driver {
                     change: if is_prompt { change } else { Change::Rules(Vec::new()) },
                 }
             };
-            match leadership {
-                Some(leadership) => consensus.propose_as(leadership, proposal).await?,
-                None => consensus.propose(proposal).await?,
-            };
+            consensus.propose_as(leadership, proposal).await?;
             Ok(handle.0.clock.instant() - began)
         });
     }
@@ -356,14 +355,15 @@ impl Driver {
         })?
     }
 
-    fn poll_overdue(&mut self) -> Option<Change> {
+    fn share_overdue(&mut self) {
         let now = self.handle.0.clock.instant();
-        if now < self.overdue_at {
-            return None;
+        if now >= self.overdue_at && self.in_touch_at.is_some() {
+            self.overdue_at = now + OVERDUE_EVERY;
+            if let Some(floods) =
+                self.decide(|decider, _| decider.poll_overdue(now)).filter(|it| !it.is_empty())
+            {
+                self.downlink.env.net.broadcast_role(Role::Controller, &Message::Overdue(floods));
+            }
         }
-        self.overdue_at = now + OVERDUE_EVERY;
-        self.handle.leader()?;
-        let command = self.handle.decide(|decider, context| decider.poll_overdue(context))??;
-        Some(Change::Rules(vec![command]))
     }
 }

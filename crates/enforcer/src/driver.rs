@@ -181,7 +181,9 @@ impl Driver {
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
         let has_overdue_filters = self.wanted.has_overdue_filters(instant);
-        let report = EdgeReport { trouble, pass_to, has_overdue_filters, ..installed.report(now, instant) };
+        let widenings = self.wanted.widenings(instant);
+        let report =
+            EdgeReport { trouble, pass_to, has_overdue_filters, widenings, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
     }
 

@@ -8,17 +8,21 @@
 //! rule's target, and a pause or a new plan may forbid any. Rules end many times a second, and an edge that alone heard
 //! a dying leader's last commit must still take the other controllers' filters.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{Filter, Instant};
+use floodwall_wire::edge::Widening;
 use ipnet::IpNet;
 
 use crate::wanted::ByTarget;
 
 /// A filter that has waited this long asks the leader to settle it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(4);
-/// A settlement removes the filters that had waited this long when it was proposed. Followers propose theirs sooner.
+/// A settlement removes the filters that had waited this long when it was proposed. The leader hears of them sooner.
 const SETTLED_AFTER: Duration = Duration::from_millis(3500);
+/// The edge itself tells the leader of a widening that has waited this long.
+const REPORTED_AFTER: Duration = Duration::from_secs(1);
 /// The most ends that are told apart.
 const ENDS: usize = 8192;
 
@@ -91,6 +95,16 @@ impl Provisionals {
     pub(crate) fn settle(&mut self, proposed: Instant) -> Vec<IpNet> {
         let settled = self.by_target.extract_if(|_, awaiting| awaiting.since + SETTLED_AFTER <= proposed);
         settled.map(|(target, _)| target).collect()
+    }
+
+    /// The filters that have waited for some time although their targets have `committed` rules.
+    pub(crate) fn widenings(&self, committed: &ByTarget<Arc<Filter>>, now: Instant) -> Vec<Widening> {
+        let waiting = self.by_target.values().filter(|awaiting| now - awaiting.since >= REPORTED_AFTER);
+        let widening = |Awaiting { filter, judged, .. }: &Awaiting| {
+            let id = committed.get(&filter.target)?.rule_id.clone();
+            Some(Widening { target: filter.target, id, classes: filter.classes, judged: *judged })
+        };
+        waiting.filter_map(widening).collect()
     }
 
     pub(crate) fn has_overdue(&self, now: Instant) -> bool {

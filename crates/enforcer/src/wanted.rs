@@ -10,6 +10,7 @@ use std::sync::Arc;
 use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Role, Threshold, Time};
 use floodwall_rules::policy::{self, Forbidden};
 use floodwall_rules::{budget, is_fresh, version};
+use floodwall_wire::edge::Widening;
 use floodwall_wire::rules::{Provisional, RuleUpdate};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
@@ -120,7 +121,7 @@ impl Wanted {
             && self.sources.insert(from.clone())
             && [1, self.majority].contains(&self.sources.len())
         {
-            // The controller that sent a filter may be getting back in touch just now too, and needs time to propose it.
+            // The controller that sent a filter may be getting back in touch just now too, and needs time to tell the leader.
             self.provisional.by_target.values_mut().for_each(|awaiting| awaiting.since = instant);
         }
         if before != Authority::Current && (follows_on || before == Authority::Heard) {
@@ -130,6 +131,10 @@ impl Wanted {
         }
         if !follows_on || (self.version == Some(update.version) && before != Authority::Saved) {
             return false;
+        }
+        // A filter that is committed narrower than it is has yet to be reported as a widening.
+        for filter in update.put.iter().filter(|filter| !self.committed.contains_key(&filter.target)) {
+            self.provisional.by_target.entry(filter.target).and_modify(|awaiting| awaiting.since = instant);
         }
         let settled_at = update.settled_at;
         self.apply(update);
@@ -186,6 +191,10 @@ impl Wanted {
 
     pub(crate) fn provisional_count(&self) -> usize {
         self.provisional.by_target.len()
+    }
+
+    pub(crate) fn widenings(&self, now: Instant) -> Vec<Widening> {
+        self.provisional.widenings(&self.committed, now)
     }
 
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {

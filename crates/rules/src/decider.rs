@@ -14,13 +14,13 @@ use floodwall_model::{Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plan
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
-use floodwall_wire::rules::Provisional;
+use floodwall_wire::rules::{Overdue, Provisional};
 use ipnet::IpNet;
 
 use crate::edges::Edges;
 use crate::escalation::{self, Sizes};
 use crate::exposure::Exposure;
-use crate::flood;
+use crate::flood::{self, Flood};
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, Source, Tally};
 use crate::silence::Listener;
@@ -50,8 +50,8 @@ pub struct Context<'a> {
 
 /// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second and
 /// `handle_commit` whenever the ledger changes.
-/// After any of them, the leader proposes what `poll_commands` gives, a follower what `poll_overdue` gives, and a
-/// controller that is in touch with a majority sends what `poll_provisional` gives to the enforcers.
+/// After any of them, the leader proposes what `poll_commands` gives. A controller that is in touch with a majority sends
+/// what `poll_provisional` gives to the enforcers, and now and then what `poll_overdue` gives to the other controllers.
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
@@ -151,8 +151,25 @@ impl Decider {
     }
 
     /// This controller has been out of touch with a majority for too long to know what became of its filters.
-    pub fn handle_out_of_touch(&mut self) {
-        self.pending.disown();
+    pub fn handle_out_of_touch(&mut self, context: Context<'_>) {
+        self.pending.disown(context.instant);
+    }
+
+    /// Takes over another controller's floods, as `poll_overdue` gave them.
+    pub fn handle_overdue(&mut self, floods: Vec<Overdue>, context: Context<'_>) {
+        for flood in floods {
+            let matched = context.ledger.answering(flood.evidence.target).map(|rule| rule.matched());
+            self.pending.handle_flood(
+                Flood::adopted(flood, context.instant),
+                matched.unwrap_or_default(),
+                context,
+            );
+        }
+    }
+
+    /// The floods that the other controllers should hear of. There are none while commits are prompt.
+    pub fn poll_overdue(&self, now: Instant) -> Vec<Overdue> {
+        self.pending.overdue(now)
     }
 
     /// An enforcer has connected, and may have lost its provisional filters.
@@ -236,7 +253,8 @@ impl Decider {
                 return;
             }
         }
-        self.pending.handle_crossing(crossing, rule.map(|rule| rule.matched()).unwrap_or_default(), context);
+        let matched = rule.map(|rule| rule.matched()).unwrap_or_default();
+        self.pending.handle_flood(Flood::new(crossing, context.instant), matched, context);
     }
 
     /// Notes that an alert's flood goes on, and says whether to judge it again. In a storm, tens of thousands may wait

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time};
-use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
+use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Widening};
 use ipnet::IpNet;
 
 use crate::quiet::REVISABLE_SECONDS;
@@ -27,6 +27,7 @@ pub(crate) struct Edge {
     room_for: Option<u32>,
     abilities: Option<Abilities>,
     has_overdue_filters: bool,
+    widenings: Vec<Widening>,
 }
 
 impl Edge {
@@ -36,6 +37,7 @@ impl Edge {
         self.room_for = report.room_for;
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;
+        self.widenings.clone_from(&report.widenings);
         for &(version, at) in &report.installed {
             // An enforcer that lost its disk starts again from a lower version.
             self.installed.retain(|(known, _)| *known <= version);
@@ -139,6 +141,10 @@ impl Edges {
     pub(crate) fn abilities(&self, known: Abilities) -> Abilities {
         let each = self.by_name.values().map(|edge| edge.abilities.unwrap_or(known));
         each.fold(Abilities::NONE, Abilities::union)
+    }
+
+    pub(crate) fn widenings(&self) -> impl Iterator<Item = &Widening> {
+        self.by_name.values().flat_map(|edge| &edge.widenings)
     }
 
     /// The version that every edge has. With no edges, that is any version.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Instant, RuleId, Time, Volume};
+use floodwall_wire::rules::Overdue;
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -35,7 +36,7 @@ pub(crate) struct Flood {
     dropped: (Epoch, Volume),
     /// When this controller last considered sending its filter.
     pub(crate) tried_at: Instant,
-    /// When this controller first sent its filter to the edges.
+    /// When this controller first sent its filter to the edges, or heard that another had.
     pub(crate) provisional_since: Option<Instant>,
     /// The id that its provisional filter has, if that is for a new rule.
     pub(crate) provisional_id: Option<RuleId>,
@@ -58,6 +59,40 @@ impl Flood {
         }
     }
 
+    /// Another controller's flood, whose filter the edges already have.
+    pub(crate) fn adopted(overdue: Overdue, now: Instant) -> Self {
+        let Overdue { evidence, classes, id, crossed, load, arrived_at, unseen_ms } = overdue;
+        let seen_at = Instant(now.0 - i64::from(unseen_ms) * 1000);
+        let (provisional_since, provisional_id) = (Some(now), id);
+        Self {
+            classes,
+            crossed,
+            load,
+            arrived_at,
+            seen_at,
+            provisional_since,
+            provisional_id,
+            ..Self::new(evidence, now)
+        }
+    }
+
+    pub(crate) fn overdue(&self, now: Instant) -> Overdue {
+        Overdue {
+            evidence: self.evidence.clone(),
+            classes: self.classes,
+            id: self.provisional_id.clone(),
+            crossed: self.crossed.clone(),
+            load: self.load,
+            arrived_at: self.arrived_at,
+            unseen_ms: u32::try_from((now - self.seen_at).as_millis()).unwrap_or(u32::MAX),
+        }
+    }
+
+    /// From now on, only fresh evidence keeps it alive.
+    pub(crate) fn disown(&mut self, now: Instant) {
+        self.seen_at = Instant(now.0 - PROVISIONAL_FOR.as_micros() as i64);
+    }
+
     pub(crate) fn target(&self) -> IpNet {
         self.evidence.target
     }
@@ -75,7 +110,9 @@ impl Flood {
             add_crossed(&mut self.crossed, &later.crossed);
         }
         self.arrived_at = self.arrived_at.max(later.arrived_at);
-        (self.load, self.seen_at) = (self.load.max(later.load), later.seen_at);
+        (self.load, self.seen_at) = (self.load.max(later.load), self.seen_at.max(later.seen_at));
+        self.provisional_since = self.provisional_since.or(later.provisional_since);
+        self.provisional_id = self.provisional_id.take().or_else(|| later.provisional_id.clone());
         grows || self.is_large() != was_large
     }
 

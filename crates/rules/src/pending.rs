@@ -2,14 +2,14 @@
 //!
 //! A controller that is in touch with a majority sends the edges a filter as soon as it has the evidence. From then on
 //! it answers for that filter: the flood stays here until the ledger matches all that the edges were given, however slow
-//! the commit. The leader proposes its own floods, and a follower proposes those that the leader seems not to have.
+//! the commit. If that takes long, it hands the flood to the other controllers too, so whichever leads has it.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwall_model::{ClassSet, Crossing, Filter, Instant};
-use floodwall_wire::rules::Provisional;
+use floodwall_model::{ClassSet, Filter, Instant};
+use floodwall_wire::rules::{Overdue, Provisional};
 use ipnet::IpNet;
 
 use crate::budget::{self, Allotment};
@@ -20,8 +20,8 @@ use crate::{Context, Decision, Floods, Unblocked};
 
 /// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// A follower proposes a filter that has been provisional for this long.
-const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
+/// The other controllers are told of a filter that has been provisional for this long.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most alerts in one entry of the log.
 const ALERTS_AT_ONCE: usize = 10_000;
 /// Making covers takes a pass over all rules and floods. The next waits a millisecond for each this many, up to the
@@ -50,8 +50,8 @@ pub(crate) struct Pending {
 
 impl Pending {
     /// `matched` is what the rule that answers for the target matches, if there is one.
-    pub(crate) fn handle_crossing(&mut self, crossing: Crossing, matched: ClassSet, context: Context<'_>) {
-        let (new, has_space) = (Flood::new(crossing, context.instant), self.floods.len() < ALERTS);
+    pub(crate) fn handle_flood(&mut self, new: Flood, matched: ClassSet, context: Context<'_>) {
+        let has_space = self.floods.len() < ALERTS;
         let verdict = judge(&new, context);
         if matches!(verdict, Verdict::Nothing) {
             return;
@@ -66,7 +66,9 @@ impl Pending {
             Entry::Occupied(mut known) => match (judge(known.get(), context), verdict) {
                 (old, verdict) if old.blocks() && verdict.blocks() => {
                     let known = known.get_mut();
-                    known.merge(&new, matched) || context.instant - known.tried_at >= RESEND_AFTER
+                    let is_fresh_proof = new.provisional_since.is_none();
+                    known.merge(&new, matched)
+                        || (is_fresh_proof && context.instant - known.tried_at >= RESEND_AFTER)
                 }
                 (old, _) if old.blocks() => false,
                 (Verdict::Alert(old), Verdict::Alert(why)) if old == why => false,
@@ -97,13 +99,9 @@ impl Pending {
         self.unsent.extend(provisional.map(|flood| (flood.target(), now)));
     }
 
-    /// Stops answering for the provisional filters. Those that no other controller commits are removed.
-    pub(crate) fn disown(&mut self) {
-        for flood in self.floods.values_mut() {
-            if flood.provisional_since.take().is_some() {
-                self.unsent.insert(flood.target(), flood.tried_at);
-            }
-        }
+    /// Lets go of each provisional filter once its evidence is old. Those that no other controller commits are removed.
+    pub(crate) fn disown(&mut self, now: Instant) {
+        self.floods.values_mut().for_each(|flood| flood.disown(now));
     }
 
     /// Drops the floods that the ledger answers, and those whose evidence is too old.
@@ -222,14 +220,9 @@ impl Pending {
         (Allotment { decisions, ..allotment }, is_whole)
     }
 
-    /// What a follower should commit: the provisional filters that the leader may never have heard of.
-    pub(crate) fn decide_overdue(&self, context: Context<'_>) -> Vec<Decision> {
-        let is_overdue =
-            |flood: &&Flood| flood.provisional_since.is_some_and(|at| context.instant - at >= OVERDUE_AFTER);
-        let (mut decisions, starts, _) = sort(self.floods.values().filter(is_overdue), context);
-        let placed = starts.iter().enumerate().filter(|(before, flood)| has_room(flood, *before, context));
-        decisions.extend(placed.filter_map(|(_, flood)| budget::start(flood, context)));
-        decisions
+    pub(crate) fn overdue(&self, now: Instant) -> Vec<Overdue> {
+        let is_overdue = |flood: &&Flood| flood.provisional_since.is_some_and(|at| now - at >= OVERDUE_AFTER);
+        self.floods.values().filter(is_overdue).map(|flood| flood.overdue(now)).collect()
     }
 }
 

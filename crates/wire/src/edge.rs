@@ -1,6 +1,6 @@
 //! From an enforcer to every controller.
 
-use floodwall_model::{Abilities, Epoch, NodeName, Time, Volume};
+use floodwall_model::{Abilities, ClassSet, Epoch, NodeName, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,21 @@ pub struct EdgeReport {
     pub has_overdue_filters: bool,
     /// What the edge can do beyond filtering.
     pub abilities: Abilities,
+    /// What the edge has matched for some time beyond its committed rules.
+    pub widenings: Vec<Widening>,
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,
+}
+
+/// A provisional filter for a committed rule. The controllers that sent it may all have restarted since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Widening {
+    pub target: IpNet,
+    pub id: RuleId,
+    pub classes: ClassSet,
+    /// The version of the rule set against which it was judged.
+    pub judged: u64,
 }
 
 /// What an edge dropped in one second. Both lists are sorted by target. A filter in neither dropped nothing.

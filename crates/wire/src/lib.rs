@@ -36,6 +36,7 @@ pub enum Message {
 
     Rules(rules::RuleUpdate),
     Provisional(rules::Provisional),
+    Overdue(Vec<rules::Overdue>),
 
     Edge(edge::EdgeReport),
     /// The named enforcer's report, from a controller that it can reach.
@@ -74,7 +75,7 @@ impl Message {
             Self::Provisional(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
-            Self::PassedEdge(..) => (from, to) == (Controller, Controller),
+            Self::PassedEdge(..) | Self::Overdue(_) => (from, to) == (Controller, Controller),
 
             Self::Consensus(_) | Self::Attacks(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),

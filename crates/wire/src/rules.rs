@@ -1,6 +1,6 @@
 //! From every controller to the other nodes.
 
-use floodwall_model::{Filter, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Filter, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -48,4 +48,22 @@ pub struct Provisional {
     pub filters: Vec<Filter>,
     /// Filters for large floods, which may take the last tenth of the budget.
     pub large: Vec<Filter>,
+}
+
+/// A flood whose provisional filter has waited too long for its commit. A controller tells the others, in case the
+/// leader has not heard the evidence, or the next one will not have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overdue {
+    pub evidence: Crossing,
+    /// What its filter matches.
+    pub classes: ClassSet,
+    /// The id of its filter, if that is for a new rule.
+    pub id: Option<RuleId>,
+    pub crossed: Vec<ClassLimit>,
+    /// The most that it has been, in multiples of its limit.
+    pub load: f64,
+    /// When the newest record behind its evidence arrived.
+    pub arrived_at: Time,
+    /// For how long nothing has shown it.
+    pub unseen_ms: u32,
 }

@@ -32,7 +32,7 @@ fn a_filter_widens_as_often_as_its_flood_does_while_nothing_is_committed() {
 }
 
 #[test]
-fn what_edges_were_given_is_committed_after_a_narrower_rule_by_a_leader_or_a_follower() {
+fn what_edges_were_given_is_committed_after_a_narrower_rule_by_whichever_controller_leads() {
     let mut rig = Rig::new();
     let narrower = rig.decided_elsewhere(vec![rig.crossing(VICTIM, Class::Tcp)]).unwrap();
     rig.hear(rig.crossing(VICTIM, Class::Udp));
@@ -71,12 +71,12 @@ fn a_controller_that_was_cut_off_commits_a_filter_only_if_the_edges_still_drop_m
         let mut rig = Rig::new();
         rig.hear(rig.crossing(VICTIM, Class::Udp));
         rig.provisional();
-        rig.decider.handle_out_of_touch();
+        rig.lose_touch();
         for _ in 0..11 {
             rig.stall(1000);
             edges.iter().for_each(|edge| rig.report_provisional_drops(edge, VICTIM));
         }
-        assert_eq!(rig.overdue(), None);
+        assert_eq!(rig.overdue().is_some(), edges.len() == 2);
         rig.lead();
         assert_eq!(rig.targets().len(), edges.len() - 1);
     }
@@ -139,4 +139,28 @@ fn a_flood_that_is_back_while_its_rules_end_is_being_committed_has_its_next_filt
     rig.lead();
     assert_eq!(next, [rig.rule(VICTIM).filter.clone()]);
     assert!(next[0].classes == ended.filter.classes && next[0].rule_id != *ended.id());
+}
+
+#[test]
+fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_restated_the_rule() {
+    for is_restated in [false, true] {
+        let mut rig = Rig::flooded();
+        let (judged, udp) = (rig.ledger.version(), Protocol::Udp.classes());
+        if is_restated {
+            let (by, comment) = Default::default();
+            rig.apply(Command::Replace(Block {
+                target: net(VICTIM),
+                classes: udp,
+                action: None,
+                by,
+                comment,
+            }))
+            .unwrap();
+        }
+        rig.report_widening(Class::Icmp.into(), judged);
+        rig.stall(500);
+        rig.lead();
+        assert_eq!(rig.ledger.update(None).settled_at, rig.now);
+        assert_eq!(rig.rule(VICTIM).filter.classes, if is_restated { udp } else { udp | Class::Icmp.into() });
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_model::*;
 use floodwall_rules::*;
 use floodwall_wire::delta::Detail;
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
+use floodwall_wire::edge::{Dropped, Drops, EdgeReport, Widening};
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
 
@@ -214,9 +214,23 @@ impl Rig {
         self.decider.poll_commands(context!(self))
     }
 
-    /// What it would want committed as a follower.
+    /// What a leader that has heard no evidence wants committed, once this controller has told it what is overdue.
     pub(crate) fn overdue(&self) -> Option<Command> {
-        self.decider.poll_overdue(context!(self))
+        let mut leader = Decider::default();
+        leader.handle_overdue(self.decider.poll_overdue(self.instant), context!(self));
+        leader.poll_commands(context!(self)).pop()
+    }
+
+    pub(crate) fn lose_touch(&mut self) {
+        self.decider.handle_out_of_touch(context!(self));
+    }
+
+    /// An edge says that it has overdue filters, among them this one for the victim's rule.
+    pub(crate) fn report_widening(&mut self, classes: ClassSet, judged: u64) {
+        let widenings =
+            vec![Widening { target: net(VICTIM), id: self.rule(VICTIM).id().clone(), classes, judged }];
+        let report = EdgeReport { has_overdue_filters: true, widenings, ..EdgeReport::default() };
+        self.decider.handle_edge(&"edge-0".into(), &report, context!(self));
     }
 
     /// What another controller, which has heard only this, would want committed.
