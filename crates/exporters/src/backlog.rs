@@ -20,7 +20,8 @@ const PACE: f32 = 1.15;
 const USUAL: f32 = 1.1;
 /// A backlog that takes this many times its silence is too slow to matter.
 const SLOWEST: Ms = 5;
-/// After a shorter silence samples are counted at their stamps, and their windows are complete.
+/// After a silence that is less than this longer than the usual pause, samples are counted at their stamps, and their
+/// windows are complete.
 const SHORT: Ms = 200;
 /// No backlog is waited for longer, and silences that recur for as long are the stream's habit.
 const LONGEST: Ms = 30 * SECOND;
@@ -119,7 +120,7 @@ impl Stall {
         (self.began, self.silence, self.at_once) = (self.began - hidden, silence, 0.0);
         self.calm_since = silence.to;
         self.silent += silence.to - silence.from + hidden;
-        self.is_long |= silence.to - silence.from + hidden > SHORT
+        self.is_long |= silence.to - silence.from + hidden > self.usual_pause + SHORT
             || (self.silent > 2 * SHORT && 2 * self.silent > silence.to - self.began);
         self.groups.iter_mut().chain([&mut self.all]).for_each(|group| group.spread = 0.0);
         self.looks = [Look { from: silence.to, samples: self.all.samples }].into();

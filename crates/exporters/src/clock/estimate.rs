@@ -60,9 +60,16 @@ impl Estimate {
         (now - self.delayed.to < AFTERMATH).then_some(self.delayed.from)
     }
 
-    /// Takes in a datagram. Where the stream has been late by a level amount for three rounds, `is_step` says whether
-    /// that is the clock's doing. If a step is adopted, returns since when the stream was late.
-    pub(super) fn observe(&mut self, bounds: Bounds, now: Ms, is_step: impl Fn(Ms) -> bool) -> Option<Ms> {
+    /// Takes in a datagram. `stepped` is when the flows have shown a step back, if they lately did. Where they have not,
+    /// and the stream has been late by a level amount for three rounds, `is_step` says whether that is the clock's doing.
+    /// If a step is adopted, returns since when records may be misplaced.
+    pub(super) fn observe(
+        &mut self,
+        bounds: Bounds,
+        now: Ms,
+        stepped: Option<Ms>,
+        is_step: impl Fn(Ms) -> bool,
+    ) -> Option<Ms> {
         self.offset = self.offset.min(bounds.high);
         if bounds.low - self.offset > STEADY {
             let from = *self.late_since.get_or_insert(now);
@@ -81,10 +88,10 @@ impl Estimate {
         let Bounds { low, high } = std::mem::replace(&mut self.round, bounds);
         self.ended = [self.ended[1], self.ended[2], Bounds { low: low.min(high), high }];
         self.round_began = now;
-        self.end_round(now, is_step)
+        self.end_round(now, stepped, is_step)
     }
 
-    fn end_round(&mut self, now: Ms, is_step: impl Fn(Ms) -> bool) -> Option<Ms> {
+    fn end_round(&mut self, now: Ms, stepped: Option<Ms>, is_step: impl Fn(Ms) -> bool) -> Option<Ms> {
         let [a, b, last] = self.ended;
         let (low, high) = (a.low.min(b.low).min(last.low), a.high.min(b.high).min(last.high));
         let highest_low = a.low.max(b.low).max(last.low);
@@ -94,17 +101,20 @@ impl Estimate {
         }
         // The tail of a delay that is draining says nothing of the clock.
         let is_late = |offset| highest_low.max(self.round.low) - offset > STEADY;
-        if is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
+        let has_risen = is_level && high - self.offset > STEADY;
+        let stepped = stepped.filter(|_| has_risen);
+        if stepped.is_none() && is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
             let drifted = if high - low <= LEVEL { high } else { (self.offset + CREEP).clamp(low, high) };
             self.offset = drifted.min(self.round.high);
             self.late_since.take_if(|_| !is_late(self.offset));
             return None;
         }
-        let since = self.late_since?;
+        let since = self.late_since.into_iter().chain(stepped).min()?;
         // Flows that were stamped before a step back make the earlier rounds too low.
-        let rise = high.max(last.low).min(self.round.high) - self.offset;
+        let rise =
+            high.max(if stepped.is_some() { last.high } else { last.low }).min(self.round.high) - self.offset;
         let has_lasted = now - self.uneven_at > LONGEST_LEVEL || now - since > LONGEST_DELAY;
-        ((is_level && high - self.offset > STEADY && is_step(rise)) || has_lasted).then(|| {
+        (stepped.is_some() || (has_risen && is_step(rise)) || has_lasted).then(|| {
             (self.offset, self.late_since, self.delayed) = (self.offset + rise, None, Span::at(LONG_AGO));
             since
         })

@@ -88,7 +88,8 @@ impl Placement {
     /// The clock was set back by `back`. Flows that were stamped before then land that much too late, unless they are
     /// too young for that to be believed.
     pub(super) fn set_back(&mut self, back: Ms, lag: Ms) {
-        self.offset = self.offset + back;
+        // The first estimate after a step may be far too high, and the next records need not wait for a slew.
+        (self.offset, self.slewed_at) = (self.offset + back, LONG_AGO);
         if self.fence.stands() && back <= lag + 2 * SECOND {
             self.raise(self.fence.through + back.min(lag + SECOND), back);
         }

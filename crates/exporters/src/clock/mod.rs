@@ -257,15 +257,14 @@ impl Clock {
             let since = self.estimate.late_since.unwrap_or(now);
             let paused = if since - self.pause.to < 2 * SECOND { self.pause.to - self.pause.from } else { 0 };
             let is_sudden = now - since < 3 * SECOND + SECOND.max(2 * arrival.pause) + STEADY;
-            let has_stepped = now - self.stepped_back_at < DECIDED;
+            let stepped = (now - self.stepped_back_at < DECIDED).then_some(self.stepped_back_at);
             let is_step = |rise: Ms| {
-                has_stepped
-                    || (is_sudden
-                        && rise <= SECOND + arrival.pause
-                        && 2 * paused < rise
-                        && standing >= (rise - CREDIT) / 2)
+                is_sudden
+                    && rise <= SECOND + arrival.pause
+                    && 2 * paused < rise
+                    && standing >= (rise - CREDIT) / 2
             };
-            if let Some(since) = self.estimate.observe(bounds, now, is_step) {
+            if let Some(since) = self.estimate.observe(bounds, now, stepped, is_step) {
                 let rise = self.estimate.offset - before;
                 self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
                 self.placement.set_back(rise, arrival.lag);

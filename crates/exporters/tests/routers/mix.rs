@@ -66,7 +66,8 @@ impl Mix {
             dice.pick(&[FORMATS[0], FORMATS[1], Format::Ipfix, Format::Ipfix, Format::Sflow, Format::Sflow]);
         let is_sflow = format == Format::Sflow;
         // An sFlow sample's time is its datagram's, so rarer datagrams would not be evenly paced export.
-        let timers: &[_] = if is_sflow { &[5, 10, 20, 50] } else { &[5, 20, 20, 100, 250, 340, 1_000, 0] };
+        let timers: &[_] =
+            if is_sflow { &[5, 10, 20, 50] } else { &[5, 20, 20, 100, 250, 340, 970, 1_000, 0] };
         let pauses =
             Some(dice.pick(timers)).filter(|timer| *timer > 0).map_or(100..340, |timer| timer..timer + 1);
         let mut cache = |choices: &[i64]| if is_sflow { 0 } else { dice.pick(choices) };

@@ -208,3 +208,16 @@ fn a_step_back_of_the_uptime_that_a_slow_timer_hides_is_no_burst_and_is_followed
         }
     }
 }
+
+#[test]
+fn a_step_back_of_a_prompt_router_on_a_timer_near_a_second_is_followed_within_five_seconds() {
+    for step in [-1_000, -400] {
+        for at in (20_000..52_000).step_by(4_100) {
+            let mut rig = Rig::with(Format::Ipfix, |router| router.period = 970);
+            rig.run_to(at).router().wall += step;
+            rig.run_to(at + 45_000).assert_innocent();
+            rig.assert_undisturbed(at / 1_000 + 6..at / 1_000 + 40);
+            rig.assert_never_silently_wrong(50);
+        }
+    }
+}
