@@ -5,7 +5,7 @@
 //! as it arrives, so a client that promises much and sends little takes nothing from the others. Work that makes
 //! whole plans takes many times the size of its request, and runs one request at a time.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
@@ -14,6 +14,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
+use tokio::runtime::{self, RuntimeFlavor};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -40,7 +41,7 @@ pub(crate) struct Budgets {
 
 impl Default for Budgets {
     fn default() -> Self {
-        let [bodies, files, answers] = [64 * MIB, FILES_LIMIT, 256 * MIB].map(|it| Semaphore::new(it).into());
+        let [bodies, files, answers] = [64 * MIB, FILES_LIMIT, 192 * MIB].map(|it| Semaphore::new(it).into());
         Self { bodies, files, answers }
     }
 }
@@ -119,13 +120,14 @@ async fn receive(body: Body, limit: usize, budget: &Arc<Semaphore>) -> Result<By
     Ok(Bytes::from_owner(held))
 }
 
-/// Work of which one piece runs at a time.
+/// Work of which one piece runs at a time, on threads of the lane's own. The allocator keeps what a thread has freed
+/// for that thread, so work that moved among the shared threads would leave a plan's worth of memory with each.
 #[derive(Clone)]
-pub(crate) struct Lane(Arc<Semaphore>);
+pub(crate) struct Lane(Arc<Semaphore>, Arc<OnceLock<runtime::Handle>>);
 
 impl Default for Lane {
     fn default() -> Self {
-        Self(Semaphore::new(1).into())
+        Self(Semaphore::new(1).into(), Arc::default())
     }
 }
 
@@ -138,9 +140,23 @@ impl Lane {
     ) -> Result<T, Error> {
         let turn =
             timeout(TURN_TIMEOUT, self.0.clone().acquire_owned()).await.map_err(|_| busy("long work"))?;
-        let task = tokio::spawn(async move { (work.await, turn).0 });
+        let task = self.1.get_or_init(own_threads).spawn(async move { (work.await, turn).0 });
         task.await.expect("the work does not panic")
     }
+}
+
+/// A runtime of one thread is a simulation's, whose seed would not replay with more.
+fn own_threads() -> runtime::Handle {
+    if runtime::Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return runtime::Handle::current();
+    }
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder
+        .thread_name("lane")
+        .worker_threads(1)
+        .max_blocking_threads(1)
+        .thread_keep_alive(Duration::from_secs(86_400));
+    Box::leak(Box::new(builder.enable_all().build().expect("the system allows a thread"))).handle().clone()
 }
 
 #[cfg(test)]

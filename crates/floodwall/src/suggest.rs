@@ -115,7 +115,8 @@ fn print(all: &Suggestions) -> Result<()> {
     print_part(&table, "Limits that change", all.proposals.len(), all.proposals_total)?;
     let mut table = Table::new(&["CUSTOMER", "PREFIX", "AROUND", "PEAK", "SUSTAINED"]);
     for it in &all.left_out {
-        let [peak, sustained] = [it.peak, it.sustained].map(units::traffic);
+        let (peak, sustained) =
+            (units::traffic(it.peak), it.sustained.map_or("blocked throughout".into(), units::traffic));
         table.row([
             it.customer.clone(),
             it.prefix.to_string(),

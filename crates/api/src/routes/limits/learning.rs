@@ -2,8 +2,9 @@
 //!
 //! A row's sustained traffic is the highest level that it reached in three slices of the period. One brief flood
 //! touches two slices at most, so it teaches nothing, while a nightly backup or an evening peak does. Repeated floods
-//! would reach three, so the slices in which the row had a rule or a brief alert are left out first, unless that is
-//! most of them: then it is how the row lives.
+//! would reach three, so some slices are left out first. A slice in which the row had a rule always is, since a limit
+//! learned from it would end that block. A slice with a brief alert is, unless most slices had one: then it is how the
+//! row lives.
 
 use floodwall_config::rate::UNLIMITED;
 use floodwall_model::{Epoch, Level, Limit, Limits, Unit, Volume};
@@ -33,40 +34,55 @@ impl Highest {
     }
 }
 
+/// What happened to a row in a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flood {
+    BriefAlert,
+    Rule,
+}
+
 /// What one row's saved traffic shows.
 #[derive(Clone, Debug, Default)]
 pub(super) struct History {
     all: Highest,
+    unblocked: Highest,
     unflooded: Highest,
-    flooded_slices: usize,
+    blocked_slices: usize,
+    alerted_slices: usize,
     /// The start of the slice that had the row's most bytes in a second.
     pub(super) peak_at: Epoch,
 }
 
 impl History {
-    pub(super) fn add(&mut self, start: Epoch, peaks: Peaks, is_flooded: bool) {
+    pub(super) fn add(&mut self, start: Epoch, peaks: Peaks, flood: Option<Flood>) {
         if peaks[2].bytes > self.peaks()[2].bytes {
             self.peak_at = start;
         }
         self.all.add(peaks);
-        if is_flooded { self.flooded_slices += 1 } else { self.unflooded.add(peaks) }
+        match flood {
+            Some(Flood::Rule) => return self.blocked_slices += 1,
+            Some(Flood::BriefAlert) => self.alerted_slices += 1,
+            None => self.unflooded.add(peaks),
+        }
+        self.unblocked.add(peaks);
     }
 
     pub(super) fn peaks(&self) -> Peaks {
         self.all.reached(1)
     }
 
-    /// `slices` is how many of the period's slices have saved traffic, for any row.
-    pub(super) fn sustained(&self, slices: usize) -> Peaks {
-        if 2 * self.flooded_slices > slices {
-            self.all.reached(slices)
+    /// `slices` is how many of the period's slices have saved traffic, for any row. `None` if the row had a rule in all.
+    pub(super) fn sustained(&self, slices: usize) -> Option<Peaks> {
+        let slices = slices.checked_sub(self.blocked_slices).filter(|slices| *slices > 0)?;
+        Some(if 2 * self.alerted_slices > slices {
+            self.unblocked.reached(slices)
         } else {
-            self.unflooded.reached(slices - self.flooded_slices)
-        }
+            self.unflooded.reached(slices - self.alerted_slices)
+        })
     }
 
     pub(super) fn had_flood(&self) -> bool {
-        self.flooded_slices > 0
+        self.blocked_slices + self.alerted_slices > 0
     }
 }
 
@@ -113,13 +129,17 @@ mod tests {
 
     use super::*;
 
-    /// Negative packets mark a slice in which the row had a flood.
+    /// Negative packets mark a slice in which the row had a brief alert.
     fn sustained(slices: &[i64]) -> u64 {
         let mut history = History::default();
         for packets in slices.iter().filter(|packets| **packets != 0) {
-            history.add(0, [Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3], *packets < 0);
+            history.add(
+                0,
+                [Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3],
+                (*packets < 0).then_some(Flood::BriefAlert),
+            );
         }
-        history.sustained(slices.len())[0].packets
+        history.sustained(slices.len()).unwrap()[0].packets
     }
 
     #[test]
@@ -130,6 +150,15 @@ mod tests {
         assert_eq!(sustained(&[-5, -5, -6, -5, 1]), 5, "a row that is always over its limit");
         assert_eq!(sustained(&[0, 0, 60, 0]), 0, "an idle row");
         assert_eq!([sustained(&[5]), sustained(&[5, 60])], [5, 5], "too few slices");
+    }
+
+    #[test]
+    fn a_flood_under_a_rule_is_never_learned_however_long_it_lasts() {
+        let (mut history, second) = (History::default(), |packets| [Volume { packets, bytes: 1 }; 3]);
+        (0..9).for_each(|_| history.add(0, second(60), Some(Flood::Rule)));
+        assert_eq!(history.sustained(9), None);
+        history.add(0, second(5), None);
+        assert_eq!(history.sustained(10), Some(second(5)));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::learning::{History, SLICES_TO_SUSTAIN, Terms};
+use super::learning::{Flood, History, SLICES_TO_SUSTAIN, Terms};
 use super::{DAY, Peaks, Period, Reader};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
@@ -104,13 +104,17 @@ pub struct LeftOut {
     pub at: Epoch,
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
-    #[schema(value_type = schema::Volume)]
-    pub sustained: Volume,
+    /// Null if the row had a rule throughout, and so keeps its limits.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub sustained: Option<Volume>,
 }
+
+/// Each row's floods, with the seconds that they lasted.
+type Floods = HashMap<RowId, Vec<(Range<Epoch>, Flood)>>;
 
 struct Learner {
     plan: Arc<Plan>,
-    floods: HashMap<RowId, Vec<Range<Epoch>>>,
+    floods: Floods,
     histories: HashMap<RowId, History>,
 }
 
@@ -120,9 +124,9 @@ impl Reader for Learner {
     }
 
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks) {
-        let mut floods = self.floods.get(&row).into_iter().flatten();
-        let is_flooded = floods.any(|flood| flood.start < slice.end && slice.start < flood.end);
-        self.histories.entry(row).or_default().add(slice.start, peaks, is_flooded);
+        let floods = self.floods.get(&row).into_iter().flatten();
+        let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
+        self.histories.entry(row).or_default().add(slice.start, peaks, during.map(|(_, flood)| *flood).max());
     }
 }
 
@@ -180,7 +184,7 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
 }
 
 /// When each row had an automatic rule or a brief alert, from the record of attacks.
-async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<HashMap<RowId, Vec<Range<Epoch>>>, Error> {
+async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
     let mut floods = HashMap::<_, Vec<_>>::new();
     let mut search =
         Search { from: Some(Time::start_of(period.epochs.start)), limit: FLOODS_A_PAGE, ..Search::default() };
@@ -190,17 +194,19 @@ async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<HashMap<RowId
             let Rule { origin, target, detected_at, ended_at, .. } = story_of(record)?.rule;
             let start = detected_at.epoch() - 1;
             let end = match (record.head.totals.flood, ended_at) {
+                (_, None) if origin != Source::Alert => Epoch::MAX,
                 (Some((_, last)), _) => last + 2,
                 (None, Some(at)) => (at.epoch() - QUIET_SECONDS).max(start + 2),
                 (None, None) => Epoch::MAX,
             };
-            let counts = match origin {
-                Source::Alert => end - start < BRIEF_SECONDS,
-                Source::Automatic | Source::Cover => true,
-                Source::Operator => false,
+            let flood = match origin {
+                Source::Alert => (end - start < BRIEF_SECONDS).then_some(Flood::BriefAlert),
+                Source::Automatic | Source::Cover => Some(Flood::Rule),
+                // An operator may have taken over an automatic rule.
+                Source::Operator => record.head.totals.flood.map(|_| Flood::Rule),
             };
-            if let Some(row) = plan.customers.covering(target).filter(|_| counts) {
-                floods.entry(row).or_default().push(start..end);
+            if let Some((row, flood)) = plan.customers.covering(target).zip(flood) {
+                floods.entry(row).or_default().push((start..end, flood));
             }
         }
         search.before = page.get(FLOODS_A_PAGE - 1).map(|last| last.head.key());
@@ -223,10 +229,13 @@ impl Learner {
         let idle = History::default();
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
-            let (peaks, sustained) = (history.peaks(), history.sustained(saved.len()));
+            let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
+            let sustained = learned.unwrap_or_default();
             let (customer, prefix) = (|| row.customer.clone(), row.prefix);
-            let (mut cells, mut exceeds) = (Cells::new(), false);
-            for (level, name) in Level::ALL.into_iter().zip(["host", "subnet", "prefix"]) {
+            let (mut cells, mut exceeds) = (Cells::new(), learned.is_none());
+            for (level, name) in
+                Level::ALL.into_iter().zip(["host", "subnet", "prefix"]).filter(|_| learned.is_some())
+            {
                 let (peak, sustained) = (peaks[level as usize], sustained[level as usize]);
                 let (limit, proposed) = (row.limits.at(level), terms.propose(&row.limits, level, sustained));
                 for (unit, old, new) in
@@ -250,7 +259,7 @@ impl Learner {
                 }
             }
             if exceeds || history.had_flood() && peaks[2].bytes > 2 * sustained[2].bytes {
-                let (at, peak, sustained) = (history.peak_at, peaks[2], sustained[2]);
+                let (at, peak, sustained) = (history.peak_at, peaks[2], learned.map(|levels| levels[2]));
                 left_out.push(LeftOut { customer: customer(), prefix, at, peak, sustained });
             }
             if !cells.is_empty() {

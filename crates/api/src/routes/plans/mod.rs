@@ -6,6 +6,7 @@ pub mod reload;
 pub(super) mod texts;
 
 use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use floodwall_controller::{Revision, Route};
 use floodwall_model::{Epoch, NodeName, Policy, Privilege, Time};
@@ -99,7 +100,7 @@ pub(super) async fn show(
     State(api): State<Api>,
     Extension(privilege): Extension<Privilege>,
     Path(version): Path<String>,
-) -> Result<Json<PlanFiles>, Error> {
+) -> Result<Response, Error> {
     let lane = api.plan_lane.clone();
     let work = async move {
         let now = InForce::read(&api).await?;
@@ -114,7 +115,7 @@ pub(super) async fn show(
         let config = (privilege == Privilege::Admin).then_some(config);
         Ok(PlanFiles { version, digest: digest_text(digest), config, customers })
     };
-    lane.run(work).await.map(Json)
+    lane.run(async { work.await.map(|files| Json(files).into_response()) }).await
 }
 
 #[derive(Deserialize, IntoParams)]

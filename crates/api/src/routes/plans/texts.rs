@@ -9,8 +9,8 @@ use floodwall_model::Plan;
 use crate::{Api, Error, advice};
 
 /// A controller with 2 GiB can hold the plans, the log entry and the snapshot that a file of this size makes.
-const MOST_ROWS: usize = 500_000;
-const MOST_MEGABYTES: usize = 160;
+const MOST_ROWS: usize = 400_000;
+const MOST_MEGABYTES: usize = 120;
 
 /// The newest plan.
 pub(in crate::routes) struct InForce {
