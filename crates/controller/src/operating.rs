@@ -22,6 +22,9 @@ impl Handle {
     pub async fn reload(&self, deed: Deed, files: Files, route: Route) -> Result<Reloaded, Error> {
         self.check_plan(&files.plan)?;
         let draft = self.0.disk.offload(move || Draft::new(files, route)).await;
+        // The log checks again. Asking first keeps a large plan that would be refused out of it.
+        self.catch_up().await?;
+        self.registry(Registry::clone).admit(&draft, self.now())?;
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
             Outcome::Reloaded(outcome) => Ok(outcome?),
             _ => Err(Unavailable::Rejoining.into()),

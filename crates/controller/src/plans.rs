@@ -138,18 +138,21 @@ impl Registry {
         self.plans.is_some() && self.digest == digest
     }
 
-    pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
-        if let Some(plans) = self.plans.as_ref().filter(|_| !self.holds(draft.digest)) {
-            if !self.accepts(draft.base) {
-                return Err(Rejection::Stale(plans.newest().version));
-            }
-            let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
-            let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
-            let bytes = kept.chain([&draft.plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
-            if plans.newest().version > oldest && bytes.sum::<usize>() > MOST_KEPT_BYTES {
-                return Err(Rejection::TooFrequent);
-            }
+    /// Whether a reload may go ahead.
+    pub(crate) fn admit(&self, draft: &Draft, at: Time) -> Result<(), Rejection> {
+        let Some(plans) = self.plans.as_ref().filter(|_| !self.holds(draft.digest)) else { return Ok(()) };
+        if !self.accepts(draft.base) {
+            return Err(Rejection::Stale(plans.newest().version));
         }
+        let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
+        let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
+        let bytes = kept.chain([&draft.plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
+        let has_room = plans.newest().version == oldest || bytes.sum::<usize>() <= MOST_KEPT_BYTES;
+        has_room.then_some(()).ok_or(Rejection::TooFrequent)
+    }
+
+    pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
+        self.admit(&draft, at)?;
         self.adopt_and_record(draft, by, at)
     }
 

@@ -156,11 +156,15 @@ impl Plan {
         self.shards == earlier.shards && rows.all(|row| stays(row.prefix))
     }
 
-    /// About how many bytes of memory it takes. The controllers decide by this, so it is the same on every machine.
+    /// About how many bytes it costs a controller, which has each name in its log and its snapshot too. The
+    /// controllers decide by this, so it is the same on every machine.
     pub fn footprint(&self) -> usize {
         let Policy { never_block, trusted, exporters, .. } = &self.policy;
-        let rows =
-            self.customers.rows().iter().map(|row| 280 + row.customer.len() + 32 * row.limits.by_class.len());
+        let rows = self
+            .customers
+            .rows()
+            .iter()
+            .map(|row| 240 + 4 * row.customer.len() + 32 * row.limits.by_class.len());
         let routers = exporters.routers.iter().map(|router| 100 + 4 * router.external_interfaces.len());
         let members = self.members.iter().map(|member| 200 + member.peer.len() + member.http.len());
         rows.chain(routers).chain(members).sum::<usize>()

@@ -89,7 +89,7 @@ impl Texts {
         let plan = self.config.plan_with_at_most(&self.customers, MOST_ROWS)?;
         match plan.footprint() / 1_000_000 {
             size if size > MOST_MEGABYTES => Err(Error::Refused(format!(
-                "the plan would take {size} MB on every node, and the limit is {MOST_MEGABYTES}; use fewer rows or shorter names"
+                "the plan would take {size} MB on a controller, and the limit is {MOST_MEGABYTES}; use fewer rows or shorter names"
             ))),
             _ => Ok(plan),
         }
