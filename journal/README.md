@@ -31,6 +31,9 @@ the sketch. The files follow the data's path.
 - [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)
 - [Reading the customer file](customer-file.md)
+- [One source of configuration](plans.md)
+- [Limits that can be learned](learning-limits.md)
+- [What requests may hold together](request-memory.md)
 - [Hooks: where delivery is remembered](hooks.md)
 - [Feeding fifty dashboards](dashboard.md)
 - [Unknown is not zero](screens.md)
