@@ -18,12 +18,12 @@ impl Handle {
         }
     }
 
-    /// Commits a plan, which takes effect a few seconds later.
+    /// Commits a plan, which takes effect a few seconds later. Call [`Self::catch_up`] first, or files that are based on
+    /// a plan which this controller has yet to hear of are refused.
     pub async fn reload(&self, deed: Deed, files: Files, route: Route) -> Result<Reloaded, Error> {
         self.check_plan(&files.plan)?;
         let draft = self.0.disk.offload(move || Draft::new(files, route)).await;
         // The log checks again. Asking first keeps a large plan that would be refused out of it.
-        self.catch_up().await?;
         self.registry(Registry::clone).admit(&draft, self.now())?;
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
             Outcome::Reloaded(outcome) => Ok(outcome?),
