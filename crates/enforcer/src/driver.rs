@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Instant, Role, Time};
+use floodwall_model::{Instant, Plan, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
@@ -20,13 +20,17 @@ use crate::metrics::Metrics;
 use crate::store::{Devices, Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
 
-/// Installations are reported no more often than this, or a burst of rules at hundreds of edges would keep
-/// the controllers from their evidence.
+/// Installations are reported no more often than this, or a burst of rules would keep the controllers from their
+/// evidence. With many edges the gap is longer, and from 400 on they wait for each second's report.
 const REPORT_GAP: Duration = Duration::from_millis(250);
+const REPORT_GAP_PER_EDGE: Duration = Duration::from_micros(2500);
 /// A new set is saved once it has stood this long, so that the rush to install it is over.
 const SAVE_DELAY: Duration = Duration::from_millis(200);
-/// In a longer rush it is saved this often, and never more often.
+/// In a longer rush it is saved this often, and never more often. Saving writes the whole set, so a large one waits
+/// longer. The controllers have every rule, and this copy only serves an enforcer that restarts out of their reach.
 const SAVE_GAP: Duration = Duration::from_secs(1);
+const SAVE_GAP_PER_FILTER: Duration = Duration::from_millis(10);
+const LONGEST_SAVE_GAP: Duration = Duration::from_secs(10);
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
@@ -66,6 +70,7 @@ async fn run(
     let former = former::run(handle.clone(), store.clone(), devices);
     let driver = Driver {
         saved_version: saved.as_ref().map(|saved| saved.version),
+        report_gap: report_gap(uplink.plans().newest()),
         wanted: Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest().clone(), saved),
         uplink,
         handle: handle.clone(),
@@ -87,6 +92,10 @@ async fn run(
     }
 }
 
+fn report_gap(plan: &Plan) -> Duration {
+    REPORT_GAP.max(REPORT_GAP_PER_EDGE * plan.with_role(Role::Enforcer).count() as u32)
+}
+
 struct Driver {
     uplink: Uplink,
     wanted: Wanted,
@@ -101,6 +110,7 @@ struct Driver {
     unsaved_at: Option<Instant>,
     saved_at: Instant,
     reported: (Instant, Time),
+    report_gap: Duration,
 }
 
 impl Driver {
@@ -126,7 +136,10 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         let clock = &self.handle.clock;
         match input {
-            Input::Plans(plans) => self.wanted.handle_plan(plans.newest().clone()),
+            Input::Plans(plans) => {
+                self.report_gap = report_gap(plans.newest());
+                self.wanted.handle_plan(plans.newest().clone());
+            }
             Input::Message(_, Message::Provisional(provisional)) => {
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
             }
@@ -150,7 +163,7 @@ impl Driver {
             _ = self.orders.send(order);
         }
         let has_news = self.handle.installed().has_news();
-        let news_due = self.reported.0 + REPORT_GAP;
+        let news_due = self.reported.0 + self.report_gap;
         if now.epoch() != self.reported.1.epoch() || (has_news && instant >= news_due) {
             self.report(instant, now);
         }
@@ -190,8 +203,10 @@ impl Driver {
     fn save(&mut self, instant: Instant) {
         let unsaved = self.wanted.version().filter(|version| Some(*version) != self.saved_version);
         let Some(version) = unsaved.filter(|_| self.saving.is_none()) else { return };
-        let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + SAVE_GAP);
-        if instant < *self.save_at.insert(settled.max(self.saved_at + SAVE_GAP)) {
+        let gap =
+            (SAVE_GAP_PER_FILTER * self.wanted.committed().len() as u32).clamp(SAVE_GAP, LONGEST_SAVE_GAP);
+        let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + gap);
+        if instant < *self.save_at.insert(settled.max(self.saved_at + gap)) {
             return;
         }
         let installed = self.handle.installed();

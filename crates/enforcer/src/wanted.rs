@@ -181,7 +181,7 @@ impl Wanted {
         self.version
     }
 
-    pub(crate) fn committed(&self) -> impl Iterator<Item = &Filter> {
+    pub(crate) fn committed(&self) -> impl ExactSizeIterator<Item = &Filter> {
         self.committed.values().map(|filter| &**filter)
     }
 
@@ -249,8 +249,14 @@ impl Wanted {
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
             && !self.provisional.may_be_forbidden(target, new.judged)
         {
+            let is_held = self
+                .filters
+                .get(&target)
+                .is_some_and(|held| new.filter.classes.without(held.classes).is_empty());
             self.provisional.insert(new, committed);
-            self.refresh(target);
+            if !is_held {
+                self.refresh(target);
+            }
         }
     }
 

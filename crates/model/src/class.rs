@@ -32,7 +32,15 @@ impl Protocol {
 
     /// Every class of this protocol.
     pub fn classes(self) -> ClassSet {
-        Class::ALL.into_iter().filter(|class| class.protocol() == self).collect()
+        const BY_PROTOCOL: [ClassSet; 6] = {
+            let (mut sets, mut next) = ([ClassSet::NONE; 6], 0);
+            while next < Class::ALL.len() {
+                sets[Class::ALL[next].protocol() as usize].0 |= 1 << Class::ALL[next] as u8;
+                next += 1;
+            }
+            sets
+        };
+        BY_PROTOCOL[self as usize]
     }
 }
 
