@@ -19,7 +19,7 @@ that checks only that nothing it touches has changed since the version that it w
 | guard against an operator's command that gets in between | |
 | --- | --- |
 | Void the whole entry if the version has moved. | One line. But a script that adds rules without a pause could starve every automatic one. Not built. |
-| **Void a decision whose own target has moved,** and the whole entry only after a pause or a new plan. | Chosen. It also makes it safe for a follower to propose. |
+| **Void a decision whose own target has moved,** and the whole entry only after a pause or a new plan. | Chosen. |
 
 A first version let a decision wait for the leader's confirmation of its majority. `flood_that_ended_while_there_was_no_majority_leaves_no_rule`
 then committed evidence that was over 10 s old, which the old log had refused as it applied the entry. Evidence now counts for 9 s, and a decision
@@ -48,8 +48,13 @@ shows 9.5 times the limit. Crossings are lower bounds, so asking for ten would s
 A settlement is part of the entry with the leader's decisions, so it cannot arrive without them. It carries the time of its proposal, because an entry
 that was stuck for a minute knows nothing of the filters that came meanwhile.
 
-Whatever a controller has given the edges, it sees committed: a late, narrower commit leaves the rest as a widening. A follower proposes its own
-filter after 1.5 s, which covers a leader that cannot hear the replicas, and a new leader that has just restarted.
+Whatever a controller has given the edges, it sees committed: a late, narrower commit leaves the rest as a widening. At first a follower proposed its own
+filter after 1.5 s. That needs a read barrier and a prompt commit, and on a bad network it lost the race with the leader's settlement (seed 101, and 7 of 1,000 storms).
+Controllers now hand overdue floods to one another, so whichever leads has them before it may settle. An edge that comes back in reach starts its wait again.
+
+In 8 of 1,000 storms a settlement narrowed a filter, because every controller that knew of the widening had restarted. Edges now report their widenings, and the leader
+commits them. Adopting whole filters from the edges would have mended both kinds with one rule, but any one of 400 edge machines could then block any customer.
+So if every controller that knew of a new filter restarts before it is committed, and its flood is hidden, the filter is removed and the flood is proved again.
 
 A working filter hides its flood, so its crossings stop. The first version dropped such a flood when its controller lost the majority. In simulator seed 117
 an edge held a filter for 21 s and then lost it to a settlement in mid-flood. Drops over the limit now count as fresh evidence for a flood that has a
@@ -67,8 +72,9 @@ only other holder is away; the edge then still refuses the filter if it heard of
 ## A flood that comes back as its rule ends
 
 Readings are two seconds old, so the count cannot see it. Replicas now send a crossing for a ruled target that goes over its limit again. That is not enough on a slow
-disk: whichever entry is the last can take any time to commit, so no number of phases helps. Each controller therefore keeps the rule's last crossing. If the rule ends all
-the same, that crossing starts the next rule, and its provisional filter is written to the edges ahead of the removal.
+disk: whichever entry is the last can take any time to commit, so no number of phases helps. The first version let that crossing start the next rule, in the same write as the removal. It was wrong: such a crossing has passed no
+test of chance, and the black-box checker saw a host at 0.9 times its limit get a new rule as its old one ended. It now only holds a rule. If the rule ends all the
+same, the replicas hear of that at once and the edges 3 s later, which leaves time to prove the flood properly.
 
 ## Measured
 

@@ -55,7 +55,7 @@ impl Publisher {
             let overtaken = (decider.has_unannounced_rule() && !leaves_to_leader).then_some(now);
             decider.unsent_since(now).or(overtaken).filter(|_| is_in_touch)
         };
-        let mut publish = |pace: &mut Pace, roles| {
+        let mut publish = |pace: &mut Pace, version: Option<u64>, roles| {
             if version > pace.published {
                 writes.updates.push((roles, context.ledger.update(pace.published)));
                 pace.handle_published(context.ledger.version(), now);
@@ -65,20 +65,23 @@ impl Publisher {
 
         // A commit may have come since the decider last looked, and have ended a rule whose flood is back.
         decider.follow_ledger(context);
-        if is_due(self.edges.due(version, unsent_since(decider), follows, now)) {
+        let kept_until = decider.keep_filters_until().filter(|until| now < *until);
+        let for_edges = version.filter(|_| kept_until.is_none());
+        if is_due(self.edges.due(for_edges, unsent_since(decider), follows, now)) {
             if let Some(since) = unsent_since(decider) {
                 writes.provisional = decider.poll_provisional(context);
                 if writes.provisional.is_some() {
                     self.edges.handle_provisional(since, follows, now);
                 }
             }
-            publish(&mut self.edges, EDGES);
+            publish(&mut self.edges, for_edges, EDGES);
         }
         if is_due(self.watchers.due(version, None, follows, now)) {
-            publish(&mut self.watchers, WATCHERS);
+            publish(&mut self.watchers, version, WATCHERS);
         }
-        let edges_at = self.edges.due(version, unsent_since(decider), follows, now);
-        writes.next_at = edges_at.into_iter().chain(self.watchers.due(version, None, follows, now)).min();
+        let edges_at = self.edges.due(for_edges, unsent_since(decider), follows, now);
+        let watchers_at = self.watchers.due(version, None, follows, now);
+        writes.next_at = [edges_at, watchers_at, kept_until].into_iter().flatten().min();
         writes
     }
 }

@@ -30,6 +30,8 @@ use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 const RECOUNT: Duration = Duration::from_millis(400);
 /// How often a flood that found no place looks for a cover again.
 const RETRY_COVER: Duration = Duration::from_secs(4);
+/// Time enough to prove a flood at twice its limit.
+const KEEP_FILTERS_FOR: Duration = Duration::from_secs(3);
 /// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
 const STEP_MS: i64 = 500;
 const STEP_WITHIN: Duration = Duration::from_secs(60);
@@ -62,6 +64,7 @@ pub struct Decider {
     pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
     followed_version: u64,
+    keep_filters_until: Option<Instant>,
     next_recount: Instant,
     pub(crate) recounted: bool,
     /// As the leader, it does not settle the edges' provisional filters before this.
@@ -81,7 +84,7 @@ pub(crate) struct Watch {
     pub(crate) due_step: Option<(Mitigation, Volume)>,
     /// That of the heaviest second so far.
     pub(crate) detail: Detail,
-    /// The latest crossing that the rule answers. If the rule's end is already on its way, it starts the next rule.
+    /// The latest crossing that the rule answers. It matters if the rule's end is already on its way.
     last_crossing: Option<Crossing>,
 }
 
@@ -196,9 +199,24 @@ impl Decider {
         if self.watches.len() > context.ledger.rules().len() {
             let ended = self.watches.extract_if(.., |target, _| context.ledger.rule(*target).is_none());
             for crossing in ended.filter_map(|(_, watch)| watch.last_crossing).collect::<Vec<_>>() {
+                let ended_on_quiet =
+                    context.ledger.past(crossing.target).is_some_and(|past| past.quiet_after.is_some());
+                let is_back =
+                    ended_on_quiet && holds_only(&crossing) && is_fresh(crossing.arrived_at, context.now);
+                if is_back
+                    && self.keep_filters_until.is_none_or(|until| context.instant >= until + KEEP_FILTERS_FOR)
+                {
+                    self.keep_filters_until = Some(context.instant + KEEP_FILTERS_FOR);
+                }
                 self.handle_crossing(crossing, context);
             }
         }
+    }
+
+    /// Until then the edges should not hear of commits, because one has ended a rule whose flood seems to be back. The
+    /// replicas can meanwhile prove that flood, and its next filter then takes over with no gap.
+    pub fn keep_filters_until(&self) -> Option<Instant> {
+        self.keep_filters_until
     }
 
     pub fn handle_tick(&mut self, context: Context<'_>) {
@@ -239,6 +257,10 @@ impl Decider {
             crossing.detected_at = crossing.detected_at.max(crossing.arrived_at);
         }
         let rule = ledger.answering(target);
+        let holds_only = holds_only(&crossing);
+        if holds_only && rule.is_none() {
+            return;
+        }
         if alert.is_some_and(|alert| !self.renew_alert(alert, &crossing, context)) && rule.is_none() {
             return;
         }
@@ -248,7 +270,7 @@ impl Decider {
             }
             let watch = self.watch(rule, context);
             watch.tally.handle_proof(crossing.span_end.plus_ms(-1).min(context.now).epoch());
-            if crossing.classes.without(rule.matched()).is_empty() {
+            if holds_only || crossing.classes.without(rule.matched()).is_empty() {
                 watch.last_crossing = Some(crossing);
                 return;
             }
@@ -376,4 +398,10 @@ impl Decider {
 fn seek<'a>(watches: &mut Peekable<IterMut<'a, IpNet, Watch>>, target: IpNet) -> Option<&'a mut Watch> {
     while watches.next_if(|(other, _)| **other < target).is_some() {}
     watches.next_if(|(other, _)| **other == target).map(|(_, watch)| watch)
+}
+
+/// Whether a crossing only says that traffic which a rule matches is over the limit again. That has passed no test of
+/// chance, so it may hold a rule and never start one.
+fn holds_only(crossing: &Crossing) -> bool {
+    crossing.classes.without(crossing.matched.as_matched()).is_empty()
 }

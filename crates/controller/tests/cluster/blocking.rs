@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_controller::{Error, Unavailable};
-use floodwall_model::{Class, ClassSet, Role};
+use floodwall_model::{Class, ClassSet, Protocol, Role};
 use floodwall_node::memory::{Conditions, DiskImage, member};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
@@ -300,4 +300,29 @@ async fn with_many_edges_only_the_leader_sends_a_flood_unless_it_fails_and_no_fl
         cluster.flood(host(last));
         assert!(cluster.time_to_filter(host(last)).await <= Duration::from_millis(most_ms), "flood {last}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_is_back_while_its_rules_end_waits_for_a_slow_disk_is_never_let_through() {
+    let cluster = Cluster::running(1).await;
+    cluster.flood(host(7));
+    for _ in 0..60 {
+        cluster.unexported_second(host(7), 0).await;
+    }
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.set_disk_latency(name, Duration::from_secs(4)));
+    for _ in 0..5 {
+        cluster.unexported_second(host(7), 0).await;
+    }
+    let (first, leader) = (cluster.filters(), &cluster.controllers[cluster.roles()[0]]);
+    cluster.prove(host(7), Protocol::Udp.classes(), Class::Udp);
+    while leader.peek(|ledger| ledger.history().count() == 0) {
+        cluster.assert_filters_stay(1).await;
+    }
+    // The replicas learn of the end, and prove the flood anew.
+    cluster.flood(host(7));
+    for _ in 0..1000 {
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(cluster.filters().len(), 1);
+    }
+    assert_ne!(cluster.filters(), first);
 }

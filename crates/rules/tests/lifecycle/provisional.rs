@@ -127,18 +127,21 @@ fn a_flood_that_is_back_keeps_its_rule_before_any_reading_shows_it() {
 }
 
 #[test]
-fn a_flood_that_is_back_while_its_rules_end_is_being_committed_has_its_next_filter_at_once() {
+fn traffic_that_is_over_the_limit_again_as_its_rule_ends_starts_no_rule_until_it_is_proved() {
     let (mut rig, ending) = about_to_end();
-    let (ended, proposed_at) = (rig.rule(VICTIM), rig.now);
+    let (back, proposed_at) = (flood_is_back(&rig), rig.now);
     rig.stall(1500);
-    rig.hear(flood_is_back(&rig));
-    assert_eq!(rig.provisional(), []);
+    rig.hear(back.clone());
     rig.ledger.apply(&ending[0], proposed_at, &rig.plan).unwrap();
     rig.apply(Command::Delivered(Default::default())).unwrap();
-    let next = rig.provisional();
+    assert!(rig.decider.keep_filters_until().is_some());
+    // A replica that has yet to hear of the end says the same.
+    rig.hear(Crossing { arrived_at: rig.now, ..back });
+    assert_eq!(rig.provisional(), []);
     rig.lead();
-    assert_eq!(next, [rig.rule(VICTIM).filter.clone()]);
-    assert!(next[0].classes == ended.filter.classes && next[0].rule_id != *ended.id());
+    assert!(rig.targets().is_empty());
+    rig.flood(VICTIM, Class::Udp);
+    assert_eq!(rig.targets(), [VICTIM]);
 }
 
 #[test]
