@@ -150,10 +150,12 @@ impl FlowLayout {
             if by_protocol { [id::UDP_SRC_PORT, id::UDP_DST_PORT] } else { [id::SRC_PORT, id::DST_PORT] };
         let (rate, has_out_packets) =
             (RateFields::new(offsets), !is_outbound && !single_packet && has(&[id::OUT_PACKETS]));
+        let times = TimeFields::new(format, offsets);
         Self {
             headers,
             is_plain: matches!(headers, Headers::Fields(_, None))
                 && !by_protocol
+                && times.is_none_or(|times| times.is_plain())
                 && rate.is_none()
                 && !has_out_packets,
             protocol: number(id::PROTOCOL),
@@ -169,7 +171,7 @@ impl FlowLayout {
             direction: if is_softflowd(offsets) { Number::default() } else { number(id::DIRECTION) },
             input: number(id::INPUT),
             output: number(id::OUTPUT),
-            times: TimeFields::new(format, offsets),
+            times,
             rate,
             section_offset: number(id::SECTION_OFFSET),
             reverse: ReverseFields::new(format, offsets).filter(|_| matches!(headers, Headers::Fields(..))),
@@ -193,17 +195,17 @@ impl FlowLayout {
         let records = &mut out.records;
         match self.headers {
             Headers::Fields(pair @ Pair { v6: false, .. }, _) => {
-                self.flows(rows, rate, header_unix_ms, records, move |fields| pair.read::<4>(fields))
+                self.flows(rows, rate, records, move |fields| pair.read::<4>(fields))
             }
             Headers::Fields(pair, _) => {
-                self.flows(rows, rate, header_unix_ms, records, move |fields| pair.read::<16>(fields))
+                self.flows(rows, rate, records, move |fields| pair.read::<16>(fields))
             }
-            _ => self.flows(rows, rate, header_unix_ms, records, |_| [Record::default().dst; 2]),
+            _ => self.flows(rows, rate, records, |_| [Record::default().dst; 2]),
         }
         if self.is_plain {
             Vec::new()
         } else {
-            self.read_rarer_fields(rows, &mut out.records[before..], &mut out.skips)
+            self.read_rarer_fields(rows, header_unix_ms, &mut out.records[before..], &mut out.skips)
         }
     }
 
@@ -212,7 +214,6 @@ impl FlowLayout {
         &self,
         rows: &Rows,
         sampling_rate: Option<NonZeroU32>,
-        header_unix_ms: i64,
         records: &mut Vec<Record>,
         addresses: impl Fn(&Row) -> [IpAddr; 2],
     ) {
@@ -246,7 +247,7 @@ impl FlowLayout {
                 packets: self.packets.read(fields) | u64::from(self.single_packet),
                 bytes: self.bytes.read(fields),
                 sampling_rate,
-                times: self.times.as_ref().map_or(untimed, |times| times.read(fields, header_unix_ms)),
+                times: self.times.as_ref().map_or(untimed, |times| times.read_plain(fields)),
                 direction: directions[self.direction.read(fields).min(2) as usize],
                 input: self.input.read(fields) as u32,
                 output: self.output.read(fields) as u32,
@@ -256,7 +257,13 @@ impl FlowLayout {
         }));
     }
 
-    fn read_rarer_fields(&self, rows: &Rows, records: &mut [Record], skips: &mut Skips) -> Vec<usize> {
+    fn read_rarer_fields(
+        &self,
+        rows: &Rows,
+        header_unix_ms: i64,
+        records: &mut [Record],
+        skips: &mut Skips,
+    ) -> Vec<usize> {
         let mut void = Vec::new();
         for (row, (record, fields)) in records.iter_mut().zip(rows.iter()).enumerate() {
             let read = match self.headers {
@@ -273,6 +280,9 @@ impl FlowLayout {
             }
             // Whether these went to the record's destination or came from it depends on the vendor.
             skips.add(Skip::NoCounters, u32::from(record.packets == 0 && self.out_packets.read(fields) > 0));
+            if let Some(times) = &self.times {
+                record.times = times.read(fields, header_unix_ms);
+            }
             if let Some(rate) = &self.rate {
                 record.sampling_rate = rate.read(fields).or(record.sampling_rate);
             }

@@ -78,23 +78,26 @@ impl TimeFields {
         })
     }
 
+    /// Whether it is a plain pair of uptimes or of Unix milliseconds, as nearly all are.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.duration.is_none() && matches!(self.unit, Unit::Uptime | Unit::Milliseconds)
+    }
+
+    /// A shorter way to the same as [`Self::read`], if [`Self::is_plain`].
     #[inline(always)]
-    pub(crate) fn read(&self, record: &Row, header_unix_ms: i64) -> FlowTimes {
-        let raw = [self.start.read(record), self.end.read(record)];
-        match self.unit {
-            _ if self.duration.is_some() || raw == [0, 0] || (raw[0] | raw[1]) >> 48 != 0 => {
-                self.convert(raw, record, header_unix_ms)
+    pub(crate) fn read_plain(&self, record: &Row) -> FlowTimes {
+        match [self.start.read(record), self.end.read(record)].map(signed) {
+            [0, 0] => FlowTimes::Unknown,
+            [start, end] if self.unit == Unit::Uptime => {
+                FlowTimes::Uptime { start_ms: start as u32, end_ms: end as u32 }
             }
-            Unit::Uptime => FlowTimes::Uptime { start_ms: raw[0] as u32, end_ms: raw[1] as u32 },
-            Unit::Milliseconds => FlowTimes::Unix { start_ms: raw[0] as i64, end_ms: raw[1] as i64 },
-            _ => self.convert(raw, record, header_unix_ms),
+            [start_ms, end_ms] => FlowTimes::Unix { start_ms, end_ms },
         }
     }
 
-    #[inline(never)]
-    fn convert(&self, raw: [u64; 2], record: &Row, header_unix_ms: i64) -> FlowTimes {
-        // Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
-        let signed = |value: u64| value.min(1 << 48) as i64;
+    #[inline]
+    pub(crate) fn read(&self, record: &Row, header_unix_ms: i64) -> FlowTimes {
+        let raw = [self.start.read(record), self.end.read(record)];
         let [mut start_ms, mut end_ms] = match self.unit {
             Unit::Absent => [0, 0],
             Unit::MicrosecondsBeforeExport => raw.map(|ago| header_unix_ms - signed(ago) / 1000),
@@ -113,6 +116,12 @@ impl TimeFields {
             _ => FlowTimes::Unix { start_ms, end_ms },
         }
     }
+}
+
+/// Cut to 48 bits, which last until the year 10889, so that no arithmetic on a time can overflow.
+#[inline(always)]
+fn signed(value: u64) -> i64 {
+    value.min(1 << 48) as i64
 }
 
 /// The subtraction wraps, which carries NTP's seconds past their overflow in 2036.
