@@ -12,7 +12,7 @@ const EXERCISED: &[&str] = &[
     "P1: a flood in long records is blocked within 3 s of their arrival",
     "P1: a host flood is blocked within 3 s during a fault",
     "P1: a wide flood is blocked within 3 s",
-    "P1: a flood of five protocols gets a filter within 3 s",
+    "P1: a flood of five protocols is stopped within 3 s",
     "P1: a lasting flood is blocked within 1 s of its proof",
     "P1: a rule widens within 1 s",
     "P1: even traffic at 0.75 times its limit",

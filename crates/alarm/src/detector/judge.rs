@@ -1,12 +1,14 @@
 //! Decides whether a target is flooded, and repeats the proof until a rule answers it.
 
+use std::cmp::Reverse;
+
 use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
 use ipnet::IpNet;
 
 use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
-use super::series::{Amount, Share, Slice};
+use super::series::{Amount, Share, Slice, extent};
 use super::track::{Proved, Test, Track};
 use super::{Detector, classes};
 use crate::SECOND;
@@ -21,6 +23,8 @@ const ANSWER_MS: i64 = 1000;
 /// A target is not judged again for a millisecond for each so many shares that were read, which keeps it under a fifth
 /// of a core. That is within these bounds.
 const SHARES_PER_MS: usize = 10_000;
+/// What a look costs beside its shares, in shares.
+const LOOK: usize = 300;
 const PAUSE_MS: [i64; 2] = [4, 250];
 /// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
 const WAITING_MS: i64 = 15;
@@ -98,9 +102,8 @@ impl Detector {
             (track.is_quiet, track.loud_at) = (false, now);
         }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
-        let repeats = track.proved.iter().flatten().map(|proved| proved.repeat_at);
-        if let Some(due) = repeats.chain(all.waits.then(|| now.plus_ms(pause_ms.max(WAITING_MS)))).min() {
-            self.agenda.add(target, track, due);
+        if all.waits {
+            self.agenda.add(target, track, now.plus_ms(pause_ms.max(WAITING_MS)));
         }
         all.work
     }
@@ -142,6 +145,7 @@ impl Detector {
         let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
         self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] =
             Some(Box::new(proved));
+        self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
     }
@@ -153,7 +157,7 @@ impl Detector {
         else {
             return 0;
         };
-        let (matched, finding) = (case.track.matched, self.look(case, case.track.matched, case.floor));
+        let (matched, finding) = (case.track.matched, self.look_again(case));
         let renewed = finding
             .verdict
             .proof
@@ -167,6 +171,7 @@ impl Detector {
         let next = is_fresh
             .then(|| Box::new(Proved { crossing, repeat_at: now.plus_ms(REPEAT.0 << repeats), repeats }));
         self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] = next;
+        self.repeats.extend(is_fresh.then(|| Reverse((now.plus_ms(REPEAT.0 << repeats), target))));
         if !is_fresh && matched.is_empty() {
             self.tree.forget_past(target, row);
         }
@@ -202,7 +207,7 @@ impl Detector {
     fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
         let (limits, mut work) = (case.test.limits(case.row, case.target), 0);
         let mut try_on = |shares: Vec<Share>, from: Slice| {
-            work += shares.len() + 100;
+            work += shares.len() + extent(&shares, from).len() + LOOK;
             (prove(&shares, from, &limits, matched), shares)
         };
         let from = from.max(case.floor);
@@ -225,6 +230,20 @@ impl Detector {
             waits = verdict.proof.is_none();
         }
         Finding { verdict, shares, waits, work }
+    }
+
+    /// Renews a proof. The last seconds nearly always do, which matters when tens of thousands are unanswered.
+    fn look_again(&self, case: Case<'_>) -> Finding {
+        let (from, matched) =
+            (case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND), case.track.matched);
+        if case.track.level == Level::Host {
+            let shares = self.shares(case, from);
+            let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
+            if verdict.proof.is_some() {
+                return Finding { verdict, work: shares.len() + LOOK, shares, waits: false };
+            }
+        }
+        self.look(case, matched, case.floor)
     }
 
     /// A wide target's own traffic, less that of the narrower targets that are on course to get a rule.

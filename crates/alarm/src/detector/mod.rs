@@ -77,6 +77,8 @@ pub struct Detector {
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
+    /// When each unanswered crossing is due again. These wait while any new flood may be on the agenda.
+    repeats: BinaryHeap<Reverse<(Time, IpNet)>>,
     /// Each node, with the time of its next folding.
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
@@ -100,6 +102,7 @@ impl Detector {
             watchlist: Watchlist::default(),
             tree: Tree::default(),
             agenda: Agenda::default(),
+            repeats: BinaryHeap::new(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
@@ -275,7 +278,8 @@ impl Detector {
 
     /// When there is next something to do, even if no alarm comes.
     pub fn due(&self) -> Option<Time> {
-        self.agenda.0.peek().map(|Reverse((due, _))| *due).into_iter().chain(self.watchlist.due()).min()
+        let next = [self.agenda.0.peek(), self.repeats.peek()].into_iter().flatten();
+        next.map(|Reverse((due, _))| *due).chain(self.watchlist.due()).min()
     }
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
@@ -291,6 +295,20 @@ impl Detector {
                 .track(target)
                 .and_then(|track| track.due.take_if(|planned| *planned == due))
                 .is_some()
+            {
+                work += self.judge(target, &mut found);
+            }
+        }
+        while work < WORK_PER_POLL
+            && let Some(Reverse((_, target))) =
+                self.repeats.peek().copied().filter(|next| next.0.0 <= self.now)
+        {
+            self.repeats.pop();
+            let now = self.now;
+            if self
+                .tree
+                .track(target)
+                .is_some_and(|track| track.proved.iter().flatten().any(|it| it.repeat_at <= now))
             {
                 work += self.judge(target, &mut found);
             }

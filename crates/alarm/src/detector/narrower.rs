@@ -7,19 +7,17 @@
 
 use std::cmp::Reverse;
 
-use floodwall_model::{ClassLimit, chance};
+use floodwall_model::{ClassLimit, ClassSet, chance};
 use floodwall_wire::alarm::SLICE_MS;
 
 use ipnet::IpNet;
 
 use super::collectors::Collectors;
-use super::log::Piece;
-use super::proof::{evidence, seconds};
+use super::log::{HORIZON, Piece};
+use super::proof::{evidence, prove, seconds};
 use super::series::{Amount, Share, Slice, units};
 use crate::{SECOND, bits_of};
 
-/// How far back from the newest that can have been seen a rate is taken.
-const WINDOW: Slice = 4 * SECOND;
 /// A target is on course if its rate would beat chance within this many seconds more.
 const LOOK_AHEAD: f64 = 3.0;
 
@@ -33,18 +31,20 @@ impl Visible {
     pub(super) fn of(pieces: &[&Piece], collectors: &Collectors) -> Self {
         // Traffic like this piece's has been seen up to here.
         let front = |piece: &Piece| {
-            let lag = f64::from(piece.lag.max(0)) + f64::from(piece.share.length) / 2.0;
+            let lag =
+                f64::from(piece.lag.max(0)) + f64::from(Slice::from(piece.share.length).min(SECOND)) / 2.0;
             collectors.read_ms(piece.collector) as f64 / SLICE_MS as f64 - lag
         };
-        let newest = pieces.iter().map(|piece| front(piece)).fold(f64::from(Slice::MIN / 2), f64::max);
-        let start = newest as Slice - WINDOW;
+        let start = pieces.iter().map(|piece| piece.share.first()).min().unwrap_or(0);
+        let newest =
+            pieces.iter().map(|piece| front(piece) as Slice - start).fold(0, Slice::max).min(2 * HORIZON);
         // By slice: the packets whose front lies in it, and the same times the front.
-        let (mut fronts, mut packets) = (vec![(0.0, 0.0); WINDOW as usize + 2], 0.0);
+        let (mut fronts, mut packets) = (vec![(0.0, 0.0); newest as usize + 1], 0.0);
         for piece in pieces {
             let (front, weight) = (front(piece) - f64::from(start), f64::from(piece.share.sums[0]));
             packets += weight;
             if front > 0.0 {
-                let sums = &mut fronts[front as usize];
+                let sums = &mut fronts[(front as usize).min(newest as usize)];
                 *sums = (sums.0 + weight, sums.1 + weight * front);
             }
         }
@@ -56,14 +56,12 @@ impl Visible {
         Self { start, seconds: all }
     }
 
-    /// `None` for a slice before the window.
-    fn since(&self, slice: Slice) -> Option<f64> {
-        let seconds = self.seconds.get(usize::try_from(slice - self.start).ok()?).copied().unwrap_or(0.0);
-        Some(seconds.max(0.001))
+    fn since(&self, slice: Slice) -> f64 {
+        self.seconds.get((slice - self.start) as usize).copied().unwrap_or(0.0).max(0.001)
     }
 }
 
-/// Removes the pieces of the targets that are on course, of those that are as wide as `like`.
+/// Removes the pieces of the targets that are flooded or on course, of those that are as wide as `like`.
 pub(super) fn remove_on_course(
     pieces: &mut Vec<&Piece>,
     like: IpNet,
@@ -75,6 +73,15 @@ pub(super) fn remove_on_course(
     let targets = pieces.chunk_by(|a, b| target_of(a) == target_of(b));
     let cleared = targets.flat_map(|pieces| {
         let shares = || pieces.iter().map(|piece| &piece.share);
+        // A backlog can hold the whole of a flood that is over, before the target itself has been judged.
+        let sum = shares().fold(Amount::default(), |sum, share| sum + share.amount());
+        if limits.iter().any(|limit| sum.load(units(limit.limit)) > 1.0)
+            && prove(&shares().copied().collect::<Vec<_>>(), Slice::MIN, limits, ClassSet::NONE)
+                .proof
+                .is_some()
+        {
+            return &[][..];
+        }
         &pieces[limits.iter().map(|limit| on_course(shares(), limit, visible)).max().unwrap_or(0)..]
     });
     *pieces = cleared.copied().collect();
@@ -84,7 +91,7 @@ pub(super) fn remove_on_course(
 fn on_course<'a>(shares: impl Iterator<Item = &'a Share>, limit: &ClassLimit, visible: &Visible) -> usize {
     let (units, mut sum, mut count) = (units(limit.limit), Amount::default(), 0);
     for (place, share) in shares.enumerate().filter(|(_, share)| limit.classes.contains(share.tag.class())) {
-        let Some(seen) = visible.since(share.first()) else { break };
+        let seen = visible.since(share.first());
         sum += share.amount();
         // One standard deviation more, since a flood's first samples may be few by chance.
         let at_most =

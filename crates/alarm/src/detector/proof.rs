@@ -74,7 +74,9 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
             continue;
         }
         // Only what has lately arrived makes a crossing, or an innocent long flow would revive an old one or its ends.
-        let past = Series::new(range.clone(), left.filter(|share| share.age != Age::Recent));
+        let past = left.filter(|share| share.age != Age::Recent && share.last >= range.start);
+        let past_end = past.clone().map(|share| share.last + 1 + SECOND).fold(range.start, Slice::max);
+        let past = Series::new(range.start..past_end.min(range.end), past);
         let old: Vec<Slice> = past.ends().filter(|end| past.span(*end, SECOND).load(units) > OVER).collect();
         let is_new = |end: Slice| {
             old.get(old.partition_point(|old| *old < end - SECOND)).is_none_or(|old| *old > end + SECOND)
@@ -83,7 +85,8 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let ends: Vec<Slice> = series.ends().rev().filter(crosses).take(TESTED_ENDS).collect();
         let latest = ends.iter().take(SECOND as usize).rev();
         let Some(end) = latest.max_by(|a, b| load(a).total_cmp(&load(b))) else { continue };
-        let tested = ends.iter().map(|end| strongest(*end));
+        let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
+        let tested = ends.iter().filter(|_| !is_plain).map(|end| strongest(*end));
         let (evidence, flood) = tested.fold(newest, |best, next| if next.0 > best.0 { next } else { best });
         let proof = Proof { limit: *limit, second: end - SECOND..*end, flood };
         if evidence >= chance::THRESHOLD && load(end) > best {

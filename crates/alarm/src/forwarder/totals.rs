@@ -33,12 +33,20 @@ pub(super) struct Totals<A> {
     sums: IndexMap<(A, Key), [f64; 2], FixedState>,
     /// The half second in which the last totals went.
     sent_in: i64,
+    /// Some record has come after its total went.
+    is_overdue: bool,
 }
 
 impl<A: Address> Totals<A> {
     pub(super) fn new(seed: u64) -> Self {
         let (hosts, subnets) = Default::default();
-        Self { hosts, subnets, sums: IndexMap::with_hasher(FixedState::with_seed(seed)), sent_in: 0 }
+        Self {
+            hosts,
+            subnets,
+            sums: IndexMap::with_hasher(FixedState::with_seed(seed)),
+            sent_in: 0,
+            is_overdue: false,
+        }
     }
 
     /// Sets the classes of a host or a subnet that go as totals.
@@ -76,6 +84,7 @@ impl<A: Address> Totals<A> {
             | ((end - start) as u64) << 9
             | u64::from(record.tag.0) << 1
             | owner as u64);
+        self.is_overdue |= end < self.sent_in - 1;
         let sum = self.sums.entry((first, key)).or_default();
         *sum = [0, 1].map(|unit| sum[unit] + f64::from(record.amounts[unit]) * f64::from(origin.rate));
         Some(owner)
@@ -84,7 +93,7 @@ impl<A: Address> Totals<A> {
     /// Gives out the totals of the half seconds that ended half a second ago or more, which late records have reached.
     pub(super) fn poll(&mut self, read_at: Time, mut send: impl FnMut(Total)) {
         let (present, half) = (slice_of(read_at), slice_of(read_at).div_euclid(TOTAL_SLICES));
-        if std::mem::replace(&mut self.sent_in, half) == half {
+        if (std::mem::replace(&mut self.sent_in, half) == half) & !std::mem::take(&mut self.is_overdue) {
             return;
         }
         self.sums.retain(|(first, Key(key)), [packets, bytes]| {

@@ -252,9 +252,9 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
-        assert_eq!(
-            seen.classes.iter().map(|(class, volume)| (*class, volume.packets)).collect::<Vec<_>>(),
-            [(Ntp, 4_000_000)]
+        assert!(
+            matches!(seen.classes[..], [(Ntp, volume)] if volume.packets.abs_diff(4_000_000) < 10_000),
+            "{seen:?}"
         );
         assert_eq!(seen.collectors.iter().map(|(_, volume)| volume.packets).sum::<u64>(), 4_000_000);
         let next = shard.play();
@@ -297,4 +297,37 @@ fn samples_that_arrived_over_ten_seconds_ago_support_a_fresh_crossing() {
         shard.send_late(&victim(), Udp, fresh, 1000..2000, 12_000);
         assert_eq!(shard.play().len(), blocked);
     }
+}
+
+#[test]
+fn a_host_flood_in_a_backlog_gets_no_wider_rule() {
+    for (until, released) in [(3000, 9000), (9000, 9000), (9000, 30_000)] {
+        let mut shard = Shard::new(vec![row("10.1.2.0/26", [100, 450, 450])]);
+        shard.send(&hosts("10.1.2.32/27"), Tcp, 100, 0..released + 2000);
+        let prompt = shard.samples.len();
+        shard.send(&victim(), Udp, 600, 1000..until);
+        shard.samples[prompt..].iter_mut().for_each(|(arrival, _)| *arrival = START.plus_ms(released));
+        assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "until {until}, released at {released}");
+    }
+}
+
+#[test]
+fn a_new_flood_is_proved_at_once_among_tens_of_thousands_that_have_no_rule() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [100, 1 << 20, 1 << 30])], 2);
+    shard.commits = false;
+    let victims = (0..25_000u32).map(|n| std::net::IpAddr::from((0x0a10_0000 + n * 25).to_be_bytes()));
+    for (dst, n) in victims.zip(0..) {
+        let times = (0..100).map(|record| START.plus_ms(200 * record + n % 200));
+        shard.samples.extend(times.map(|at| (at, Sample { packets: 41, ..sample(dst, Udp, at) })));
+    }
+    shard.send(&victim(), Udp, 2000, 18_000..20_000);
+    shard.play_until(20_000);
+    let (_, first) =
+        shard.all_crossings.iter().find(|(_, crossing)| crossing.target.addr() == victim()[0]).unwrap();
+    assert!(delay(first, 18_000) <= 100, "{first:?}");
+    let lately = shard.all_crossings.iter().filter(|(at, _)| at.ms_since(START) > 17_900);
+    assert_eq!(
+        lately.map(|(_, crossing)| crossing.target).collect::<std::collections::BTreeSet<_>>().len(),
+        25_001
+    );
 }

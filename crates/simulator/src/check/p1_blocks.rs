@@ -113,7 +113,7 @@ impl Case<'_> {
         }
         let check = match flood.target {
             _ if flood.flow_ms > 0 => "P1: a flood in long records is blocked within 3 s of their arrival",
-            _ if flood.is_mix => "P1: a flood of five protocols gets a filter within 3 s",
+            _ if flood.is_mix => "P1: a flood of five protocols is stopped within 3 s",
             _ if arrives > onset => "P1: a stalled flood is blocked within 3 s of its arrival",
             target if target.prefix_len() < target.max_prefix_len() => {
                 "P1: a wide flood is blocked within 3 s"
@@ -245,7 +245,7 @@ impl Case<'_> {
         let Self { script, record, flood, .. } = *self;
         let stops = |classes: ClassSet, at: Time| {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
-            flood.is_mix || flood.is_stopped_by(classes, age_ms) || flood.is_stopped_by(classes, then_ms)
+            flood.is_stopped_by(classes, age_ms) || flood.is_stopped_by(classes, then_ms)
         };
         for enforcer in record.edges.keys().filter(|name| record.is_reachable(name, span)) {
             let mut matches =
