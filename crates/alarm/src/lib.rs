@@ -2,7 +2,7 @@
 //!
 //! Nearly all traffic goes to targets that are far from their limits, and sending it to three replicas would be most of
 //! the cluster's work. So the lane has two grades. A collector's [`Forwarder`] sends a few random *signs* of every
-//! target's traffic, at least 32 for each limit's worth. When they show that a target is warm, a replica's [`Detector`]
+//! target's traffic, a hundred or more for each limit's worth. When they show that a target is warm, a replica's [`Detector`]
 //! asks the collectors to *watch* it. They then send exact sums of its traffic, from two seconds before the request on.
 //!
 //! Only exact sums prove a flood, and each record is in at most one of them. So whatever is lost, late or not yet

@@ -2,8 +2,9 @@
 
 use floodwall_model::{Class, ClassLimit, ClassSet, Limit, Row};
 
-/// The fewest and the most signs that stand for one second at a limit.
-const SIGNS_PER_LIMIT: [f32; 2] = [32.0, 2048.0];
+/// The fewest and the most signs that stand for one second at a limit. With fewer, every target above a quarter or a half
+/// of its limit must be watched, and that costs far more than the signs do.
+const SIGNS_PER_LIMIT: [f32; 2] = [96.0, 2048.0];
 /// Between those, a sign stands for this many packets, which is a few records. Busy targets have high limits, and the
 /// finer signs spare them a watch. For a limit in bits, packets are taken to have a thousand bytes.
 const PACKETS_PER_SIGN: f32 = 8000.0;

@@ -58,7 +58,7 @@ impl<V4, V6> Families<V4, V6> {
     }
 }
 
-/// A random draw from a host's traffic, which stands for about a thirty-second of a limit. It proves nothing.
+/// A random draw from a host's traffic, which stands for a hundredth of a limit or less. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sign<A> {
     pub host: A,

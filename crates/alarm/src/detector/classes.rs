@@ -14,7 +14,7 @@ use super::series::{Amount, Series, Share, Slice, units};
 use crate::SECOND;
 
 /// The time before a flood that its classes are compared with, and the least of it that will do.
-const BASELINE: [Slice; 2] = [2 * SECOND, SECOND / 2];
+pub(super) const BASELINE: [Slice; 2] = [2 * SECOND, SECOND / 2];
 /// A class has plainly risen if its rate has doubled, by this part of the limit or more,
 const PLAIN_RISE: f64 = 0.1;
 /// and with this log-likelihood ratio, which a steady class reaches about once in a million floods.
@@ -52,25 +52,25 @@ impl Rise {
     }
 }
 
-/// How far back a target's shares can be used.
+/// The traffic in which rises are looked for.
 #[derive(Clone, Copy)]
-pub(super) struct Spans {
-    pub(super) evidence_from: Slice,
-    /// From here on they hold all of its traffic.
+pub(super) struct Baseline<'a> {
+    pub(super) shares: &'a [Share],
+    /// From here on they lack nothing.
     pub(super) known_from: Slice,
 }
 
-/// What a rule must match, on top of `matched`.
+/// What a rule must match, on top of `matched`. The shares are evidence from `evidence_from` on.
 pub(super) fn to_match(
     shares: &[Share],
-    spans: Spans,
+    evidence_from: Slice,
+    baseline: Baseline<'_>,
     limits: &[ClassLimit],
     matched: ClassSet,
     proof: &Proof,
 ) -> ClassSet {
-    let Spans { evidence_from, known_from } = spans;
-    let known_from = known_from.max(evidence_from);
-    let mut risen: Vec<Rise> = rises(shares, known_from, matched, proof).collect();
+    let baseline = Baseline { known_from: baseline.known_from.max(evidence_from), ..baseline };
+    let mut risen: Vec<Rise> = rises(shares, baseline, matched, proof).collect();
     risen.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
     let rate_left = |taken: ClassSet| {
         let left = shares.iter().filter(|share| is_left(share, &proof.limit, taken.as_matched()));
@@ -86,7 +86,7 @@ pub(super) fn to_match(
     let left = |chosen: &[ClassSet]| prove(shares, evidence_from, limits, with(chosen)).proof;
     let mut chosen = Vec::new();
     while let Some(proof) = left(&chosen) {
-        let rises = rises(shares, known_from, with(&chosen), &proof);
+        let rises = rises(shares, baseline, with(&chosen), &proof);
         let Some(rise) = rises.max_by(|a, b| a.rank().total_cmp(&b.rank())) else { break };
         chosen.push(rise.classes);
     }
@@ -103,22 +103,29 @@ pub(super) fn to_match(
 /// The surest rise of each class that a rule for `matched` would leave, over the spans that end with the flood's.
 fn rises<'a>(
     shares: &'a [Share],
-    known_from: Slice,
+    baseline: Baseline<'a>,
     matched: ClassSet,
     proof: &'a Proof,
 ) -> impl Iterator<Item = Rise> + 'a {
     let (end, units) = (proof.flood.end, units(proof.limit.limit));
-    let from = known_from.max(proof.flood.start - 2 * BASELINE[0]).min(end);
+    let from = baseline.known_from.max(proof.flood.start - 2 * BASELINE[0]).min(end);
     let longest = SECOND.max(end - proof.flood.start).min(end - from - BASELINE[1]);
     let left = shares.iter().filter(move |share| is_left(share, &proof.limit, matched));
     let present: BTreeSet<ClassSet> = left.clone().map(|share| share.tag.needs()).collect();
     present.into_iter().map(move |classes| {
         // Doubted traffic shows what was usual, and is no evidence of a rise.
-        let usual = Series::new(from..end, shares.iter().filter(|share| share.tag.needs() == classes));
-        let own = left.clone().filter(|share| share.tag.needs() == classes);
-        let load =
-            own.clone().fold(Amount::default(), |sum, share| sum + share.within(&proof.second)).load(units);
-        let (series, mut rise) = (Series::new(from..end, own), Rise { classes, load, ..Rise::default() });
+        let own = baseline.shares.iter().filter(|share| share.tag.needs() == classes);
+        let usual = Series::new(from..end, own.clone());
+        let series = Series::new(from..end, own.filter(|share| is_left(share, &proof.limit, matched)));
+        let crossed = left
+            .clone()
+            .filter(|share| share.tag.needs() == classes)
+            .map(|share| share.within(&proof.second));
+        let mut rise = Rise {
+            classes,
+            load: crossed.fold(Amount::default(), |a, b| a + b).load(units),
+            ..Rise::default()
+        };
         for length in LENGTHS.iter().copied().take_while(|length| *length <= longest) {
             let before = (end - length - from).min(BASELINE[0]);
             let (amounts, lengths) =

@@ -24,6 +24,8 @@ struct Stream {
     read_at: Time,
     heard_at: Time,
     answered: u32,
+    /// When its alarms began, or last had a break.
+    whole_from: Time,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
 }
@@ -34,11 +36,13 @@ pub(super) struct Collectors {
     pub(super) origin: Time,
     /// Since this time of reading, no collector's alarms have begun or had a break.
     pub(super) whole_from: Time,
+    /// The newest time of reading. Buckets leak by this, so that a replica that catches up does not take that for a rise.
+    pub(super) newest: Time,
 }
 
 impl Collectors {
     pub(super) fn new(now: Time) -> Self {
-        Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now }
+        Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now, newest: now }
     }
 
     /// `answered` is the number of this replica's last watch that the alarm answers.
@@ -54,10 +58,16 @@ impl Collectors {
                 move |_| is_full
             });
             stream.breaks.push_back(joined.map_or(stream.read_at, |earlier| earlier.start)..alarm.read_at);
-            self.whole_from = self.whole_from.max(alarm.read_at.min(now));
+            stream.whole_from = alarm.read_at.min(now);
+            self.whole_from = self.whole_from.max(stream.whole_from);
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
+        self.newest = self.newest.max(alarm.read_at).min(now);
         stream.answered = answered.unwrap_or(stream.answered);
+    }
+
+    pub(super) fn is_whole_from(&self, id: CollectorId, time: Time) -> bool {
+        self.streams[usize::from(id)].whole_from <= time
     }
 
     /// How far a collector has read, in milliseconds from the origin.

@@ -15,8 +15,10 @@ use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
 const USUAL_REACH: Slice = 2 * SECOND;
-/// A backfill surely reaches this far back from the request.
-const BACKFILL_MS: i64 = 1750;
+/// A backfill reaches this far back from its arrival.
+const BACKFILL_MS: i64 = 1850;
+/// A piece is still recent for this long.
+const RECENT_MS: i64 = 4000;
 /// A wide target waits this long at most for all collectors to answer its watch. Until they have, its hosts look lighter
 /// than they are.
 const ANSWER_MS: i64 = 1000;
@@ -136,9 +138,17 @@ impl Detector {
         let covered = case.track.covered(test);
         let finding = self.look(case, covered, from);
         let Some(proof) = &finding.verdict.proof else { return finding };
-        let known_from = self.slice(self.collectors.whole_from.max(case.track.asked.1.plus_ms(-BACKFILL_MS)));
-        let spans = classes::Spans { evidence_from: case.floor, known_from };
-        let classes = classes::to_match(&finding.shares, spans, &test.limits(row, target), covered, proof);
+        let (compared, known_from) = self.comparable(case, &finding.shares, proof);
+        let baseline =
+            classes::Baseline { shares: compared.as_deref().unwrap_or(&finding.shares), known_from };
+        let classes = classes::to_match(
+            &finding.shares,
+            case.floor,
+            baseline,
+            &test.limits(row, target),
+            covered,
+            proof,
+        );
         let crossing = self.crossing(case, &finding.shares, proof, covered, classes);
         found.push(crossing.clone());
         let kept = Crossing { matched: case.track.matched, ..crossing };
@@ -148,6 +158,26 @@ impl Detector {
         self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
+    }
+
+    /// From when the traffic before a flood is known. If a few collectors were away then, it is compared without them.
+    fn comparable(&self, case: Case<'_>, all: &[Share], proof: &Proof) -> (Option<Vec<Share>>, Slice) {
+        let filled_from = case.track.filled_at.plus_ms(-BACKFILL_MS);
+        let wanted = filled_from.max(self.time(proof.flood.start - classes::BASELINE[0]));
+        if self.collectors.whole_from > wanted {
+            let mut shares = Vec::new();
+            let add = |piece: &Piece| {
+                shares.extend(self.collectors.is_whole_from(piece.collector, wanted).then_some(piece.share))
+            };
+            self.tree.own((case.target, case.row, case.test), case.floor, add, |_| {});
+            let packets = |shares: &[Share]| {
+                shares.iter().map(|share| share.within(&proof.flood).0[0].sum).sum::<f64>()
+            };
+            if 2.0 * packets(&shares) > packets(all) && wanted > self.now.plus_ms(-RECENT_MS) {
+                return (Some(shares), self.slice(wanted));
+            }
+        }
+        (None, self.slice(self.collectors.whole_from.max(filled_from)))
     }
 
     /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.

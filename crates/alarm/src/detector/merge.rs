@@ -54,7 +54,7 @@ impl Detector {
             for (sign, place) in signs.iter().zip(places).filter(|(_, place)| place.row != NO_ROW) {
                 let amounts = sign.weights.map(|weight| weight.amount());
                 for level in Level::ALL {
-                    if self.warmth.pour(level, place, sign.tag.class(), amounts, self.now) {
+                    if self.warmth.pour(level, place, sign.tag.class(), amounts, self.collectors.newest) {
                         self.watch_around(
                             sign.host.into(),
                             level,
@@ -183,7 +183,7 @@ impl Detector {
     #[inline(always)]
     fn warm(&mut self, level: Level, (place, row): (Place, &Row), piece: &Piece, is_backfill: bool) {
         let Share { tag, sums, .. } = piece.share;
-        if !is_backfill && self.warmth.pour(level, place, tag.class(), sums, self.now) {
+        if !is_backfill && self.warmth.pour(level, place, tag.class(), sums, self.collectors.newest) {
             self.watch(row.target(level, piece.host), place.row);
         }
     }

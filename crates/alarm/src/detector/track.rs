@@ -63,6 +63,8 @@ pub(super) struct Track {
 
     /// The number of the watch that asked for it, and when.
     pub(super) asked: (u32, Time),
+    /// When the last of its backfill came.
+    pub(super) filled_at: Time,
     warmth: (Bucket, Shape),
     pub(super) warm_until: Time,
 
@@ -91,6 +93,7 @@ impl Track {
             loudness: Bucket::empty(now),
             loud_at: now,
             asked: (watch, now),
+            filled_at: now,
             warmth: (Bucket::empty(now), shape),
             warm_until: now.plus_ms(WATCHED_MS),
             scale: Scale::default(),
@@ -125,6 +128,9 @@ impl Track {
         if is_backfill || self.warmth.0.pour(load, self.warmth.1, now) {
             let next_record_ms = i64::from(Slice::from(share.length).min(HORIZON) / SECOND) * 1000;
             self.warm_until = self.warm_until.max(now.plus_ms(WATCHED_MS + next_record_ms));
+        }
+        if is_backfill {
+            self.filled_at = now;
         }
         if self.loudness.pour(load, LOUD, now) {
             self.loud_at = now;

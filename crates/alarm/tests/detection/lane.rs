@@ -25,7 +25,7 @@ fn light_traffic_is_not_watched_and_a_target_that_has_cooled_is_let_go() {
     assert_eq!(shard.detector.watched(), 1);
     shard.play();
     assert_eq!(shard.detector.whole_watch().start, []);
-    assert!(shard.bytes < shard.samples.len() * 5 / 4, "{} bytes", shard.bytes);
+    assert!(shard.bytes < shard.samples.len() * 2, "{} bytes", shard.bytes);
 }
 
 #[test]
@@ -248,7 +248,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4000 } else { 90_000 },
+            totalled < if flooded.len() == 1 { 4000 } else { 170_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
@@ -330,4 +330,14 @@ fn a_new_flood_is_proved_at_once_among_tens_of_thousands_that_have_no_rule() {
         lately.map(|(_, crossing)| crossing.target).collect::<std::collections::BTreeSet<_>>().len(),
         25_001
     );
+}
+
+#[test]
+fn a_mixed_flood_that_starts_as_a_collector_comes_back_is_stopped_at_once() {
+    let (mut shard, five) =
+        (shard(), [Udp, Icmp, Other, floodwall_model::Class::Gre, floodwall_model::Class::Esp]);
+    (shard.dead_from, shard.dead_until) = (START, START.plus_ms(5000));
+    shard.send(&victim(), Tcp, 30, 0..8000);
+    five.into_iter().for_each(|class| shard.send(&victim(), class, 40, 4900..8000));
+    assert_eq!(shard.play()[0].classes, five.into_iter().collect::<ClassSet>().as_matched());
 }

@@ -75,6 +75,7 @@ pub(crate) struct Shard {
     pub(crate) watch_ms: Vec<i64>,
     /// When the first collector dies.
     pub(crate) dead_from: Time,
+    pub(crate) dead_until: Time,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     pub(crate) bytes: usize,
     pub(crate) random: StdRng,
@@ -110,6 +111,7 @@ impl Shard {
             commits: true,
             watch_ms: vec![0; collectors],
             dead_from: Time(i64::MAX),
+            dead_until: Time(i64::MAX),
             all_crossings: Vec::new(),
             bytes: 0,
             random: StdRng::seed_from_u64(1),
@@ -225,7 +227,8 @@ impl Shard {
         self.detector.handle_time(now);
         for (collector, (forwarder, watches)) in (0..).zip(self.forwarders.iter_mut().zip(&mut self.watches))
         {
-            if collector == 0 && now >= self.dead_from {
+            if collector == 0 && (self.dead_from..self.dead_until).contains(&now) {
+                forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, _| {});
                 continue;
             }
             while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
