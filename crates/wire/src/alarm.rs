@@ -25,6 +25,8 @@ pub struct Alarm {
     pub read_at: Time,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
+    /// Some of its exporters steadily send their records over half a second after the flows have ended.
+    pub has_slow_exporters: bool,
     /// Of the traffic that nobody watches.
     pub signs: Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>,
     /// All of the watched traffic that is in no total.
@@ -33,6 +35,14 @@ pub struct Alarm {
 }
 
 impl Alarm {
+    pub fn sign_count(&self) -> usize {
+        self.signs.v4.len() + self.signs.v6.len()
+    }
+
+    pub fn sum_count(&self) -> usize {
+        self.runs.iter().map(|run| run.sums.v4.len() + run.sums.v6.len()).sum()
+    }
+
     /// Its length on the wire.
     pub fn size(&self) -> usize {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)

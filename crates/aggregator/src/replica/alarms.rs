@@ -20,10 +20,8 @@ impl Replica {
         self.detector.handle_time(now.time);
         self.detector.handle_alarm(self.streams.id(from), alarm, answered);
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
-        self.metrics.signs.inc_by((alarm.signs.v4.len() + alarm.signs.v6.len()) as u64);
-        self.metrics
-            .sums
-            .inc_by(alarm.runs.iter().map(|run| run.sums.v4.len() + run.sums.v6.len()).sum::<usize>() as u64);
+        self.metrics.signs.inc_by(alarm.sign_count() as u64);
+        self.metrics.sums.inc_by(alarm.sum_count() as u64);
     }
 
     /// A collector has connected, and knows nothing of what this replica wants watched.

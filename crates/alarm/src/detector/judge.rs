@@ -9,7 +9,7 @@ use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Share, Slice, extent};
-use super::track::{Proved, Test, Track};
+use super::track::{Proved, Test, Track, WARM_MS};
 use super::{Detector, classes};
 use crate::SECOND;
 
@@ -99,7 +99,11 @@ impl Detector {
         }
 
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
+        let is_warm = all.verdict.highest >= self.warmth.warm_load();
         let Some(track) = self.tree.track(target) else { return all.work };
+        if is_warm || !ignored.is_empty() {
+            track.warm_until = track.warm_until.max(now.plus_ms(WARM_MS));
+        }
         if is_quiet && !ignored.is_empty() {
             (track.is_quiet, track.loud_at) = (false, now);
         }

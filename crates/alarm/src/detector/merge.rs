@@ -24,6 +24,7 @@ impl Detector {
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
         self.collectors.handle(collector, alarm, answered, self.now);
+        self.warmth.prepare(alarm, self.now);
         self.add_signs(&plan, &alarm.signs.v4);
         self.add_signs(&plan, &alarm.signs.v6);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
@@ -41,7 +42,6 @@ impl Detector {
         pieces.clear();
         self.pieces = pieces;
         alarm.totals.iter().for_each(|total| self.add_total(collector, read, *total));
-        self.warmth.resize(false);
     }
 
     fn add_signs<A: Copy + Into<IpAddr>>(&mut self, plan: &Plan, signs: &[Sign<A>]) {

@@ -27,9 +27,10 @@ use itertools::Itertools;
 use self::collectors::{Collectors, Watchlist};
 pub use self::reading::Seen;
 use self::series::Slice;
-use self::track::{Test, Track};
+use self::track::{Test, Track, WARM_MS};
 use self::tree::Tree;
 use self::warmth::Warmth;
+use crate::scale::Scale;
 use crate::slice_of;
 
 /// A collector's number at one replica.
@@ -163,7 +164,7 @@ impl Detector {
             }
             node.row = owner.map_or(node.row, |(_, row)| row.prefix);
             let Some(track) = &mut node.track else { continue };
-            let Some((id, level)) = owner.and_then(|(id, row)| Some((id, level_of(row, prefix)?))) else {
+            let Some(level) = owner.and_then(|(_, row)| level_of(row, prefix)) else {
                 node.track = None;
                 self.watchlist.remove(prefix);
                 continue;
@@ -175,7 +176,7 @@ impl Detector {
                 .flatten()
                 .for_each(|proved| (proved.repeat_at, proved.repeats) = (self.now, 0));
             track.level = level;
-            track.reopen(self.warmth.shape(id, level));
+            track.unjudged_from = Slice::MIN / 2;
             self.agenda.add(prefix, track, self.now);
         }
         for piece in strays {
@@ -246,7 +247,7 @@ impl Detector {
             let track = Track::new(
                 level,
                 matched,
-                self.warmth.shape(id, level),
+                Scale::new(row.limit(target), &[]),
                 self.watchlist.add(target),
                 self.now,
             );
@@ -323,7 +324,7 @@ impl Detector {
         if now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = now;
             self.tree.copies.age();
-            self.warmth.resize(true);
+            self.warmth.end_period();
         }
         self.foldings.extend(self.tree.new.drain(..).map(|prefix| (now.plus_ms(FOLD_MS), prefix)));
         let mut work = 0;
@@ -333,8 +334,13 @@ impl Detector {
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
             work += 100 + node.log.recent().len();
             node.log.fold(&self.tree.copies, present);
-            let is_needed =
-                |track: &Track| now < track.warm_until || track.proved.iter().any(Option::is_some);
+            let is_needed = |track: &Track| {
+                now < track.warm_until
+                    || track.due.is_some_and(|due| due <= now)
+                    || !self.collectors.have_answered(track.asked.0, now)
+                        && now.ms_since(track.asked.1) < WARM_MS
+                    || track.proved.iter().any(Option::is_some)
+            };
             if node.track.take_if(|track| !is_needed(track) && !self.read.contains(&prefix)).is_some() {
                 self.watchlist.remove(prefix);
                 self.watchlist.total(prefix, ClassSet::NONE);

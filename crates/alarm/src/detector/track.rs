@@ -14,8 +14,12 @@ use super::warmth::{Bucket, Shape};
 use crate::SECOND;
 use crate::scale::Scale;
 
-/// How long a target stays watched after it was last warm, and after the next record of a long flow is due.
-const WATCHED_MS: i64 = 10_000;
+/// How long a new watch lasts unless the target turns out to be warm, and how long it lasts after that last showed.
+/// Warmth is judged by the records' own times, so that no backlog can keep a watch alive.
+const TRIAL_MS: i64 = 1500;
+pub(super) const WARM_MS: i64 = 16_000;
+/// A flow that has this much of a second at the limit keeps its target watched until its next record is due.
+const HEAVY_FLOW: f32 = 0.2;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
 const PATIENCE_MS: i64 = 500;
 
@@ -65,7 +69,6 @@ pub(super) struct Track {
     pub(super) asked: (u32, Time),
     /// When the last of its backfill came.
     pub(super) filled_at: Time,
-    warmth: (Bucket, Shape),
     pub(super) warm_until: Time,
 
     scale: Scale,
@@ -84,7 +87,7 @@ pub(super) struct Track {
 }
 
 impl Track {
-    pub(super) fn new(level: Level, matched: ClassSet, shape: Shape, watch: u32, now: Time) -> Self {
+    pub(super) fn new(level: Level, matched: ClassSet, scale: Scale, watch: u32, now: Time) -> Self {
         Self {
             level,
             matched,
@@ -94,9 +97,8 @@ impl Track {
             loud_at: now,
             asked: (watch, now),
             filled_at: now,
-            warmth: (Bucket::empty(now), shape),
-            warm_until: now.plus_ms(WATCHED_MS),
-            scale: Scale::default(),
+            warm_until: now.plus_ms(TRIAL_MS),
+            scale,
             ignored: ClassSet::NONE,
             headroom: 0.0,
             excess: Default::default(),
@@ -125,12 +127,12 @@ impl Track {
     #[inline]
     pub(super) fn add(&mut self, share: &Share, is_backfill: bool, now: Time) -> Option<Time> {
         let load = self.scale.load(share.tag.class(), share.sums);
-        if is_backfill || self.warmth.0.pour(load, self.warmth.1, now) {
+        if Slice::from(share.length) > 2 * SECOND && load >= HEAVY_FLOW {
             let next_record_ms = i64::from(Slice::from(share.length).min(HORIZON) / SECOND) * 1000;
-            self.warm_until = self.warm_until.max(now.plus_ms(WATCHED_MS + next_record_ms));
+            self.warm_until = self.warm_until.max(now.plus_ms(WARM_MS + next_record_ms));
         }
         if is_backfill {
-            self.filled_at = now;
+            (self.filled_at, self.warm_until) = (now, self.warm_until.max(now.plus_ms(TRIAL_MS)));
         }
         if self.loudness.pour(load, LOUD, now) {
             self.loud_at = now;
@@ -145,11 +147,6 @@ impl Track {
         }
         let must = self.headroom < 0.0 || share.first() - SECOND < self.judged_from;
         must.then(|| self.judged_at.plus_ms(PATIENCE_MS).max(self.not_before))
-    }
-
-    /// Has all of its traffic judged afresh.
-    pub(super) fn reopen(&mut self, shape: Shape) {
-        (self.unjudged_from, self.warmth.1) = (Slice::MIN / 2, shape);
     }
 
     /// Takes the outcome of a judgement of the spans from `from` on, which left out `ignored`.

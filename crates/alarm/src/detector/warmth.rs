@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use std::net::IpAddr;
 
 use floodwall_model::{Class, Level, Limit, Plan, Row, RowId, Time, subnet_key};
+use floodwall_wire::alarm::Alarm;
 use foldhash::quality::FixedState;
 use prefetch_index::prefetch_index;
 
@@ -19,8 +20,14 @@ const TICKS_PER_MS: i64 = 16;
 const TICKS_PER_SECOND: f32 = 1000.0 * TICKS_PER_MS as f32;
 /// The smallest burst of one second that must be blocked, as a multiple of the limit.
 const BURST: f32 = 1.5;
-/// Traffic above this part of a limit is always watched.
-const FASTEST_LEAK: f32 = 0.8;
+/// How many seconds at the limit a bucket holds.
+const DEPTH: f32 = 0.2;
+/// With fewer signs and sums a second than this, watching is cheap, and each counts for that much more, up to a point.
+/// A burst is then found even if it comes in parts, from exporters that are seconds apart.
+const CHEAP: f32 = 200_000.0;
+const HIGHEST_GAIN: f32 = 8.0;
+/// Each counts at least double while some exporter is slow, for so long after the last word of it.
+const SLOW_EXPORT: (f32, i64) = (2.0, 60_000);
 const FEWEST_BUCKETS: usize = 1 << 10;
 const MOST_BUCKETS: usize = 1 << 24;
 
@@ -46,8 +53,7 @@ impl Shape {
         let noise = 1.0 / signs.sqrt();
         // The square root of a Poisson count has a deviation of a half, and this is 5.2 of them under the burst's.
         let least_of_burst = (BURST.sqrt() - 2.6 * noise).powi(2).min(1.0);
-        let depth = 1.6 * noise + 0.03;
-        Self::new((least_of_burst - depth).min(FASTEST_LEAK), depth)
+        Self::new(least_of_burst - DEPTH, DEPTH)
     }
 }
 
@@ -107,14 +113,21 @@ pub(super) struct Place {
 pub(super) struct Warmth {
     rows: Vec<(Levels, Bucket)>,
     hashed: [Vec<Bucket>; 2],
-    /// Since the last [`Self::resize`].
-    poured: usize,
+    /// The signs and sums of this period of a second and a half, and of the last.
+    counts: [usize; 2],
+    slow_until: Time,
+    gain: f32,
 }
 
 impl Warmth {
     pub(super) fn new(plan: &Plan) -> Self {
-        let mut warmth =
-            Self { rows: Vec::new(), hashed: [(); 2].map(|()| vec![Bucket(0); FEWEST_BUCKETS]), poured: 0 };
+        let mut warmth = Self {
+            rows: Vec::new(),
+            hashed: [(); 2].map(|()| vec![Bucket(0); FEWEST_BUCKETS]),
+            counts: [0; 2],
+            slow_until: Time::default(),
+            gain: HIGHEST_GAIN,
+        };
         warmth.set_plan(plan);
         warmth
     }
@@ -123,8 +136,9 @@ impl Warmth {
         self.rows = plan.customers.rows().iter().map(|row| (Levels::of(row), Bucket(0))).collect();
     }
 
-    pub(super) fn shape(&self, row: RowId, level: Level) -> Shape {
-        self.rows[row as usize].0.shapes[level as usize]
+    /// A target stays watched while some second of its traffic is over this part of its limit.
+    pub(super) fn warm_load(&self) -> f64 {
+        f64::from(0.7 / self.gain)
     }
 
     /// Finds a host's buckets, and starts to fetch them.
@@ -149,22 +163,30 @@ impl Warmth {
         now: Time,
     ) -> bool {
         let ((levels, of_row), [hosts, subnets]) = (&mut self.rows[place.row as usize], &mut self.hashed);
-        self.poured += usize::from(level == Level::Host);
         let (bucket, load) = match level {
             Level::Host => (&mut hosts[place.hashed[0] as usize], levels.host.load(class, amounts)),
             Level::Subnet => (&mut subnets[place.hashed[1] as usize], levels.wide[0].load(amounts)),
             Level::Prefix => (of_row, levels.wide[1].load(amounts)),
         };
-        bucket.pour(load, levels.shapes[level as usize], now)
+        bucket.pour(load * self.gain, levels.shapes[level as usize], now)
     }
 
-    /// Keeps a bucket for each sign of the last second, and grows at once. Call it every second, and after each alarm.
-    pub(super) fn resize(&mut self, is_second_over: bool) {
-        while self.hashed[0].len() < self.poured.min(MOST_BUCKETS) {
+    /// Call it before each alarm is poured. It keeps a bucket for each of a period's signs, and sets the gain.
+    pub(super) fn prepare(&mut self, alarm: &Alarm, now: Time) {
+        self.counts[0] += alarm.sign_count() + alarm.sum_count();
+        let count = self.counts[0].max(self.counts[1]);
+        while self.hashed[0].len() < count.min(MOST_BUCKETS) {
             self.hashed.iter_mut().for_each(|buckets| buckets.extend_from_within(..));
         }
-        if is_second_over {
-            self.poured = 0;
+        if alarm.has_slow_exporters {
+            self.slow_until = now.plus_ms(SLOW_EXPORT.1);
         }
+        let least = if now < self.slow_until { SLOW_EXPORT.0 } else { 1.0 };
+        self.gain = (1.5 * CHEAP / count as f32).clamp(least, HIGHEST_GAIN);
+    }
+
+    /// Call it every second and a half.
+    pub(super) fn end_period(&mut self) {
+        self.counts = [0, self.counts[0]];
     }
 }

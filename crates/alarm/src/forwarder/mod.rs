@@ -36,6 +36,33 @@ const OVERLAP_SECONDS: i64 = 2;
 /// Times of sending are rounded to this many slices, so that they seldom part a run.
 const DELAY_STEP: i64 = 8;
 
+/// A record is slow if it was sent more slices than this after its flow ended.
+const SLOW_LAG: i16 = 24;
+
+/// Whether over a fiftieth of the records have been slow in each of the last three seconds.
+#[derive(Default)]
+struct Slowness {
+    /// This second's records: all, and the slow ones.
+    counts: [u32; 2],
+    second: u64,
+    seconds_in_a_row: u8,
+}
+
+impl Slowness {
+    #[inline]
+    fn count(&mut self, is_slow: bool) {
+        self.counts = [self.counts[0].wrapping_add(1), self.counts[1].wrapping_add(is_slow.into())];
+    }
+
+    fn poll(&mut self, running: Duration) -> bool {
+        if std::mem::replace(&mut self.second, running.as_secs()) != running.as_secs() {
+            let [all, slow] = std::mem::take(&mut self.counts);
+            self.seconds_in_a_row = if slow > all / 50 { self.seconds_in_a_row.saturating_add(1) } else { 0 };
+        }
+        self.seconds_in_a_row >= 3
+    }
+}
+
 /// What the records of a datagram have in common.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Origin {
@@ -83,6 +110,7 @@ pub struct Forwarder {
     /// Each shard's last sequence number, and when that went.
     streams: Vec<(u32, Instant)>,
     filtered_at: Instant,
+    slowness: Slowness,
     seed: u64,
 }
 
@@ -105,6 +133,7 @@ impl Forwarder {
             lost: BTreeMap::new(),
             streams: Vec::new(),
             filtered_at: Instant(i64::MIN),
+            slowness: Slowness::default(),
             seed,
         }
     }
@@ -154,6 +183,7 @@ impl Forwarder {
             amounts = amounts.map(|amount| amount * f32::from(u16::MAX) / (last - first) as f32);
             u16::MAX
         });
+        self.slowness.count(lag > SLOW_LAG && self.origin.delay == 0);
         let tag = Tag::new(sample.class, sample.treatment == Treatment::Doubted, sample.protocol_unknown);
         let (origin, rate) = (self.origins.next().wrapping_sub(1), sample.rate as f32);
         let is_full = match sample.dst {
@@ -187,6 +217,7 @@ impl Forwarder {
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 
+        let has_slow_exporters = self.slowness.poll(self.running);
         let (plan, alarms) = (self.out.routes.plan.clone(), self.out.take_alarms());
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
@@ -201,7 +232,7 @@ impl Forwarder {
                 && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < plan.shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
-                send(shard, Alarm { sequence: *sequence, read_at, ..alarm });
+                send(shard, Alarm { sequence: *sequence, read_at, has_slow_exporters, ..alarm });
             }
         }
 

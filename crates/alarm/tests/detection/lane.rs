@@ -16,16 +16,42 @@ fn a_burst_is_proved_from_the_backfill_whatever_the_luck_of_its_signs_and_a_slow
     }
 }
 
+/// A shard with so much light traffic that watching is not cheap.
+fn busy_shard(during: std::ops::Range<i64>) -> Shard {
+    let mut shard =
+        Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])]);
+    let like = sample(victim()[0], Tcp, START);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), like, 220e6, during);
+    shard
+}
+
 #[test]
-fn light_traffic_is_not_watched_and_a_target_that_has_cooled_is_let_go() {
-    let mut shard = Shard::new(vec![row("10.1.0.0/16", [500, 5000, 200_000])]);
-    shard.sample_at_random(&hosts("10.1.0.0/19"), sample(victim()[0], Tcp, START), 20e6, 0..20_000);
-    shard.send(&victim(), Udp, 350, 1000..3000);
-    shard.play_until(3000);
-    assert_eq!(shard.detector.watched(), 1);
-    shard.play();
-    assert_eq!(shard.detector.whole_watch().start, []);
-    assert!(shard.bytes < shard.samples.len() * 2, "{} bytes", shard.bytes);
+fn a_busy_shard_watches_only_warm_targets_and_lets_go_of_what_a_backlog_has_warmed() {
+    let mut shard = busy_shard(0..12_000);
+    shard.send(&victim(), Udp, 85, 0..12_000);
+    shard.send(&hosts("10.1.9.9/32"), Udp, 40, 0..12_000);
+    for (arrival, _) in shard.samples.iter_mut().filter(|(at, _)| (2000..5000).contains(&at.ms_since(START)))
+    {
+        *arrival = START.plus_ms(5000);
+    }
+    shard.play_until(5500);
+    assert!(shard.detector.watched() > 1000);
+    assert_eq!(shard.play_until(12_000), []);
+    assert_eq!(shard.detector.whole_watch().start, [victim()[0].into()]);
+}
+
+#[test]
+fn a_busy_shard_finds_every_burst_and_with_a_slow_exporter_one_that_comes_in_halves() {
+    for late_ms in [0, 3000] {
+        let (mut shard, victims) = (busy_shard(0..13_000), hosts("10.1.0.0/16").into_iter().step_by(331));
+        shard.send_late(&hosts("10.64.0.0/14"), Tcp, 10_000, 0..10_000, late_ms);
+        for (victim, n) in victims.clone().zip(0..) {
+            let onset = 7000 + 10 * n;
+            shard.send(&[victim], Udp, 75, onset..onset + 1000);
+            shard.send_late(&[victim], Udp, 75, onset..onset + 1000, late_ms);
+        }
+        assert_eq!(shard.play().len(), victims.count(), "{late_ms} ms");
+    }
 }
 
 #[test]
@@ -248,7 +274,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4000 } else { 170_000 },
+            totalled < if flooded.len() == 1 { 4000 } else { 260_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
