@@ -37,7 +37,8 @@ pub struct Crossing {
     /// What the target's rule matched, as far as the aggregator knew; empty if it knew of no rule.
     /// A crossing widens a rule only if this is still what the rule matches.
     pub matched: ClassSet,
-    /// What a rule must match to leave the target under its limits. It includes `matched`.
+    /// What a rule must match to leave the target under its limits. It includes `matched`. It is empty if a
+    /// ruled target is over its limit and that may be chance, which holds the rule and can start no other.
     pub classes: ClassSet,
     /// When the newest of the records behind it reached a collector.
     pub arrived_at: Time,

@@ -248,7 +248,15 @@ impl Decider {
 
     fn handle_crossing(&mut self, mut crossing: Crossing, context: Context<'_>) {
         let (ledger, target) = (context.ledger, crossing.target);
-        if !is_fresh(crossing.arrived_at, context.now) || crossing.classes.is_empty() {
+        if !is_fresh(crossing.arrived_at, context.now) {
+            return;
+        }
+        if crossing.classes.is_empty() {
+            if let Some(rule) = ledger.rule(target) {
+                self.watch(rule, context)
+                    .tally
+                    .handle_proof(crossing.span_end.plus_ms(-1).min(context.now).epoch());
+            }
             return;
         }
         let alert = ledger.alert(target);

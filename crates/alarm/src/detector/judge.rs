@@ -212,17 +212,18 @@ impl Detector {
         finding.work
     }
 
-    /// The crossing of a ruled target's whole traffic, which holds its rule and needs no test of chance. Otherwise the
-    /// load of its busiest second.
+    /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if
+    /// it beats chance does it name classes, with which it starts the next rule should this one have just ended.
     fn returned(&self, target: IpNet, row: &Row, from: Slice) -> Result<Crossing, f64> {
         let case = self.case(target, row, Test::Chosen);
         let shares = self.shares(case, from);
         let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
         let matched = case.track.matched;
-        verdict
-            .crossing
-            .map(|proof| self.crossing(case, &shares, &proof, matched, matched))
-            .ok_or(verdict.highest)
+        match (verdict.proof, verdict.crossing) {
+            (Some(proof), _) => Ok(self.crossing(case, &shares, &proof, matched, matched)),
+            (None, Some(second)) => Ok(self.crossing(case, &shares, &second, matched, ClassSet::NONE)),
+            (None, None) => Err(verdict.highest),
+        }
     }
 
     fn shares(&self, case: Case<'_>, from: Slice) -> Vec<Share> {

@@ -125,3 +125,13 @@ fn the_first_rule_for_a_mixed_flood_of_low_worth_leaves_less_than_the_limit() {
         assert!(left * times < 5 && delay(first, 3000) < 2000, "{times} times a worth of {worth}: {first:?}");
     }
 }
+
+#[test]
+fn steady_traffic_after_a_flood_gives_no_crossing_that_could_start_a_rule() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [400, 1 << 20, 1 << 20])]);
+    shard.sample_at_random(&victim(), at_rate(RATE), 800_000.0, 0..3000);
+    shard.sample_at_random(&victim(), at_rate(RATE), 360_000.0, 20_000..300_000);
+    shard.play();
+    let later = &shard.all_crossings[1..];
+    assert!(!later.is_empty() && later.iter().all(|(_, crossing)| crossing.classes.is_empty()), "{later:?}");
+}

@@ -211,7 +211,7 @@ impl Shard {
                 if self.commits
                     && !crossing.built_in
                     && matched == crossing.matched
-                    && crossing.classes != matched
+                    && !crossing.classes.without(matched).is_empty()
                 {
                     self.set_rule(crossing.target, Some(crossing.classes));
                     answered.push(crossing.clone());

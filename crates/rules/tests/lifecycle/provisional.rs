@@ -145,6 +145,23 @@ fn traffic_that_is_over_the_limit_again_as_its_rule_ends_starts_no_rule_until_it
 }
 
 #[test]
+fn a_second_over_the_limit_that_may_be_chance_holds_a_rule_and_never_starts_the_next() {
+    let by_chance = |rig: &Rig| Crossing { classes: ClassSet::NONE, ..flood_is_back(rig) };
+    let (mut rig, _) = about_to_end();
+    rig.hear(by_chance(&rig));
+    assert!(matches!(rig.lasts(&Second::quiet()), Some(60..=64)));
+
+    let (mut rig, ending) = about_to_end();
+    let (crossing, proposed_at) = (by_chance(&rig), rig.now);
+    rig.stall(1500);
+    rig.hear(crossing.clone());
+    rig.ledger.apply(&ending[0], proposed_at, &rig.plan).unwrap();
+    rig.hear(Crossing { arrived_at: rig.now, ..crossing });
+    rig.lead();
+    assert!(rig.provisional().is_empty() && rig.ledger.rule(net(VICTIM)).is_none());
+}
+
+#[test]
 fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_restated_the_rule() {
     for is_restated in [false, true] {
         let mut rig = Rig::flooded();
