@@ -2,11 +2,13 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use floodwall_alarm::Forwarder;
 use floodwall_flow::{Datagram, Decoder};
-use floodwall_fuzz::{START, plans, prefixes};
-use floodwall_model::Class;
-use floodwall_sketch::{Sample, Sketch, Sketcher, Summary};
+use floodwall_fuzz::{START, plans, prefixes, sample};
+use floodwall_model::{ClassSet, Instant};
+use floodwall_sketch::{Sketch, Sketcher, Summary};
 use floodwall_wire::Message;
+use floodwall_wire::alarm::{Alarm, Watch};
 use floodwall_wire::delta::{Close, Delta};
 use floodwall_wire::dual::{Exports, Parcel, Stretch};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
@@ -32,6 +34,12 @@ fn main() {
     let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0][..], &size.to_le_bytes()[..3], &summary].concat();
     write("stored", [(1, [&[1][..], &[0; 10], &postcard::to_stdvec(&frame).unwrap()].concat())]);
 
+    write("alarms", alarms().iter().map(|alarm| (0x68, postcard::to_stdvec(alarm).unwrap())));
+    let records = prefixes().map(|prefix| postcard::to_stdvec(&(prefix.broadcast(), 9u16, 10u32, [0; 3])));
+    let records = records.map(|record| (0x44, record.unwrap()));
+    let watches = [0x40, 0x41].map(|control| (control, postcard::to_stdvec(&watch()).unwrap()));
+    write("watches", [&records[..], &watches, &records].concat());
+
     let beat = Beat {
         caught_up: true,
         remembers_from: 0,
@@ -47,27 +55,33 @@ fn main() {
         Message::Replica(Exchange::Window(START.epoch(), Some((copy, summary)))),
         Message::Delta(delta(sketch.clone())),
         Message::Delta(delta(sketch)),
+        Message::Alarm(alarms()[0].clone()),
+        Message::Alarm(alarms()[1].clone()),
     ];
     write("messages", (0x80..).zip(messages.map(|message| postcard::to_stdvec(&message).unwrap())));
 }
 
+fn watch() -> Watch {
+    let hosts = prefixes().map(|prefix| prefix.broadcast().into());
+    let totalled = vec![(hosts[0], ClassSet::ALL)];
+    Watch { number: 1, replaces: true, start: [hosts, prefixes()].concat(), stop: Vec::new(), totalled }
+}
+
+/// Signs of a flood in each row, and then its sums.
+fn alarms() -> Vec<Alarm> {
+    let (mut forwarder, mut alarms) = (Forwarder::new(plans(), 1, START), Vec::new());
+    for tick in 0..3 {
+        forwarder.begin(1, START, START);
+        prefixes().iter().for_each(|prefix| forwarder.add(&sample(prefix.broadcast())));
+        forwarder.poll_alarms(Instant(tick), START, |_, alarm| alarms.push(alarm));
+        ["a", "b"].into_iter().for_each(|replica| forwarder.handle_watch(&replica.into(), &watch()));
+    }
+    alarms
+}
+
 fn sketch() -> Sketch {
     let mut sketcher = Sketcher::new(plans());
-    for dst in prefixes().map(|prefix| prefix.broadcast()) {
-        let (class, start, end) = (Class::ALL[0], START, START);
-        sketcher.add(&Sample {
-            dst,
-            class,
-            treatment: floodwall_sketch::Treatment::Evidence,
-            protocol_unknown: false,
-            is_rest: false,
-            start,
-            end,
-            packets: 90,
-            bytes: 9_000,
-            rate: 10,
-        });
-    }
+    prefixes().iter().for_each(|prefix| sketcher.add(&sample(prefix.broadcast())));
     sketcher.take_all().remove(0).1
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use floodwall_exporters::{Exporters, Flows, Settings};
 use floodwall_flow::Decoder;
-use floodwall_fuzz::{START, plans, steps};
+use floodwall_fuzz::{START, plans, sample, steps};
 use floodwall_model::{Class, Instant};
 use floodwall_sketch::{Sample, Sketcher};
 
@@ -20,18 +20,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         for record in records {
             let class = Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment);
             let (dst, packets, bytes) = (record.dst, record.packets, record.bytes);
-            sketcher.add(&Sample {
-                dst,
-                class,
-                treatment: floodwall_sketch::Treatment::Evidence,
-                protocol_unknown: false,
-                is_rest: false,
-                start,
-                end,
-                packets,
-                bytes,
-                rate,
-            });
+            let sample = Sample { class, start, end, packets, bytes, rate, ..sample(dst) };
+            sketcher.add(&sample);
         }
     };
     let mut now = 0;

@@ -14,13 +14,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut replica = Replica::new("a".into(), 0, plans(), Metrics::default(), now);
     replica.handle_rules([(prefixes()[1], ClassSet::ALL)].into());
     for (control, frame) in steps(input).take(12) {
+        let collector = &["x", "y"][usize::from(control & 1)].into();
         match postcard::from_bytes(frame) {
-            Ok(Message::Delta(delta)) => {
-                replica.handle_delta(&["x", "y"][usize::from(control & 1)].into(), delta, now);
-            }
+            Ok(Message::Delta(delta)) => replica.handle_delta(collector, delta, now),
+            Ok(Message::Alarm(alarm)) => replica.handle_alarm(collector, &alarm, now),
             Ok(Message::Replica(exchange)) => replica.handle_sibling(&"b".into(), exchange, now),
             Ok(Message::Query(query)) => match query.request {
                 Request::Window(epoch, _) => ask_for_window(&mut replica, epoch, now),
+                Request::Standing(epoch) => drop(replica.standing(epoch, now)),
+                Request::Second(epoch) => drop(replica.second(epoch, now)),
                 _ => drop(replica.latest(now)),
             },
             Ok(other) => drop(postcard::to_stdvec(&other).expect("what was decoded can be encoded")),

@@ -1,21 +1,23 @@
-//! What nodes read back from disk: summaries, minutes, plans, and a collector's templates and rates.
+//! What nodes read back from disk: summaries, minutes, plans, and a collector's templates, rates and routers.
 //!
 //! A collector's spool holds wire messages, which the `messages` target covers.
 #![no_main]
 
+use floodwall_exporters::{Exporters, Roster, Settings};
 use floodwall_flow::{Datagram, Decoder};
-use floodwall_fuzz::{prefixes, question, steps};
-use floodwall_model::Plan;
+use floodwall_fuzz::{START, prefixes, question, steps};
+use floodwall_model::{Instant, Plan};
 use floodwall_sketch::Summary;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut steps = steps(input);
     let Some((kind, stored)) = steps.next() else { return };
-    match kind % 4 {
+    match kind % 5 {
         0 => Summary::decode(stored).iter().for_each(question),
         1 => floodwall_archive::read_minute(0, stored).iter().for_each(question),
         2 => plan(stored),
-        _ => decoder(stored, steps.map(|(_, datagram)| datagram)),
+        3 => decoder(stored, steps.map(|(_, datagram)| datagram)),
+        _ => roster(stored),
     }
 });
 
@@ -24,6 +26,17 @@ fn plan(stored: &[u8]) {
     for row in prefixes().into_iter().filter_map(|target| plan.customers.covering(target)) {
         plan.shard_of(plan.customers.row(row));
     }
+}
+
+fn roster(stored: &[u8]) {
+    let Ok(roster) = Roster::from_saved(stored) else { return };
+    let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
+    exporters.inherit(&roster);
+    for ms in [0, 3_000, 30_000] {
+        exporters.handle_tick(Instant(ms * 1000), START.plus_ms(ms), &mut |_| {});
+        while exporters.poll_verdict().is_some() {}
+    }
+    exporters.health();
 }
 
 fn decoder<'a>(stored: &[u8], datagrams: impl Iterator<Item = &'a [u8]>) {

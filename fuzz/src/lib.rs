@@ -1,9 +1,10 @@
 //! What the fuzz targets share.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Action, Limit, Limits, Member, Plan, Plans, Policy, Protocol, Role, Row, Time};
-use floodwall_sketch::{Breakdown, By, Question, Scope, Summary};
+use floodwall_model::{Action, Class, Limit, Limits, Member, Plan, Plans, Policy, Protocol, Role, Row, Time};
+use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Summary, Treatment};
 use ipnet::IpNet;
 
 /// When every run starts. It is near zero, so that short inputs can name the windows around it.
@@ -57,6 +58,22 @@ pub fn plans() -> Plans {
         members,
         policy: Policy::default(),
     }))
+}
+
+/// A record that is well over every limit by itself.
+pub fn sample(dst: IpAddr) -> Sample {
+    Sample {
+        dst,
+        class: Class::ALL[0],
+        treatment: Treatment::Evidence,
+        protocol_unknown: false,
+        is_rest: false,
+        start: START,
+        end: START,
+        packets: 900,
+        bytes: 90_000,
+        rate: 10,
+    }
 }
 
 /// Does to a summary all that a controller and an archive do. It must survive its own encoding.
