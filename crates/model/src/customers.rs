@@ -172,9 +172,10 @@ impl PartialEq for Customers {
 impl Eq for Customers {}
 
 impl From<Vec<Row>> for Customers {
-    /// The rows' prefixes must be distinct and have no host bits set.
+    /// The rows' prefixes must be distinct. Their host bits are cleared.
     fn from(mut rows: Vec<Row>) -> Self {
         rows.shrink_to_fit();
+        rows.iter_mut().for_each(|row| row.prefix = row.prefix.trunc());
         rows.sort_unstable_by_key(|row| row.prefix);
         let owners = Ranges::longest_match(rows.iter().map(|row| row.prefix).zip(0..), NO_ROW);
         let mut parents: Vec<Option<RowId>> = Vec::with_capacity(rows.len());
@@ -239,6 +240,15 @@ mod tests {
         for address in (0..70_000).map(address) {
             assert_eq!(customers.owner(address), search(&customers, address.into()), "{address}");
         }
+    }
+
+    #[test]
+    fn a_damaged_plan_with_host_bits_in_a_prefix_still_has_its_rows_in_order() {
+        let nets = ["10.0.0.0/32", "10.0.0.9/8"].map(|net| row(net.parse().unwrap()));
+        let customers = Customers::from(nets.to_vec());
+        let owner =
+            |last| customers.row(customers.owner([10, 0, 0, last].into()).unwrap()).prefix.to_string();
+        assert_eq!([0, 1].map(owner), ["10.0.0.0/32", "10.0.0.0/8"]);
     }
 
     proptest! {
