@@ -88,8 +88,8 @@ Every altered line of floodwall's tests and of the simulator's checks since 0.2.
 
 | change | verdict |
 | --- | --- |
-| The detector's oracle lets a span of 1 to 1.15 times a limit go either way, on a target that was already busy. | **Looser.** It follows a [change of behaviour](../docs/rules.md#near-the-limit) that the interface allows. The test now asserts that under 2% of its cases are in that band. |
-| A new test of IPFIX faults leaves out steps and disorder where it demands partial windows. | Narrowed after it failed. That case is a [known gap](../docs/guarantees.md#known-gaps). |
+| The detector's oracle lets a span of 1 to 1.15 times a limit go either way, on a target that was already busy. | **Looser.** It follows a change of behaviour that the interface allows. The test now asserts that under 2% of its cases are in that band. |
+| A new test of IPFIX faults leaves out steps and disorder where it demands partial windows. | Narrowed after it failed. That case is a [known gap](measured-0.3.0.md#the-gaps-that-were-known). |
 | The simulator: an orphan's ten seconds; a collector's learning from its first read; a minute's copy from its real save; uncertain time with no majority of controllers. | Accepted. Each follows the promise, and none excuses a wrong complete count or a false block. |
 | The dealer's hold; routers' clocks, from 0.8 to 0.9 times a limit; line cards and loss; the detector's log. | Stricter. |
 
@@ -341,7 +341,7 @@ therefore checked withdrawals only at its end. M showed as soon as that was narr
 | The benchmark's `--outages` excused any unanswered request during any outage, and late installs that were due before it. | Narrowed in b4bf2e1. |
 | The simulator's excuse for uncertain true time. | Too wide in three ways; narrowed in afeaaf3. |
 | The simulator's orphans, open windows under a wrong time, cold starts, and waking enforcers. | Accepted. |
-| The tests of clock steps allow 1.25 times for bursts and for whole-second flow times. | Looser than the promise, which needs 1.11. The second is back at that. The first is listed under [known gaps](../docs/guarantees.md#known-gaps). |
+| The tests of clock steps allow 1.25 times for bursts and for whole-second flow times. | Looser than the promise, which needs 1.11. The second is back at that. The first is listed under [known gaps](measured-0.3.0.md#the-gaps-that-were-known). |
 | The test of IPFIX on a timer lets a lagging router's complete windows be a period off. | Looser than the promise. No collector can tell that router from a prompt one, so it is a known gap. |
 | The simulator's excuses for two elections in a row, congestion from a collector's start, and a vector behind a dead collector. | Accepted. Each needs its own faults, and none excuses a count or a false block. |
 | The replaced tests of routing, of overload, of provisional filters and of the budget. | As strict. |

@@ -4,7 +4,7 @@ The question was whether what holds on one machine holds across sites, and what 
 All runs were on virtual machines with 4 or 8 cores, whose processors vary by up to two times and whose network
 is a user-space tunnel. `floodwall sim` played the routers, and `floodwall bench --judge` compared their truth with
 the cluster's answers; the black-box checker cannot attach to a running cluster. So saved minutes were not
-checked here. `docs/deployment.md` has the tables.
+checked here. [Measurements of 0.3.0](measured-0.3.0.md) has the tables.
 
 ## Live changes, on one machine
 

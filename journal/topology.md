@@ -34,7 +34,7 @@ one entry at each collector, and the long tail seldom repeats within 100 ms. **A
 ## What it would save in messages
 
 Groups of 20 would cut 648,000 messages a second to 77,000. On loopback a message costs [30 µs](transport.md), so that
-is 17 cores. On [separate machines](../docs/deployment.md#one-site) it may cost more. From 1× to 3×, with the same
+is 17 cores. On [separate machines](measured-0.3.0.md#one-site) it may cost more. From 1× to 3×, with the same
 records for each node, a replica got 2,400 more messages a second and used 0.13 more cores, and a collector sent 480 more
 and used 0.017 more. Laying all of that to messages gives 88 µs each, and a saving of 50 cores.
 
