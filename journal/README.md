@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 the sketch. The files follow the data's path.
 
 - [The sketch](sketch.md)
+- [Counting in a lane of its own](counting-lane.md)
 - [The flow decoder](decoder.md)
 - [Placing records when routers' clocks are wrong](router-clocks.md)
 - [One bound on how far traffic is squeezed](squeezing.md)
@@ -19,6 +20,7 @@ the sketch. The files follow the data's path.
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)
 - [Serving windows without slowing detection](serving-windows.md)
+- [Letting the shards answer, and keeping what is final](shards-answer.md)
 - [Answering while a replica is away, lags or comes back](answering.md)
 - [Taking the leader out of the time to block](failover.md)
 - [Decisions in the log, and filters that do not lapse](decisions.md)
@@ -51,3 +53,4 @@ the sketch. The files follow the data's path.
 - [The seeded simulator, and what it found](simulator.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [A new maintainer's review](review.md)
+- [Measurements of 0.3.0](measured-0.3.0.md)

@@ -1,5 +1,7 @@
 # The collector's cost for each record
 
+This describes 0.3.0, and its experiments build at commit 7cafafa. [counting-lane.md](counting-lane.md) says what has taken its place.
+
 Whole-cluster figures are from the benchmark's carrier preset on a 32-vCPU AMD EPYC virtual machine that ran
 nothing else, one run each. Shares are from `perf` on three of its 60 collectors, on a like machine with a load
 average of 150 to 300.

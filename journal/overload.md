@@ -1,5 +1,7 @@
 # A replica that is short of processor time
 
+This describes 0.3.0, and its experiments build at commit 7cafafa. [counting-lane.md](counting-lane.md) says what has taken its place.
+
 ## The problem
 
 At the carrier load on a starved host, blocks came 10 s late or never, and replicas grew to 2 GiB. The queue

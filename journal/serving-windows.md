@@ -1,5 +1,7 @@
 # Serving windows without slowing detection
 
+This describes 0.3.0, and its experiments build at commit 7cafafa. [shards-answer.md](shards-answer.md) says what has taken its place.
+
 ## The problem
 
 A controller answers a breakdown by fetching each shard's summary from a replica and adding them up. The aims

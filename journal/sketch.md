@@ -1,5 +1,7 @@
 # The sketch
 
+This describes 0.3.0, and its experiments build at commit 7cafafa. [counting-lane.md](counting-lane.md) says what has taken its place.
+
 ## The problem
 
 A sketch has two jobs here, and they are three orders of magnitude apart.

@@ -100,6 +100,11 @@ impl Counts {
         self.waiting_bytes
     }
 
+    /// Whether a snapshot has been taken that nobody has needed yet. It holds on to its sketches until it is made.
+    pub(crate) fn is_unmade(&self) -> bool {
+        !self.summary.is_ready()
+    }
+
     /// Whether a waiting sketch was counted under a newer plan than this one. It may name rows that are unknown here.
     pub(crate) fn awaits_plan_after(&self, plan: &Plan) -> bool {
         self.waiting.iter().any(|delivered| delivered.sketch.plan > plan.version)

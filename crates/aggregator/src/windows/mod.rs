@@ -164,7 +164,7 @@ impl Windows {
             let bytes = window.counts.waiting_bytes();
             let least = if window.is_pending() { WORTH_ADDING_BYTES } else { 1 };
             let is_at_rest = now - window.changed_at.max(window.ends_at + SETTLES_BY) >= LULL;
-            (bytes >= MOST_WAITING_BYTES || (bytes >= least && is_at_rest))
+            (window.counts.is_unmade() || bytes >= MOST_WAITING_BYTES || (bytes >= least && is_at_rest))
                 && !window.counts.awaits_plan_after(self.plans.newest())
         };
         self.ledgers.iter().filter(is_due).map(|(epoch, _)| *epoch)

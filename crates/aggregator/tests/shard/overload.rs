@@ -109,7 +109,10 @@ impl Rig {
             }
             self.replica.handle_sibling(&"b".into(), Exchange::Beat(self.beat()), now);
             self.replica.handle_tick(now);
-            self.summaries += self.replica.poll_summaries(now).len();
+            for snapshot in self.replica.poll_summaries(now) {
+                snapshot.frozen();
+                self.summaries += 1;
+            }
             while let Some(output) = self.replica.poll_output() {
                 match output {
                     Output::Ack(_, ack) => self.ack = Some(ack),
@@ -172,7 +175,7 @@ fn a_replica_that_is_behind_adds_nothing_up_unasked_and_asks_for_no_resend_and_l
 
     rig.replica.set_behind(false);
     rig.run_to(54_000);
-    assert!(rig.rested > 40 && rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes > 0));
+    assert!(rig.summaries >= summaries + 40 && rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes > 0));
     assert!((START..START + 50).all(|epoch| rig.counted(epoch) == Some(SECOND)));
 }
 

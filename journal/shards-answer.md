@@ -1,0 +1,43 @@
+# Letting the shards answer, and keeping what is final
+
+## The problem
+
+A controller fetched each shard's whole summary, decoded it and added it up. A window that was not loaded ahead took 146 to 221 ms at the
+median, at half the carrier ([benchmark.md](benchmark.md)). Four caches and two prefetchers hid that, and one of them kept a second for good
+although it could be revised.
+
+## The design
+
+A row lives on one shard, so a replica answers the question itself and the controller adds rows. Three things cross shards:
+
+| what | how |
+| --- | --- |
+| A customer has rows on several shards | Each sends all its customers, and the controller applies the limit. |
+| A subnet holds a narrower row | Each sends its heaviest subnets, and every one that it may share. |
+| A row moves within a minute, so a host is listed on one shard and light on another | The controller asks every shard again for the listed hosts. |
+
+A count travels as its upper end and its doubt, because the bound is a share of all shards' total, which only the controller knows.
+
+The first version had each feed of a dashboard ask for its rows at every look. In a profile at a tenth of the carrier, answering then took about
+a third of all the time spent on counting. A feed now asks for rows only when a total has changed, and a replica keeps its last sixteen breakdowns,
+which all three controllers ask for. The controller shares only the latest second, for 100 ms.
+
+With `floodwall bench --preset carrier --scale 0.1` on 8 cores, a random window's whole breakdown took 15 ms at the median and 40 ms at the longest.
+Dashboards' data was at most 1.59 s old when a second was sketched 400 ms after its end, and 1.43 s with 300 ms.
+
+## Four answers that were wrong
+
+**`latest` named nothing while a shard had lost its majority.** One replica may answer for a window that is too young to be final anywhere, and
+an open window hid that lack as expected. Both the replica and the controller now name the shard. Collectors also send what they already know to
+be missing, so an open window names a silent router.
+
+**Complete windows came back as partial after every replica had restarted.** Resends rebuilt a part of them. A replica cannot know what its earlier
+life said, so it does not answer with less than complete for a window from before its start, unless one of two things holds. Either it has heard both
+siblings, and they remember that window: two replicas know of any window that was called complete. Or a collector's own word shows that the window was
+never complete. Refusing all such windows would have been simpler, but would hide every partial window after a restart of each replica in turn.
+
+**A saved minute could be shown as unsaved.** The replica that had voted refused to say "no", and the third's "no" was then taken alone. A vote is now an
+answer of its own. A minute is unsaved on the word of two replicas that have not voted, or of all three. Otherwise the controller looks again for 300 ms and
+then gives a 503.
+
+**A series kept a second that was later revised.** That cache is gone. A dashboard's feed checks a complete second's total whenever its age has doubled.
