@@ -13,7 +13,7 @@ const SLEW: Ms = 20;
 /// It rises more slowly still, since a burst that is stretched may no longer beat chance.
 const RISING_SLEW: Ms = 40;
 /// A coarse estimate keeps improving, and that must leave room for a steady router's small steps.
-const COARSE_SLEW: Ms = 100;
+const COARSE_SLEW: Ms = 200;
 /// A fence stands for this much longer than its exporter's lag, since a stall may hold flows from before it.
 const MEMORY: Ms = 20 * SECOND;
 
@@ -40,11 +40,13 @@ pub(super) struct Placement {
     /// The latest moment at which a record has been placed.
     pub(super) filled: Ms,
     slewed_at: Ms,
+    /// A rise that no record has been placed by. The first estimate after a step may be far too high.
+    unused: Ms,
 }
 
 impl Placement {
     pub(super) fn new(offset: Offset, now: Ms) -> Self {
-        Self { offset, fence: Fence::NONE, filled: LONG_AGO, slewed_at: now }
+        Self { offset, fence: Fence::NONE, filled: LONG_AGO, slewed_at: now, unused: 0 }
     }
 
     /// Moves towards `target`, at once if that is further than `tolerated`. Returns whether it fenced.
@@ -52,6 +54,7 @@ impl Placement {
         if self.fence.stands() && now - self.fence.through > lag + MEMORY {
             self.fence = Fence::NONE;
         }
+        self.offset = self.offset + -(self.offset - target).clamp(0, std::mem::take(&mut self.unused));
         let fall = self.offset - target;
         // No flow reaches back to what a stream filled before it fell idle.
         let is_idle = now - self.filled > lag + 5 * SECOND;
@@ -88,8 +91,7 @@ impl Placement {
     /// The clock was set back by `back`. Flows that were stamped before then land that much too late, unless they are
     /// too young for that to be believed.
     pub(super) fn set_back(&mut self, back: Ms, lag: Ms) {
-        // The first estimate after a step may be far too high, and the next records need not wait for a slew.
-        (self.offset, self.slewed_at) = (self.offset + back, LONG_AGO);
+        (self.offset, self.unused) = (self.offset + back, self.unused + back.max(0));
         if self.fence.stands() && back <= lag + 2 * SECOND {
             self.raise(self.fence.through + back.min(lag + SECOND), back);
         }

@@ -39,9 +39,9 @@ pub(crate) const STEADY: Ms = 100;
 pub(crate) const EXACT: Ms = 50;
 /// A flow that ends further than this from its sending has no believable time.
 pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
-/// Whole seconds and the path both make an estimate late, by up to 70 ms together. Records are placed
-/// this much earlier.
-const LEAN: Ms = 20;
+/// The quickest datagrams take up to this long. Where that and whole seconds could together make records over [`EXACT`]
+/// late, they are placed up to this much earlier.
+const PATH: Ms = 20;
 /// A whole-second clock ticks within this time, or is not going to.
 const LONGEST_TICK: Ms = 1_200;
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
@@ -320,7 +320,7 @@ impl Clock {
 
     /// Prepares to place a datagram's records.
     pub(crate) fn place(&mut self, header: Stamp, arrived: Ms, lag: Ms) -> Scale {
-        let target = self.estimate.offset + -LEAN.min(self.grain());
+        let target = self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH);
         if !self.runs() {
             self.placement.offset = Offset::between(header, arrived);
         } else if self.front.is_none() {
@@ -348,7 +348,7 @@ impl Clock {
     /// small moves do not count.
     fn is_misplacing(&self, lateness: Ms) -> bool {
         let is_exact = self.grain() == 0 || self.dial.ticked_at - self.dial.ticked_after <= EXACT;
-        is_exact && lateness > if self.placement.fence.stands() { EXACT - LEAN } else { STEADY }
+        is_exact && lateness > if self.placement.fence.stands() { EXACT - PATH } else { STEADY }
     }
 
     /// Records have been placed up to this moment.

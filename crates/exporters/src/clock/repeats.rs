@@ -115,7 +115,7 @@ impl Repeats {
         if !is_backlog {
             self.surplus = None;
             self.rate.observe(ends.records, (front - before).min(SECOND));
-        } else if disorder > STEADY && self.rate.get() >= BUSY {
+        } else if is_known && disorder > STEADY && self.rate.get() >= BUSY {
             let surplus = self.surplus.get_or_insert(Surplus::new(self.rate.get(), hidden.min(SECOND)));
             if !surplus.admits(ends.records, front - before) {
                 return Finding::Surplus;
