@@ -158,17 +158,18 @@ pub(super) fn lagging_timers(setting: &Setting) -> Result<Report> {
     }
     plan.margin += 34;
     let mut run = Run::start(setting, plan)?;
-    expect_precision(run.at(7.0), 0..8, 340);
+    expect_precision(run.at(7.0), 0..8, 51..u64::MAX);
+    expect_precision(run.at(44.0), 0..8, 0..391);
     run.finish()
 }
 
-/// Expects the health of each of `routers` to state a precision that is no worse than their longest pause allows.
-fn expect_precision(run: &mut Run, routers: Range<usize>, pause_ms: u64) {
+/// Expects the health of each of `routers` to state a precision within `wanted_ms`.
+fn expect_precision(run: &mut Run, routers: Range<usize>, wanted_ms: Range<u64>) {
     let (_, health) = run.get("controller-0", "/api/v1/exporters");
     for name in routers.map(|router| address(router).to_string()) {
         let found = health["exporters"].as_array().into_iter().flatten().find(|it| it["address"] == name);
         let holds =
-            found.and_then(|it| it["clock_precision_ms"].as_u64()).is_some_and(|ms| ms <= pause_ms + 50);
+            found.and_then(|it| it["clock_precision_ms"].as_u64()).is_some_and(|ms| wanted_ms.contains(&ms));
         run.expect(holds, "a coarse exporter's health says how exact it is", format!("{name}: {found:?}"));
     }
 }
@@ -187,7 +188,7 @@ pub(super) fn unpinned_timers(setting: &Setting) -> Result<Report> {
     (plan.warm, plan.margin) = (21, plan.margin + 50);
     let mut run = Run::start(setting, plan)?;
     run.record.disturbed.push(12.0..20.5);
-    expect_precision(run.at(22.0), 8..12, 500);
+    expect_precision(run.at(22.0), 8..12, 51..551);
     run.finish()
 }
 
