@@ -78,18 +78,11 @@ impl Counting {
     }
 
     /// `place` is that of their source, if it is kept apart.
-    #[inline(always)]
-    pub(crate) fn add(&mut self, place: Option<Place>, sample: &Sample) {
-        match place {
-            None => self.common.add(sample),
-            Some(place) => self.keep_apart(place, *sample),
-        }
-    }
-
-    #[inline(never)]
-    fn keep_apart(&mut self, place: Place, sample: Sample) {
+    #[inline]
+    pub(crate) fn add<'a>(&mut self, place: Option<Place>, samples: impl Iterator<Item = &'a Sample>) {
+        let Some(place) = place else { return samples.for_each(|sample| self.common.add(sample)) };
         let unparcelled = self.unparcelled.entry(place).or_default();
-        unparcelled.samples.push(sample);
+        unparcelled.samples.extend(samples);
         if unparcelled.samples.len() >= MOST_APART {
             unparcelled.sketch(&mut self.for_parcels);
         }

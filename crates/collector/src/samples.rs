@@ -53,8 +53,8 @@ impl Samples {
     pub(crate) fn count(&self, counting: &mut Counting, sightings: &mut Sightings) {
         for (run, samples) in self.by_run() {
             sightings.begin(run.exporter, run.arrived.0, run.arrived.1);
+            counting.add(run.place, samples.iter().map(|(sample, _)| sample));
             for (sample, origin) in samples {
-                counting.add(run.place, sample);
                 if sample.treatment != Treatment::Trusted {
                     sightings.add(sample, *origin);
                 }

@@ -27,7 +27,7 @@ const PAGE: (usize, Duration) = (1920, Duration::from_millis(100));
 /// Records and datagrams together: about 6 MiB of IPv4, and 10 MiB of IPv6. Above this many a second, they wait
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
-const SPARE_PAGES: usize = 48;
+const SPARE_PAGES: usize = 32;
 
 /// What a sighting needs of a record besides its sample.
 #[derive(Clone, Copy)]

@@ -97,18 +97,9 @@ impl Tallies {
 
     pub(crate) fn add(&mut self, page: &Page) {
         let Targets { all, v4, v6, .. } = &mut self.targets;
-        let mut tally = |target: u32, exporter, epoch_offset: i16, record| {
-            let (seconds, epoch) =
-                (&mut all[target as usize].seconds, page.epoch + Epoch::from(epoch_offset));
-            let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
-                self.len += 1;
-                seconds.push((epoch, self.spare.pop().unwrap_or_default()));
-                seconds.len() - 1
-            });
-            seconds[second].1.add(exporter, record);
-        };
-        v4.find(&page.v4, &page.runs, &mut self.places, &mut tally);
-        v6.find(&page.v6, &page.runs, &mut self.places, &mut tally);
+        let mut hits = Hits { all, spare: &mut self.spare, len: &mut self.len };
+        v4.find(&page.v4, page, &mut self.places, &mut hits);
+        v6.find(&page.v6, page, &mut self.places, &mut hits);
     }
 
     /// Gives out the seconds up to `through`.
@@ -131,6 +122,26 @@ impl Tallies {
                 self.spare.extend((self.spare.len() < SPARE_TALLIES).then_some(tally));
             }
         }
+    }
+}
+
+/// Where the records that a target holds are added up.
+struct Hits<'a> {
+    all: &'a mut [Target],
+    spare: &'a mut Vec<Tally>,
+    len: &'a mut usize,
+}
+
+impl Hits<'_> {
+    #[inline(always)]
+    fn tally(&mut self, target: u32, epoch: Epoch) -> &mut Tally {
+        let seconds = &mut self.all[target as usize].seconds;
+        let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
+            *self.len += 1;
+            seconds.push((epoch, self.spare.pop().unwrap_or_default()));
+            seconds.len() - 1
+        });
+        &mut seconds[second].1
     }
 }
 
@@ -217,9 +228,9 @@ impl<A: Bits> Tables<A> {
     fn find<const N: usize>(
         &self,
         family: &Family<A, N>,
-        runs: &[Run],
+        Page { runs, epoch, .. }: &Page,
         places: &mut Vec<u32>,
-        mut each: impl FnMut(u32, IpAddr, i16, Seen),
+        hits: &mut Hits,
     ) {
         places.resize(places.len().max(family.destinations.len()), 0);
         for Table { mask, filter, targets } in &self.0 {
@@ -237,8 +248,9 @@ impl<A: Bits> Tables<A> {
                     run += 1;
                 }
                 let (subnet, Rest { ports, epoch_offset, packets, bytes }) = family.rests[place as usize];
-                let subnet = std::array::from_fn(|at| subnet.get(at).copied().unwrap_or(0));
-                each(*target, runs[run].exporter, epoch_offset, Seen { subnet, ports, packets, bytes });
+                let subnet = subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
+                hits.tally(*target, epoch + Epoch::from(epoch_offset))
+                    .add(&runs[run].exporter, Seen { subnet, ports, packets, bytes });
             }
         }
     }

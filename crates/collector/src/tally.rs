@@ -14,25 +14,34 @@ const KEPT: usize = 2048;
 /// What is kept of a record.
 #[derive(Clone, Copy)]
 pub(crate) struct Seen {
-    /// The first bytes of its source address.
-    pub(crate) subnet: [u8; 6],
+    /// The first three bytes of an IPv4 source, or six of an IPv6 one.
+    pub(crate) subnet: u64,
     /// Both zero for a protocol without ports.
     pub(crate) ports: [u16; 2],
     pub(crate) packets: f32,
     pub(crate) bytes: f32,
 }
 
-impl Seen {
+/// Packets and bytes, summed as floats because converting each record's would cost more than adding it.
+#[derive(Clone, Copy, Default)]
+struct Sum([f64; 2]);
+
+impl Sum {
     #[inline]
-    fn volume(&self, weight: f32) -> Volume {
-        Volume { packets: (self.packets * weight + 0.5) as u64, bytes: (self.bytes * weight + 0.5) as u64 }
+    fn add(&mut self, record: &Seen) {
+        self.0 = [self.0[0] + f64::from(record.packets), self.0[1] + f64::from(record.bytes)];
+    }
+
+    fn volume(self, weight: f64) -> Volume {
+        let [packets, bytes] = self.0.map(|amount| (amount * weight + 0.5) as u64);
+        Volume { packets, bytes }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Tally {
     /// In order, with the place of the last one added to.
-    exporters: Vec<(IpAddr, Volume)>,
+    exporters: Vec<(IpAddr, Sum)>,
     last: usize,
     /// The last record's lot. Multiples of the golden ratio fall in step with no period of the traffic.
     lot: u32,
@@ -42,16 +51,12 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    #[inline]
-    pub(crate) fn add(&mut self, exporter: IpAddr, record: Seen) {
-        if self.exporters.get(self.last).is_none_or(|(last, _)| *last != exporter) {
-            self.last =
-                self.exporters.binary_search_by_key(&exporter, |(other, _)| *other).unwrap_or_else(|place| {
-                    self.exporters.insert(place, (exporter, Volume::default()));
-                    place
-                });
+    #[inline(always)]
+    pub(crate) fn add(&mut self, exporter: &IpAddr, record: Seen) {
+        if self.exporters.get(self.last).is_none_or(|(last, _)| last != exporter) {
+            self.turn_to(*exporter);
         }
-        self.exporters[self.last].1 += record.volume(1.0);
+        self.exporters[self.last].1.add(&record);
         self.lot = self.lot.wrapping_add(0x9e37_79b9);
         if self.lot.leading_zeros() >= self.halvings {
             self.kept.push((self.lot, record));
@@ -62,21 +67,27 @@ impl Tally {
         }
     }
 
+    fn turn_to(&mut self, exporter: IpAddr) {
+        let found = self.exporters.binary_search_by_key(&exporter, |(other, _)| *other);
+        self.last = found.unwrap_or_else(|place| {
+            self.exporters.insert(place, (exporter, Sum::default()));
+            place
+        });
+    }
+
     /// Sums it up, and leaves it empty for another second. `scratch` is only a buffer.
     pub(crate) fn take_detail(&mut self, is_ipv6: bool, scratch: &mut Vec<(u64, u32)>) -> Detail {
         let port =
             |which: usize| move |seen: &Seen| (seen.ports != [0, 0]).then_some(u64::from(seen.ports[which]));
-        let subnet =
-            |seen: &Seen| Some(seen.subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)));
         let network = |number: u64| match is_ipv6 {
             true => subnet_of((u128::from(number) << 80).to_be_bytes().into()),
-            false => subnet_of(((number >> 16) as u32).to_be_bytes().into()),
+            false => subnet_of(((number << 8) as u32).to_be_bytes().into()),
         };
         let detail = Detail {
-            exporters: self.exporters.clone(),
+            exporters: self.exporters.iter().map(|(exporter, sum)| (*exporter, sum.volume(1.0))).collect(),
             source_ports: self.heaviest(port(0), |port| port as u16, scratch),
             destination_ports: self.heaviest(port(1), |port| port as u16, scratch),
-            source_networks: self.heaviest(subnet, network, scratch),
+            source_networks: self.heaviest(|seen| Some(seen.subnet), network, scratch),
         };
         self.exporters.clear();
         self.kept.clear();
@@ -95,10 +106,11 @@ impl Tally {
         scratch
             .extend(self.kept.iter().zip(0..).filter_map(|((_, seen), place)| Some((number(seen)?, place))));
         scratch.sort_unstable_by_key(|(number, _)| *number);
-        let (weight, mut top) = ((1u64 << self.halvings) as f32, Vec::<(K, Volume)>::with_capacity(SENT + 1));
+        let (weight, mut top) = ((1u64 << self.halvings) as f64, Vec::<(K, Volume)>::with_capacity(SENT + 1));
         for same in scratch.chunk_by(|one, other| one.0 == other.0) {
-            let mut volume = Volume::default();
-            same.iter().for_each(|(_, place)| volume += self.kept[*place as usize].1.volume(weight));
+            let mut sum = Sum::default();
+            same.iter().for_each(|(_, place)| sum.add(&self.kept[*place as usize].1));
+            let volume = sum.volume(weight);
             if top.get(SENT - 1).is_none_or(|(_, lightest)| lightest.packets < volume.packets) {
                 top.insert(
                     top.partition_point(|(_, other)| other.packets >= volume.packets),
@@ -119,8 +131,8 @@ mod tests {
         let mut tally = Tally::default();
         for port in ports {
             tally.add(
-                [192, 0, 2, 1].into(),
-                Seen { subnet: [203, 0, 113, 0, 0, 0], ports: [port, 80], packets: 1.0, bytes: 9.0 },
+                &[192, 0, 2, 1].into(),
+                Seen { subnet: 0xcb_00_71, ports: [port, 80], packets: 1.0, bytes: 9.0 },
             );
         }
         tally.take_detail(false, &mut Vec::new())

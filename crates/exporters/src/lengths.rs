@@ -36,18 +36,24 @@ struct Bucket([Entry; 4]);
 
 /// The last ends of the heaviest long flows. A flow that is forgotten is spread too thinly, which blocks nobody.
 #[derive(Default)]
-pub(crate) struct FlowEnds(Vec<Bucket>);
+pub(crate) struct FlowEnds {
+    buckets: Vec<Bucket>,
+    /// A buffer for a datagram's long records: the place, the length, and the hash of the flow if it has a start.
+    long: Vec<(usize, Ms, Option<u64>)>,
+}
 
 impl FlowEnds {
     /// Corrects the times of the records that are to be counted now. Returns how many end before they start.
     #[inline]
     pub(crate) fn correct(&mut self, datagram: &mut Datagram, timeout: Option<Ms>, now: Ms) -> usize {
         let mut reversed = 0;
-        for record in &mut datagram.records {
-            let length = match record.times {
-                FlowTimes::Uptime { start_ms, end_ms } => end_ms.wrapping_sub(start_ms).cast_signed().into(),
-                FlowTimes::Unix { start_ms, end_ms } => end_ms.saturating_sub(start_ms),
-                FlowTimes::Lasting { ms } => ms.into(),
+        for (place, record) in datagram.records.iter_mut().enumerate() {
+            let (start, length) = match record.times {
+                FlowTimes::Uptime { start_ms, end_ms } => {
+                    (Some(start_ms.into()), end_ms.wrapping_sub(start_ms).cast_signed().into())
+                }
+                FlowTimes::Unix { start_ms, end_ms } => (Some(start_ms), end_ms.saturating_sub(start_ms)),
+                FlowTimes::Lasting { ms } => (None, ms.into()),
                 FlowTimes::Unknown | FlowTimes::AtExport => continue,
             };
             if (0..REMEMBERED).contains(&length) || record.sampling_rate.is_none() {
@@ -56,9 +62,32 @@ impl FlowEnds {
             if length < 0 {
                 (record.times, record.is_suspect) = (FlowTimes::Unknown, true);
                 reversed += 1;
-                continue;
+            } else {
+                self.long.push((
+                    place,
+                    length,
+                    start.map(|start| flow(&datagram.header.stream, record, start)),
+                ));
             }
-            let rest = length - self.already_reported(&datagram.header.stream, record, length, now);
+        }
+        if !self.long.is_empty() {
+            self.shorten(&mut datagram.records, timeout, now);
+        }
+        reversed
+    }
+
+    fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) {
+        self.buckets.resize(BUCKETS, Bucket::default());
+        // Every bucket is cold. Loading them all first lets the processor wait for them together.
+        let flows = self.long.iter().filter_map(|(.., flow)| *flow);
+        std::hint::black_box(
+            flows.fold(0, |any, flow| any | self.buckets[flow as usize % BUCKETS].0[0].flow),
+        );
+        for (place, length, flow) in self.long.drain(..) {
+            let record = &mut records[place];
+            let reported = flow
+                .map(|flow| self.buckets[flow as usize % BUCKETS].note(flow, record.packets, length, now));
+            let rest = length - reported.unwrap_or(0);
             let kept = timeout.filter(|timeout| rest > 2 * timeout).unwrap_or(rest);
             match &mut record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => *start_ms = end_ms.wrapping_sub(kept as u32),
@@ -67,29 +96,18 @@ impl FlowEnds {
                 FlowTimes::Unknown | FlowTimes::AtExport => {}
             }
         }
-        reversed
     }
+}
 
+fn flow(stream: &StreamId, record: &Record, start: i64) -> u64 {
+    let Record { src, dst, protocol, src_port, dst_port, input, output, .. } = *record;
+    FixedState::default().hash_one((stream, src, dst, (protocol, src_port, dst_port, input, output), start))
+}
+
+impl Bucket {
     /// Notes a record, and returns how much of its length an earlier record of the same flow has covered.
-    fn already_reported(&mut self, stream: &StreamId, record: &Record, length: Ms, now: Ms) -> Ms {
-        let start = match record.times {
-            FlowTimes::Uptime { start_ms, .. } => start_ms.into(),
-            FlowTimes::Unix { start_ms, .. } => start_ms,
-            _ => return 0,
-        };
-        let Ok(length) = u32::try_from(length) else { return 0 };
-        let Record { src, dst, protocol, src_port, dst_port, input, output, packets, .. } = *record;
-        let flow = FixedState::default().hash_one((
-            stream,
-            src,
-            dst,
-            (protocol, src_port, dst_port, input, output),
-            start,
-        ));
-        if self.0.is_empty() {
-            self.0.resize(BUCKETS, Bucket::default());
-        }
-        let Bucket(entries) = &mut self.0[flow as usize % BUCKETS];
+    fn note(&mut self, flow: u64, packets: u64, length: Ms, now: Ms) -> Ms {
+        let (Self(entries), Ok(length)) = (self, u32::try_from(length)) else { return 0 };
         let claim = packets.max(1).ilog2() as i32 + now.div_euclid(HALF_LIFE) as i32;
         let new = Entry { flow, length, claim };
         if let Some(entry) = entries.iter_mut().find(|entry| entry.flow == flow) {
