@@ -126,7 +126,9 @@ impl Front {
             let (through, usual) = (self.stamp + self.standing, self.usual_distance());
             self.suspicion = Some(Suspicion { since: now, through, usual, records: 0, packets: 0.0 });
         }
-        if now - self.arrived < HARMLESS {
+        if now - self.arrived < HARMLESS
+            && self.suspicion.as_ref().is_none_or(|suspicion| suspicion.since == now)
+        {
             self.usual_standing.observe(self.standing, now);
         }
         let has_receded = now - receded_at < SECOND;
@@ -136,7 +138,7 @@ impl Front {
         let is_sparse = suspicion.records < if is_backlog { 3 } else { 10 } || self.stamp.0 % SECOND == 0;
         let could_hide = is_sparse || disorder.is_none_or(|disorder| disorder > STEADY && !is_backlog);
         let is_busy =
-            suspicion.records * DISORDER_PER_RECORD > disorder.unwrap_or(0).max(self.usual_standing.get());
+            suspicion.records * DISORDER_PER_RECORD > disorder.unwrap_or(0).max(self.usual_standing.low());
         // Flows that leave in order, and close together, would have receded. In a backlog the others are a surplus.
         let is_sure = has_receded || (could_hide && is_busy && suspicion.packets >= LEAST);
         is_sure.then_some(suspicion.through)
