@@ -42,7 +42,7 @@ impl Surplus {
 
     /// If the surplus has outgrown any fault, the traffic has risen. A fault could still hide on top of that.
     pub(crate) fn renew(&mut self) {
-        if self.doubtful <= 0.0 && self.ahead.1 > 0 {
+        if self.doubtful <= 0.0 && self.ahead.1 as f32 > 2.0 * AHEAD {
             *self = Self::new(self.rate.max(self.ahead.0 as f32 / self.ahead.1 as f32), self.hidden as Ms);
         }
     }

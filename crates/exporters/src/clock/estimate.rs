@@ -101,7 +101,7 @@ impl Estimate {
         }
         // The tail of a delay that is draining says nothing of the clock.
         let is_late = |offset| highest_low.max(self.round.low) - offset > STEADY;
-        let has_risen = is_level && high - self.offset > STEADY;
+        let has_risen = is_level && high.min(self.round.high) - self.offset > STEADY;
         let stepped = stepped.filter(|_| has_risen);
         if stepped.is_none() && is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
             let drifted = if high - low <= LEVEL { high } else { (self.offset + CREEP).clamp(low, high) };

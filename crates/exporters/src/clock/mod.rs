@@ -265,7 +265,7 @@ impl Clock {
                     && standing >= (rise - CREDIT) / 2
             };
             if let Some(since) = self.estimate.observe(bounds, now, stepped, is_step) {
-                let rise = self.estimate.offset - before;
+                let rise = (self.estimate.offset - before).max(0);
                 self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
                 self.placement.set_back(rise, arrival.lag);
             }
