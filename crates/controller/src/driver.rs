@@ -331,7 +331,6 @@ impl Driver {
         let writes = self.decide(|decider, context| publisher.poll(decider, context, is_in_touch, follows));
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
         (self.publisher, self.write_at) = (publisher, next_at);
-        // Provisional filters go first, so that one for a flood that is back is there as its last rule's filter goes.
         if let Some(provisional) = provisional {
             self.metrics
                 .provisional_filters

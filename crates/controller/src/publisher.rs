@@ -15,6 +15,7 @@ const WATCHER_COST: usize = 8;
 #[derive(Default)]
 pub(crate) struct Writes {
     pub(crate) provisional: Option<Provisional>,
+    /// Each with the roles to send it to. One that goes with the provisional filters has none.
     pub(crate) updates: Vec<(&'static [Role], RuleUpdate)>,
     /// When more is due.
     pub(crate) next_at: Option<Instant>,
@@ -74,10 +75,15 @@ impl Publisher {
                     self.edges.handle_provisional(since, follows, now);
                 }
             }
-            publish(&mut self.edges, for_edges, EDGES);
+            let roles = if writes.provisional.is_some() { &[] } else { EDGES };
+            publish(&mut self.edges, for_edges, roles);
         }
         if is_due(self.watchers.due(version, None, follows, now)) {
             publish(&mut self.watchers, version, WATCHERS);
+        }
+        if let Some(provisional) = &mut writes.provisional {
+            provisional.committed =
+                writes.updates.iter().find(|(roles, _)| roles.is_empty()).map(|(_, it)| it.clone());
         }
         let edges_at = self.edges.due(for_edges, unsent_since(decider), follows, now);
         let watchers_at = self.watchers.due(version, None, follows, now);

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Instant, Plan, Role, Time};
+use floodwall_model::{Instant, NodeName, Plan, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
@@ -140,20 +140,25 @@ impl Driver {
                 self.report_gap = report_gap(plans.newest());
                 self.wanted.handle_plan(plans.newest().clone());
             }
-            Input::Message(_, Message::Provisional(provisional)) => {
+            Input::Message(peer, Message::Provisional(mut provisional)) => {
+                let committed = provisional.committed.take();
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
+                committed.into_iter().for_each(|update| self.handle_rules(&peer.name, update));
             }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
             }
-            Input::Message(peer, Message::Rules(update)) => {
-                if self.wanted.handle_rules(&peer.name, update, clock.now(), clock.instant()) {
-                    self.rules_at = clock.instant();
-                }
-            }
+            Input::Message(peer, Message::Rules(update)) => self.handle_rules(&peer.name, update),
             Input::Down(peer) => self.wanted.handle_down(&peer.name),
             Input::Rules(_) | Input::Message(..) => {}
+        }
+    }
+
+    fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate) {
+        let clock = &self.handle.clock;
+        if self.wanted.handle_rules(from, update, clock.now(), clock.instant()) {
+            self.rules_at = clock.instant();
         }
     }
 

@@ -147,7 +147,7 @@ impl Wanted {
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Provisional { version: judged, arrived_at, filters, large } = provisional;
+        let Provisional { version: judged, arrived_at, filters, large, .. } = provisional;
         if !is_fresh(arrived_at, now) {
             return;
         }

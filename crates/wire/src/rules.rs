@@ -48,6 +48,8 @@ pub struct Provisional {
     pub filters: Vec<Filter>,
     /// Filters for large floods, which may take the last tenth of the budget.
     pub large: Vec<Filter>,
+    /// A change to the committed set, to be applied after the filters. Sent apart, it would wake each edge again.
+    pub committed: Option<RuleUpdate>,
 }
 
 /// A flood whose provisional filter has waited too long for its commit. A controller tells the others, in case the

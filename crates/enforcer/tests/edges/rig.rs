@@ -173,15 +173,15 @@ impl Rig {
 
     pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
         let arrived_at = self.world.now().plus_ms(-age_ms);
-        self.send(Provisional { version, arrived_at, filters: vec![filter], large: vec![] });
+        self.send(Provisional { version, arrived_at, filters: vec![filter], ..Default::default() });
     }
 
     pub(crate) fn push_large(&self, version: u64, filter: Filter) {
         self.send(Provisional {
             version,
             arrived_at: self.world.now(),
-            filters: vec![],
             large: vec![filter],
+            ..Default::default()
         });
     }
 
