@@ -87,6 +87,11 @@ Whole clusters on the same 8 cores, with `floodwall bench`, one run each. The al
 | the carrier with `--kill aggregator` | 0.80 | 31 of 31 | 0 of 129,677 | |
 | the carrier with `--hold-aggregators 0.5` | 0.75 | 20 of 51, and the other 31 later | 0 of 235,996 | |
 | one collector at 2.7 million records a second | 1.06 | 12 of 12 | 0 of 134,899 | |
+| dual export at `--scale 0.05`, with `--kill collector` | 6.61 | 18 of 31; the rest name the dead collector | 0 of 119,703 | 2.2 in the aggregators |
+
+A run of 600 collectors and 20 million addresses on one 8-core machine failed, with 0 of 22 windows
+complete. The collectors alone took 5.4 cores and the generator fell behind, so that size is not
+verified.
 
 A collector with flow caches took 164 MiB in all, against about 60 without them. In the held run detection itself needed more than the half, and blocks were late.
 
