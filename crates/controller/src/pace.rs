@@ -19,7 +19,7 @@ use floodwall_model::Instant;
 const GAP: Duration = Duration::from_micros(20);
 const COMMIT_GAP: Duration = Duration::from_micros(400);
 /// For each node: how long a follower holds a provisional filter, and the time between its commits.
-const HOLD: Duration = Duration::from_micros(100);
+const HOLD: Duration = Duration::from_micros(200);
 const FOLLOWER_GAP: Duration = Duration::from_micros(1500);
 /// The waits grow no further past this many nodes.
 const MOST_NODES: usize = 500;
@@ -116,6 +116,6 @@ mod tests {
     #[test]
     fn a_follower_sends_no_flood_that_is_committed_promptly_and_stands_in_once_one_is_not() {
         assert_eq!(writes(true, &[100, 150, 200], 5), [105, 705]);
-        assert_eq!(writes(true, &[100, 150, 200], 900), [140, 150, 200]);
+        assert_eq!(writes(true, &[100, 150, 200], 900), [180, 200]);
     }
 }

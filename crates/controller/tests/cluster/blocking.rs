@@ -296,7 +296,7 @@ async fn with_many_edges_only_the_leader_sends_a_flood_unless_it_fails_and_no_fl
     cluster.flood(host(100));
     assert!(cluster.time_to_filter(host(100)).await <= Duration::from_millis(610));
     cluster.kill(leader);
-    for (last, most_ms) in [(101, 45), (102, 12)] {
+    for (last, most_ms) in [(101, 85), (102, 12)] {
         cluster.flood(host(last));
         assert!(cluster.time_to_filter(host(last)).await <= Duration::from_millis(most_ms), "flood {last}");
     }
