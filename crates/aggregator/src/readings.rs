@@ -76,13 +76,14 @@ impl Sources<'_> {
                 other => lost_from(other) == Some(collector),
             })
         };
-        let unheard =
-            self.collectors.iter().filter(|id| !self.detector.has_heard(**id, epoch) && !is_away(**id));
-        let lack = |id: &CollectorId| match self.streams.is_silent(*id, self.now) {
-            true => Lack::Unclosed(*id, Unclosed::Silent),
-            false => Lack::Short(*id),
-        };
-        window.lacks.iter().cloned().chain(unheard.map(lack)).collect()
+        let unheard = self.collectors.iter().filter_map(|id| match self.detector.has_heard(*id, epoch) {
+            Some(true) => None,
+            _ if is_away(*id) => None,
+            _ if self.streams.is_silent(*id, self.now) => Some(Lack::Unclosed(*id, Unclosed::Silent)),
+            Some(false) => Some(Lack::Short(*id)),
+            None => Some(Lack::Unclosed(*id, Unclosed::Behind)),
+        });
+        window.lacks.iter().cloned().chain(unheard).collect()
     }
 }
 

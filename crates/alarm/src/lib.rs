@@ -28,6 +28,12 @@ fn slice_of(time: Time) -> i64 {
     time.0.div_euclid(SLICE_MS)
 }
 
+/// The number of the half second that holds a slice.
+#[inline]
+fn half_of(slice: i64) -> i64 {
+    slice.div_euclid(i64::from(SECOND / 2))
+}
+
 #[inline]
 fn bits_of(address: IpAddr) -> u128 {
     match address {

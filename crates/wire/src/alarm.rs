@@ -2,6 +2,7 @@
 //!
 //! Nothing here is spooled or resent, since evidence is useless after ten seconds.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Class, ClassSet, NodeName, Time};
@@ -28,7 +29,9 @@ pub struct Alarm {
     /// Some of its exporters steadily send their records over half a second after the flows have ended.
     pub has_slow_exporters: bool,
     /// Of the traffic that nobody watches.
-    pub signs: Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>,
+    pub signs: Signs,
+    /// The same for a backlog, by the half second since 1970 in which it was sent.
+    pub old_signs: BTreeMap<i64, Signs>,
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
@@ -36,7 +39,7 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn sign_count(&self) -> usize {
-        self.signs.v4.len() + self.signs.v6.len()
+        self.old_signs.values().chain([&self.signs]).map(|signs| signs.v4.len() + signs.v6.len()).sum()
     }
 
     pub fn sum_count(&self) -> usize {
@@ -48,6 +51,8 @@ impl Alarm {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
     }
 }
+
+pub type Signs = Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>;
 
 /// A list for each address family.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

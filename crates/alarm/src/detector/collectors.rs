@@ -36,13 +36,11 @@ pub(super) struct Collectors {
     pub(super) origin: Time,
     /// Since this time of reading, no collector's alarms have begun or had a break.
     pub(super) whole_from: Time,
-    /// The newest time of reading. Buckets leak by this, so that a replica that catches up does not take that for a rise.
-    pub(super) newest: Time,
 }
 
 impl Collectors {
     pub(super) fn new(now: Time) -> Self {
-        Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now, newest: now }
+        Self { streams: Vec::new(), origin: Time::start_of(now.epoch()), whole_from: now }
     }
 
     /// `answered` is the number of this replica's last watch that the alarm answers.
@@ -62,7 +60,6 @@ impl Collectors {
             self.whole_from = self.whole_from.max(stream.whole_from);
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
-        self.newest = self.newest.max(alarm.read_at).min(now);
         stream.answered = answered.unwrap_or(stream.answered);
     }
 
@@ -82,12 +79,11 @@ impl Collectors {
             .all(|stream| stream.answered >= number || now.ms_since(stream.heard_at) > PRESENT_MS)
     }
 
-    /// Whether all that a collector read in some stretch of time has come.
-    pub(super) fn has_all(&self, id: CollectorId, stretch: Range<Time>) -> bool {
-        self.streams.get(usize::from(id)).is_some_and(|stream| {
-            let overlaps = |lost: &Range<Time>| lost.start < stretch.end && stretch.start < lost.end;
-            stream.read_at >= stretch.end && !stream.breaks.iter().any(overlaps)
-        })
+    /// Whether all that a collector read in some stretch of time has come. `None` if the rest may yet.
+    pub(super) fn has_all(&self, id: CollectorId, stretch: Range<Time>) -> Option<bool> {
+        let stream = self.streams.get(usize::from(id))?;
+        let is_lost = stream.breaks.iter().any(|lost| lost.start < stretch.end && stretch.start < lost.end);
+        (is_lost || stream.read_at >= stretch.end).then_some(!is_lost)
     }
 }
 

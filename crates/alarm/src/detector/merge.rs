@@ -15,7 +15,10 @@ use super::warmth::Place;
 use super::{CollectorId, Detector};
 
 const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_model::SLICE_MS) as Slice;
+use crate::{half_of, slice_of};
 
+/// An alarm that is older than this when it is handled is a backlog.
+const LATE_MS: i64 = 300;
 /// Signs and sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -25,8 +28,17 @@ impl Detector {
         let plan = self.plan.clone();
         self.collectors.handle(collector, alarm, answered, self.now);
         self.warmth.prepare(alarm, self.now);
-        self.add_signs(&plan, &alarm.signs.v4);
-        self.add_signs(&plan, &alarm.signs.v6);
+        let late = (self.now.ms_since(alarm.read_at) > LATE_MS).then(|| half_of(slice_of(alarm.read_at)));
+        let old = alarm.old_signs.iter().map(|(half, signs)| (Some(*half), signs));
+        // A flood has signs to spare, so a replica that is short of time catches up by skipping them.
+        for (half, signs) in old
+            .chain([(late, &alarm.signs)])
+            .filter(|_| late.is_none() || !self.is_behind)
+            .collect::<Vec<_>>()
+        {
+            self.add_signs(&plan, half, &signs.v4);
+            self.add_signs(&plan, half, &signs.v6);
+        }
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let arrived = read - Slice::from(run.age);
@@ -44,7 +56,7 @@ impl Detector {
         alarm.totals.iter().for_each(|total| self.add_total(collector, read, *total));
     }
 
-    fn add_signs<A: Copy + Into<IpAddr>>(&mut self, plan: &Plan, signs: &[Sign<A>]) {
+    fn add_signs<A: Copy + Into<IpAddr>>(&mut self, plan: &Plan, half: Option<i64>, signs: &[Sign<A>]) {
         let (mut owners, mut places) = (Vec::with_capacity(BATCH), [Place::default(); BATCH]);
         for signs in signs.chunks(BATCH) {
             plan.customers.owners().find(signs, |sign| sign.host.into(), &mut owners);
@@ -54,7 +66,7 @@ impl Detector {
             for (sign, place) in signs.iter().zip(places).filter(|(_, place)| place.row != NO_ROW) {
                 let amounts = sign.weights.map(|weight| weight.amount());
                 for level in Level::ALL {
-                    if self.warmth.pour(level, place, sign.tag.class(), amounts, self.collectors.newest) {
+                    if self.pour(level, place, half, sign.tag, amounts) {
                         self.watch_around(
                             sign.host.into(),
                             level,
@@ -63,6 +75,15 @@ impl Detector {
                     }
                 }
             }
+        }
+    }
+
+    /// Says whether some traffic makes its target warm. `half` is when it was sent, if that was not just now.
+    #[inline(always)]
+    fn pour(&mut self, level: Level, place: Place, half: Option<i64>, tag: Tag, amounts: [f32; 2]) -> bool {
+        match half {
+            None => self.warmth.pour(level, place, tag.class(), amounts, self.now),
+            Some(half) => self.warmth.pour_old(level, (place, half), tag.class(), amounts, self.now),
         }
     }
 
@@ -183,7 +204,9 @@ impl Detector {
     #[inline(always)]
     fn warm(&mut self, level: Level, (place, row): (Place, &Row), piece: &Piece, is_backfill: bool) {
         let Share { tag, sums, .. } = piece.share;
-        if !is_backfill && self.warmth.pour(level, place, tag.class(), sums, self.collectors.newest) {
+        let is_old = piece.delay > 0 || self.now.ms_since(self.time(piece.arrived())) > LATE_MS;
+        let half = is_old.then(|| half_of(slice_of(self.time(piece.sent()))));
+        if !is_backfill && self.pour(level, place, half, tag, sums) {
             self.watch(row.target(level, piece.host), place.row);
         }
     }

@@ -87,6 +87,7 @@ pub struct Detector {
     /// Kept from one alarm to the next for its memory.
     pieces: Vec<(log::Piece, bool)>,
     has_dual_export: bool,
+    is_behind: bool,
     aged_at: Time,
 }
 
@@ -108,6 +109,7 @@ impl Detector {
             read: BTreeSet::new(),
             pieces: Vec::new(),
             has_dual_export: false,
+            is_behind: false,
             aged_at: now,
         }
     }
@@ -125,6 +127,11 @@ impl Detector {
 
     pub fn set_plans(&mut self, plans: Plans) {
         self.plans = plans;
+    }
+
+    /// Says whether the replica gets less processor time than it needs.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
     }
 
     pub fn handle_time(&mut self, now: Time) {

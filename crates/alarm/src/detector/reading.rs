@@ -57,8 +57,8 @@ impl Detector {
         }
     }
 
-    /// Whether every alarm has come in which a collector can have had prompt records of a second.
-    pub fn has_heard(&self, collector: CollectorId, epoch: Epoch) -> bool {
+    /// Whether every alarm has come in which a collector can have had prompt records of a second. `None` if they may yet.
+    pub fn has_heard(&self, collector: CollectorId, epoch: Epoch) -> Option<bool> {
         self.collectors.has_all(
             collector,
             Time::start_of(epoch)..Time::start_of(epoch + 1).plus_ms(TOTAL_SLICES * SLICE_MS),

@@ -3,6 +3,9 @@
 //! Each target has a leaky bucket, and is warm when that overflows. The leak and the depth are chosen so that a burst
 //! of one and a half times the limit overflows it all but certainly, and a lasting flood does so by the time it crosses.
 //! A limit that many signs stand for gets a faster leak, so a busy target is not watched at half of its limit.
+//!
+//! A backlog comes all at once, and would overflow every busy target's bucket. So its signs go to other buckets, one for
+//! each target and each second of sending that starts on a half second.
 
 use std::hash::BuildHasher;
 use std::net::IpAddr;
@@ -28,8 +31,12 @@ const CHEAP: f32 = 200_000.0;
 const HIGHEST_GAIN: f32 = 8.0;
 /// Each counts at least double while some exporter is slow, for so long after the last word of it.
 const SLOW_EXPORT: (f32, i64) = (2.0, 60_000);
+/// The buckets of a backlog's seconds. One holds three quarters of any burst, and most of steady traffic fits.
+const BACKLOG: Shape = Shape::new(0.5, 0.85);
+/// The rate of signs and sums is taken over this time when it rises, and falls by half in a period at most.
+const QUICK_MS: i64 = 50;
 const FEWEST_BUCKETS: usize = 1 << 10;
-const MOST_BUCKETS: usize = 1 << 24;
+const MOST_BUCKETS: usize = 1 << 22;
 
 /// A leaky bucket, as the moment at which it will be empty. Moments wrap around.
 #[derive(Clone, Copy, Default)]
@@ -112,9 +119,11 @@ pub(super) struct Place {
 /// The buckets of all targets. Hosts and subnets share them by hash, which can only make one warm too soon.
 pub(super) struct Warmth {
     rows: Vec<(Levels, Bucket)>,
-    hashed: [Vec<Bucket>; 2],
-    /// The signs and sums of this period of a second and a half, and of the last.
-    counts: [usize; 2],
+    /// For hosts, for subnets, and for backlogs.
+    hashed: [Vec<Bucket>; 3],
+    /// The signs and sums that have come since a moment, and about how many come in a second.
+    count: (usize, Time),
+    rate: f32,
     slow_until: Time,
     gain: f32,
 }
@@ -123,8 +132,9 @@ impl Warmth {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut warmth = Self {
             rows: Vec::new(),
-            hashed: [(); 2].map(|()| vec![Bucket(0); FEWEST_BUCKETS]),
-            counts: [0; 2],
+            hashed: [(); 3].map(|()| vec![Bucket(0); FEWEST_BUCKETS]),
+            count: Default::default(),
+            rate: 0.0,
             slow_until: Time::default(),
             gain: HIGHEST_GAIN,
         };
@@ -145,9 +155,11 @@ impl Warmth {
     #[inline]
     pub(super) fn find(&self, row: RowId, host: IpAddr) -> Place {
         let keys = [bits_of(host), u128::from(subnet_key(host)) << 32 | u128::from(row)];
-        let hashed =
-            keys.map(|key| FixedState::default().hash_one(key) as u32 & (self.hashed[0].len() as u32 - 1));
-        self.hashed.iter().zip(hashed).for_each(|(buckets, place)| prefetch_index(buckets, place as usize));
+        let hashed = keys.map(|key| FixedState::default().hash_one(key) as u32);
+        self.hashed
+            .iter()
+            .zip(hashed)
+            .for_each(|(buckets, place)| prefetch_index(buckets, place as usize & (buckets.len() - 1)));
         prefetch_index(&self.rows, row as usize);
         Place { row, hashed }
     }
@@ -162,31 +174,59 @@ impl Warmth {
         amounts: [f32; 2],
         now: Time,
     ) -> bool {
-        let ((levels, of_row), [hosts, subnets]) = (&mut self.rows[place.row as usize], &mut self.hashed);
+        let ((levels, of_row), [hosts, subnets, _]) = (&mut self.rows[place.row as usize], &mut self.hashed);
+        let mask = hosts.len() - 1;
         let (bucket, load) = match level {
-            Level::Host => (&mut hosts[place.hashed[0] as usize], levels.host.load(class, amounts)),
-            Level::Subnet => (&mut subnets[place.hashed[1] as usize], levels.wide[0].load(amounts)),
+            Level::Host => (&mut hosts[place.hashed[0] as usize & mask], levels.host.load(class, amounts)),
+            Level::Subnet => (&mut subnets[place.hashed[1] as usize & mask], levels.wide[0].load(amounts)),
             Level::Prefix => (of_row, levels.wide[1].load(amounts)),
         };
         bucket.pour(load * self.gain, levels.shapes[level as usize], now)
     }
 
-    /// Call it before each alarm is poured. It keeps a bucket for each of a period's signs, and sets the gain.
+    /// The same for traffic that was sent in an earlier half second.
+    pub(super) fn pour_old(
+        &mut self,
+        level: Level,
+        (place, half): (Place, i64),
+        class: Class,
+        amounts: [f32; 2],
+        now: Time,
+    ) -> bool {
+        let (levels, buckets) = (&self.rows[place.row as usize].0, &mut self.hashed[2]);
+        let (target, load) = match level {
+            Level::Host => (place.hashed[0], levels.host.load(class, amounts)),
+            Level::Subnet => (place.hashed[1], levels.wide[0].load(amounts)),
+            Level::Prefix => (place.row, levels.wide[1].load(amounts)),
+        };
+        let (first, mask) =
+            (FixedState::default().hash_one(u64::from(target) << 2 | level as u64) as i64, buckets.len() - 1);
+        [half - 1, half]
+            .map(|second| {
+                buckets[first.wrapping_add(second) as usize & mask].pour(load * self.gain, BACKLOG, now)
+            })
+            .contains(&true)
+    }
+
+    /// Call it before each alarm is poured. It keeps a bucket for each sign of half a second, and sets the gain.
     pub(super) fn prepare(&mut self, alarm: &Alarm, now: Time) {
-        self.counts[0] += alarm.sign_count() + alarm.sum_count();
-        let count = self.counts[0].max(self.counts[1]);
-        while self.hashed[0].len() < count.min(MOST_BUCKETS) {
+        if now.ms_since(self.count.1) >= QUICK_MS {
+            self.count = (0, now);
+        }
+        self.count.0 += alarm.sign_count() + alarm.sum_count();
+        self.rate = self.rate.max(self.count.0 as f32 * 1000.0 / QUICK_MS as f32);
+        while self.hashed[0].len() < (self.rate as usize / 2).min(MOST_BUCKETS) {
             self.hashed.iter_mut().for_each(|buckets| buckets.extend_from_within(..));
         }
         if alarm.has_slow_exporters {
             self.slow_until = now.plus_ms(SLOW_EXPORT.1);
         }
         let least = if now < self.slow_until { SLOW_EXPORT.0 } else { 1.0 };
-        self.gain = (1.5 * CHEAP / count as f32).clamp(least, HIGHEST_GAIN);
+        self.gain = (CHEAP / self.rate).clamp(least, HIGHEST_GAIN);
     }
 
     /// Call it every second and a half.
     pub(super) fn end_period(&mut self) {
-        self.counts = [0, self.counts[0]];
+        self.rate /= 2.0;
     }
 }

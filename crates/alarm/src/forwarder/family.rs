@@ -14,7 +14,7 @@ use super::routes::{Route, Routes};
 use super::totals::{Owner, Totals};
 use super::watched::{Filter, Watched};
 use super::{Origin, Origins};
-use crate::slice_of;
+use crate::{half_of, slice_of};
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
 const BATCH: usize = 256;
@@ -162,8 +162,14 @@ impl<A: Address> Family<A> {
                 let random = out.random.u32(..);
                 let weights = amounts.map(|amount| Weight::new(amount / chance, random));
                 for shard in shards(route, out.overlaps) {
-                    let signs = A::signs(&mut alarm_for(&mut out.alarms, shard).signs);
-                    signs.push(Sign { host: record.host, tag: record.tag, weights });
+                    let alarm = alarm_for(&mut out.alarms, shard);
+                    let signs = match *origins.get(record.origin) {
+                        Origin { delay: 0, .. } => &mut alarm.signs,
+                        Origin { arrived, delay, .. } => {
+                            alarm.old_signs.entry(half_of(arrived - i64::from(delay))).or_default()
+                        }
+                    };
+                    A::signs(signs).push(Sign { host: record.host, tag: record.tag, weights });
                 }
             }
         }

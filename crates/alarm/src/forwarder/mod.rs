@@ -226,7 +226,7 @@ impl Forwarder {
                 alarm.answered =
                     replicas.filter_map(|replica| self.asked.remove_entry(&replica.name)).collect();
             }
-            let is_empty = alarm.signs.is_empty()
+            let is_empty = alarm.sign_count() == 0
                 && alarm.runs.is_empty()
                 && alarm.totals.is_empty()
                 && alarm.answered.is_empty();

@@ -35,9 +35,20 @@ fn a_busy_shard_watches_only_warm_targets_and_lets_go_of_what_a_backlog_has_warm
         *arrival = START.plus_ms(5000);
     }
     shard.play_until(5500);
-    assert!(shard.detector.watched() > 1000);
+    assert!(shard.detector.watched() > 1000, "records that do not say when they were sent look like a burst");
     assert_eq!(shard.play_until(12_000), []);
     assert_eq!(shard.detector.whole_watch().start, [victim()[0].into()]);
+}
+
+#[test]
+fn a_backlog_of_all_routers_starts_few_watches_and_a_flood_in_it_is_found() {
+    let mut shard = busy_shard(0..8000);
+    shard.send(&victim(), Udp, 200, 2500..4500);
+    shard.send(&hosts("10.1.64.0/25"), Udp, 126 * 5, 0..8000);
+    let stalled = shard.samples.extract_if(.., |(at, _)| (2000..6000).contains(&at.ms_since(START)));
+    shard.copies = stalled.map(|(sent, sample)| (START.plus_ms(6000), 0, sent, sample)).collect();
+    assert_eq!(targets(&shard.play_until(6500)), ["10.1.2.3/32"]);
+    assert!(shard.detector.watched() < 10, "{}", shard.detector.watched());
 }
 
 #[test]

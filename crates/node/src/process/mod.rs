@@ -2,8 +2,6 @@
 
 mod admitted;
 mod folder;
-#[cfg(target_env = "gnu")]
-mod heap;
 mod oscillator;
 mod tls;
 mod usage;
@@ -85,10 +83,6 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     let clock = Clock::new(oscillator::Machine::start(&me.name));
     let monitor = Monitor::new(&clock);
     usage::register(&monitor);
-    #[cfg(target_env = "gnu")]
-    if me.role != Role::Controller {
-        tokio::spawn(heap::trim_now_and_then());
-    }
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
     let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
     tokio::spawn(admitted::keep(mesh.admitted.subscribe(), data_dir));
