@@ -14,7 +14,7 @@ use super::track::Test;
 use super::warmth::Place;
 use super::{CollectorId, Detector};
 
-const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_model::SLICE_MS) as Slice;
+const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_wire::alarm::SLICE_MS) as Slice;
 use crate::{half_of, slice_of};
 
 /// An alarm that is older than this when it is handled is a backlog.
