@@ -72,6 +72,10 @@ impl Api {
         }
     }
 
+    pub fn attacks(&self) -> Arc<floodwall_attacks::Attacks> {
+        self.attacks.clone()
+    }
+
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
     pub fn router(self, tokens: &Tokens, monitor: &Monitor) -> Router {
         let (routes, mut document) =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
-use floodwall_model::{NodeName, Role, RuleId, Time};
+use floodwall_model::{NodeName, Role, RuleId, Time, Volume};
 use floodwall_node::{Frame, Net, Shelf};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
@@ -74,6 +74,12 @@ impl Attacks {
     /// How a rule or an alert fares now, as this controller hears it.
     pub fn present(&self, target: IpNet, id: &str) -> Present {
         self.recorder().present(target, id, self.controller.now().epoch())
+    }
+
+    /// An attack's busiest second, from this controller's record alone, so that no peer is waited for.
+    pub async fn peak(&self, id: &str) -> Option<Volume> {
+        let records = self.ask(self.controller.name(), Question::Get(id.into(), Steps::default())).await?;
+        Some(records.first()?.head.totals.peak)
     }
 
     /// The matching attacks, newest first, without their curves or edges.

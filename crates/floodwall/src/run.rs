@@ -64,10 +64,10 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let texts = files.texts.clone();
             let (controller, run) = floodwall_controller::start(env, files).await?;
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
-            floodwall_hooks::start(controller.clone(), config, &monitor, |rule| {
+            let api = floodwall_api::Api::new(controller.clone(), config.clone());
+            floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
-            let api = floodwall_api::Api::new(controller, config.clone());
             let routes = api.router(&tokens(config)?, &monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.

@@ -345,6 +345,38 @@ fn slack_and_pagerduty_hear_the_customer_the_rate_the_blackhole_and_a_link() {
     assert!(!pagerduty.heard.requests.lock().unwrap()[0].1.contains_key("authorization"));
 }
 
+#[test]
+fn the_end_of_an_attack_gives_its_recorded_peak_and_not_the_rate_that_proved_it() {
+    let slack = Listener::answering(200);
+    let customers = "customer,prefix,host_pps\nacme,198.18.0.0/16,200k\n".into();
+    let hook = format!("[[hook]]\nname = 'chat'\nformat = 'slack'\nurl = '{}'", slack.url);
+    let mut cluster = init(Spec { customers, ..Spec::default() }, &hook);
+    cluster.start_all();
+    flood_until_heard(&cluster, &slack);
+    let rule =
+        eventually("the rule", || cluster.get("controller-0", "/api/v1/rules").1["rules"].get(0).cloned());
+    let (id, proved) = (rule["id"].as_str().unwrap(), rule["measured"]["packets"].as_u64().unwrap());
+
+    let (router, mut sequences) = (std::net::UdpSocket::bind("127.0.0.2:0").unwrap(), 0..);
+    eventually("a much larger second on record", || {
+        for sequence in sequences.by_ref().take(100) {
+            router.send_to(&flood(sequence), cluster.node("collector-0").flows.as_ref().unwrap()).unwrap();
+        }
+        let (_, attacks) = cluster.get("controller-0", "/api/v1/attacks");
+        (attacks["attacks"][0]["totals"]["peak"]["packets"].as_u64()? > 5 * proved).then_some(())
+    });
+    withdraw(&cluster, "controller-0", id);
+
+    let peak = |headline: &str| {
+        let requests = slack.heard.requests.lock().unwrap();
+        let text = requests.iter().find_map(|(.., body)| body["text"].as_str()?.strip_prefix(headline))?;
+        let (number, unit) = text.split_once(", peak ")?.1.split_once(' ')?;
+        Some(number.parse::<f64>().ok()? * if unit.starts_with('M') { 1e6 } else { 1e3 })
+    };
+    let (first, last) = (peak("Blocked").unwrap(), eventually("the end", || peak("Ended")));
+    assert!(last > 2.0 * first, "a peak of {last} pps, after a first message of {first}");
+}
+
 fn flood_until_heard(cluster: &Cluster, listener: &Listener) {
     let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut sequence = 0;

@@ -19,10 +19,11 @@ mod webhook;
 use std::io;
 use std::sync::Arc;
 
+use floodwall_attacks::Attacks;
 use floodwall_config::{Config, Hook, HookKind};
 use floodwall_controller::Handle;
 use floodwall_node::Monitor;
-use floodwall_rules::Event;
+use floodwall_rules::{Event, EventKind};
 
 pub use crate::notice::Describe;
 use crate::script::Script;
@@ -30,10 +31,16 @@ use crate::webhook::Webhook;
 
 /// Starts delivering whenever this controller leads. That has a thread and a runtime to itself, so a
 /// stuck hook holds nothing that a rule needs.
-pub fn start(controller: Handle, config: &Config, monitor: &Monitor, describe: Describe) -> io::Result<()> {
+pub fn start(
+    controller: Handle,
+    attacks: Arc<Attacks>,
+    config: &Config,
+    monitor: &Monitor,
+    describe: Describe,
+) -> io::Result<()> {
     let families = metrics::Families::register(monitor);
     let dashboard = config.node(controller.name()).map_err(io::Error::other)?.member().http;
-    let sender = Arc::new(Sender { describe, dashboard });
+    let sender = Arc::new(Sender { describe, dashboard, attacks });
     let courier = |hook: &Hook| {
         courier::Courier::new(
             &hook.name,
@@ -65,6 +72,22 @@ struct Sender {
     describe: Describe,
     /// The base URL at which it serves the dashboard.
     dashboard: String,
+    attacks: Arc<Attacks>,
+}
+
+impl Sender {
+    /// A rule keeps the rate at which it was proved, which is near the limit however large the flood grew. So its end
+    /// takes the peak from the record of the attack.
+    async fn with_recorded_peak(&self, event: &Event) -> Event {
+        let mut event = event.clone();
+        if event.kind == EventKind::End
+            && let Some(peak) = self.attacks.peak(event.rule.id()).await
+        {
+            let rule = Arc::make_mut(&mut event.rule);
+            rule.peak = rule.peak.zip(peak, u64::max);
+        }
+        event
+    }
 }
 
 enum Receiver {

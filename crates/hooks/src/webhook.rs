@@ -67,8 +67,12 @@ impl Webhook {
         let (notice, (request, token)) = (Notice::of(event, sender.describe), self.request()?);
         let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
         let body = match self.settings.format {
-            HookFormat::Slack => message::slack(event, dashboard).to_string(),
-            HookFormat::Pagerduty => message::pagerduty(event, dashboard, &token).to_string(),
+            HookFormat::Slack => {
+                message::slack(&sender.with_recorded_peak(event).await, dashboard).to_string()
+            }
+            HookFormat::Pagerduty => {
+                message::pagerduty(&sender.with_recorded_peak(event).await, dashboard, &token).to_string()
+            }
             _ => notice.json(),
         };
         let request = request.header("Idempotency-Key", &notice.id).body(body);
