@@ -54,3 +54,4 @@ the sketch. The files follow the data's path.
 - [Stored files: damage, full disks and later versions](stored-files.md)
 - [A new maintainer's review](review.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)
+- [A manual by tasks](manual.md)
