@@ -258,6 +258,14 @@ impl Windows {
     }
 }
 
+/// What a collector's exporters share one bound on.
+#[derive(Default)]
+pub(crate) struct Memory {
+    held_records: usize,
+    held_bytes: usize,
+    flow_ends: FlowEnds,
+}
+
 /// Where records go, with the collector's counts of what is being held back.
 pub(crate) struct Outlet<'a, F> {
     pub(crate) windows: &'a mut Windows,
@@ -267,7 +275,12 @@ pub(crate) struct Outlet<'a, F> {
     pub(crate) count: &'a mut F,
 }
 
-impl<F: FnMut(&Flows<'_>)> Outlet<'_, F> {
+impl<'a, F: FnMut(&Flows<'_>)> Outlet<'a, F> {
+    pub(crate) fn new(windows: &'a mut Windows, memory: &'a mut Memory, count: &'a mut F) -> Self {
+        let Memory { held_records, held_bytes, flow_ends } = memory;
+        Self { windows, held_records, held_bytes, flow_ends, count }
+    }
+
     /// Returns whether the record is late for a window that closed as complete.
     #[inline(always)]
     pub(crate) fn emit(&mut self, flows: &Flows<'_>) -> bool {

@@ -78,14 +78,7 @@ impl Exporters {
             datagram.misfits.clear();
             datagram.skips = Default::default();
         }
-        let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
-        let mut outlet = Outlet {
-            windows: &mut self.windows,
-            held_records,
-            held_bytes,
-            flow_ends: &mut self.flow_ends,
-            count,
-        };
+        let mut outlet = Outlet::new(&mut self.windows, &mut self.memory, count);
         if !is_open {
             exporter.open_stream(datagram, arrived, &mut outlet);
         }

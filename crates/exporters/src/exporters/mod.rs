@@ -16,11 +16,10 @@ use crate::exporter::Exporter;
 use crate::gaps::{Lack, Marks, Reason};
 use crate::health::health;
 use crate::lags::LONGEST_LAG;
-use crate::lengths::FlowEnds;
 use crate::pace::Pace;
 use crate::span::{Ms, SECOND, Span};
 use crate::succession::Move;
-use crate::windows::{KEPT, Outlet, SHORTEST_WAIT, Verdict, Windows};
+use crate::windows::{KEPT, Memory, Outlet, SHORTEST_WAIT, Verdict, Windows};
 use floodwall_model::routers::Settings;
 
 const MAX_EXPORTERS: usize = 4_096;
@@ -100,15 +99,13 @@ pub struct Exporters {
     agents: Agents,
     /// Streams that may have moved, until it is known.
     moves: Vec<Move>,
-    flow_ends: FlowEnds,
     /// No longer allowed, but perhaps still holding records.
     dismissed: Vec<Exporter>,
     windows: Windows,
     /// Losses that cannot be laid to one exporter.
     marks: Marks,
     socket: Pace,
-    held_records: usize,
-    held_bytes: usize,
+    memory: Memory,
     /// An upper bound between reviews.
     streams: usize,
     now: Ms,
@@ -143,13 +140,11 @@ impl Exporters {
             exporters: BTreeMap::new(),
             agents: Agents::default(),
             moves: Vec::new(),
-            flow_ends: FlowEnds::default(),
             dismissed: Vec::new(),
             windows: Windows::new(now, time),
             marks: Marks::default(),
             socket: Pace::new(now),
-            held_records: 0,
-            held_bytes: 0,
+            memory: Memory::default(),
             streams: 0,
             now,
             reviewed_at: now,
@@ -191,14 +186,7 @@ impl Exporters {
     pub fn handle_tick(&mut self, read_through: Instant, time: Time, count: &mut impl FnMut(&Flows<'_>)) {
         self.windows.handle_time(ms(read_through), time);
         self.now = self.now.max(ms(read_through));
-        let (held_records, held_bytes) = (&mut self.held_records, &mut self.held_bytes);
-        let mut outlet = Outlet {
-            windows: &mut self.windows,
-            held_records,
-            held_bytes,
-            flow_ends: &mut self.flow_ends,
-            count,
-        };
+        let mut outlet = Outlet::new(&mut self.windows, &mut self.memory, count);
         self.dismissed.drain(..).for_each(|exporter| exporter.dismiss(&mut outlet));
         for exporter in self.exporters.values_mut() {
             exporter.handle_time(self.now, &mut self.decoder, &mut self.datagram, &mut outlet);
