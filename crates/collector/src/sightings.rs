@@ -21,13 +21,14 @@ use crate::tallies::{Family, Page, Rest, Run, Tallies};
 
 const DELAY: Duration = Duration::from_secs(1);
 /// Pages are examined in batches this far apart, so that the targets' tallies are fetched into the cache less often.
-const BETWEEN_BATCHES: Duration = Duration::from_millis(250);
-/// A page takes no more datagrams once it has this many records and datagrams, or is this old.
-const PAGE: (usize, Duration) = (1920, Duration::from_millis(100));
+const BETWEEN_BATCHES: Duration = Duration::from_millis(120);
+/// A page takes no more datagrams once it has this many records of one family, or is this old. That nearly fills
+/// the room that a list doubles to.
+const PAGE: (usize, Duration) = (2000, Duration::from_millis(100));
 /// Records and datagrams together: about 6 MiB of IPv4, and 10 MiB of IPv6. Above this many a second, they wait
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
-const SPARE_PAGES: usize = 32;
+const SPARE_PAGES: usize = 16;
 
 /// What a sighting needs of a record besides its sample.
 #[derive(Clone, Copy)]
@@ -71,7 +72,7 @@ impl Sightings {
     /// Notes where the records that follow come from. They end within hours of `time`.
     #[inline]
     pub(crate) fn begin(&mut self, exporter: IpAddr, arrived: Instant, time: Time) {
-        if self.open.len() >= PAGE.0 {
+        if self.open.v4.rests.len().max(self.open.v6.rests.len()).max(self.open.runs.len()) >= PAGE.0 {
             self.turn_page();
         }
         if self.open.runs.is_empty() {
