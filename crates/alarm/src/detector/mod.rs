@@ -132,6 +132,9 @@ impl Detector {
     /// Says whether the replica gets less processor time than it needs.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+        if is_behind {
+            self.warmth.spare_time();
+        }
     }
 
     pub fn handle_time(&mut self, now: Time) {

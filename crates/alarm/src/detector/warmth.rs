@@ -35,8 +35,10 @@ const SLOW_EXPORT: (f32, i64) = (2.0, 60_000);
 const BACKLOG: Shape = Shape::new(0.5, 0.85);
 /// The rate of signs and sums is taken over this time when it rises, and falls by half in a period at most.
 const QUICK_MS: i64 = 50;
-const FEWEST_BUCKETS: usize = 1 << 10;
-const MOST_BUCKETS: usize = 1 << 22;
+/// There is a hashed bucket for each so many signs a second at their peak. One leaks seventy or more.
+const SIGNS_PER_BUCKET: usize = 12;
+const FEWEST_BUCKETS: usize = 1 << 12;
+const MOST_BUCKETS: usize = 1 << 20;
 
 /// A leaky bucket, as the moment at which it will be empty. Moments wrap around.
 #[derive(Clone, Copy, Default)]
@@ -83,28 +85,55 @@ impl Bucket {
     }
 }
 
-/// One row's limits at each level, as buckets need them.
+/// A row with up to two to the power of this many subnets has a bucket for each.
+const DENSE_BITS: u8 = 8;
+
+/// One row's limits at each level, and the bucket of its whole prefix, in one cache line.
+#[repr(align(64))]
 struct Levels {
     host: Scale,
     wide: [UnitLoads; 2],
-    shapes: [Shape; 3],
+    /// Each level's [`Shape::per_load`].
+    per_load: [f32; 3],
+    bucket: Bucket,
+    /// Where the buckets of its subnets start, unless they are too many.
+    first_subnet: u32,
+    subnet_bits: u8,
+    /// The level at which the row's whole prefix is a target.
+    widest: Level,
 }
 
 impl Levels {
-    fn of(row: &Row) -> Self {
-        let limits = Level::ALL.map(|level| row.limit(row.target(level, row.prefix.addr())));
-        let lowest = lowest_limit(row);
+    /// `subnets` counts the buckets that rows have taken.
+    fn of(row: &Row, subnets: &mut u32) -> Self {
+        let targets = Level::ALL.map(|level| row.target(level, row.prefix.addr()));
+        let (limits, lowest) = (targets.map(|target| row.limit(target)), lowest_limit(row));
         let times = |limit: Limit| {
             let times =
                 |own: u64, lowest: u64| if own == u64::MAX { f32::MAX } else { own as f32 / lowest as f32 };
             times(limit.pps, lowest.pps).min(times(limit.bps, lowest.bps))
         };
         let host = limits[0].tighter(row.limits.tightest_for_host());
+        let shape = |limit| Shape::for_signs(signs_per_limit(row) * times(limit).max(1.0));
+        let (first_subnet, subnet_bits) = (*subnets, targets[1].prefix_len() - row.prefix.prefix_len());
+        *subnets += if (1..=DENSE_BITS).contains(&subnet_bits) { 1 << subnet_bits } else { 0 };
         Self {
             host: Scale::new(limits[0], &row.limits.by_class),
             wide: [limits[1], limits[2]].map(UnitLoads::of),
-            shapes: [host, limits[1], limits[2]]
-                .map(|limit| Shape::for_signs(signs_per_limit(row) * times(limit).max(1.0))),
+            per_load: [host, limits[1], limits[2]].map(|limit| shape(limit).per_load),
+            bucket: Bucket(0),
+            first_subnet,
+            subnet_bits,
+            widest: Level::ALL[targets.iter().position(|target| *target == row.prefix).unwrap_or(2)],
+        }
+    }
+
+    #[inline(always)]
+    fn load(&self, level: Level, class: Class, amounts: [f32; 2]) -> f32 {
+        match level {
+            Level::Host => self.host.load(class, amounts),
+            Level::Subnet => self.wide[0].load(amounts),
+            Level::Prefix => self.wide[1].load(amounts),
         }
     }
 }
@@ -113,14 +142,28 @@ impl Levels {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Place {
     pub(super) row: RowId,
-    hashed: [u32; 2],
+    /// A hash of the host, and the low bits of its subnet's number.
+    host: u32,
+    subnet: u32,
 }
 
-/// The buckets of all targets. Hosts and subnets share them by hash, which can only make one warm too soon.
+impl Place {
+    fn of_subnet(self) -> u64 {
+        u64::from(self.subnet) << 32 | u64::from(self.row)
+    }
+}
+
+fn hash(key: u64) -> u32 {
+    FixedState::default().hash_one(key) as u32
+}
+
+/// The buckets of all targets. They are kept few enough to stay in the processor's caches.
 pub(super) struct Warmth {
-    rows: Vec<(Levels, Bucket)>,
-    /// For hosts, for subnets, and for backlogs.
-    hashed: [Vec<Bucket>; 3],
+    rows: Vec<Levels>,
+    subnets: Vec<Bucket>,
+    /// For hosts and for the subnets of very wide rows. Sharing one can only make a target warm too soon.
+    hashed: Vec<Bucket>,
+    backlogs: Vec<Bucket>,
     /// The signs and sums that have come since a moment, and about how many come in a second.
     count: (usize, Time),
     rate: f32,
@@ -130,20 +173,18 @@ pub(super) struct Warmth {
 
 impl Warmth {
     pub(super) fn new(plan: &Plan) -> Self {
-        let mut warmth = Self {
-            rows: Vec::new(),
-            hashed: [(); 3].map(|()| vec![Bucket(0); FEWEST_BUCKETS]),
-            count: Default::default(),
-            rate: 0.0,
-            slow_until: Time::default(),
-            gain: HIGHEST_GAIN,
-        };
+        let (rows, subnets, count, slow_until) = Default::default();
+        let [hashed, backlogs] = [1, 4].map(|times| vec![Bucket(0); times * FEWEST_BUCKETS]);
+        let mut warmth =
+            Self { rows, subnets, hashed, backlogs, count, rate: 0.0, slow_until, gain: HIGHEST_GAIN };
         warmth.set_plan(plan);
         warmth
     }
 
     pub(super) fn set_plan(&mut self, plan: &Plan) {
-        self.rows = plan.customers.rows().iter().map(|row| (Levels::of(row), Bucket(0))).collect();
+        let mut subnets = 0;
+        self.rows = plan.customers.rows().iter().map(|row| Levels::of(row, &mut subnets)).collect();
+        self.subnets = vec![Bucket(0); subnets as usize];
     }
 
     /// A target stays watched while some second of its traffic is over this part of its limit.
@@ -153,15 +194,11 @@ impl Warmth {
 
     /// Finds a host's buckets, and starts to fetch them.
     #[inline]
-    pub(super) fn find(&self, row: RowId, host: IpAddr) -> Place {
-        let keys = [bits_of(host), u128::from(subnet_key(host)) << 32 | u128::from(row)];
-        let hashed = keys.map(|key| FixedState::default().hash_one(key) as u32);
-        self.hashed
-            .iter()
-            .zip(hashed)
-            .for_each(|(buckets, place)| prefetch_index(buckets, place as usize & (buckets.len() - 1)));
+    pub(super) fn find(&self, row: RowId, address: IpAddr) -> Place {
+        let host = FixedState::default().hash_one(bits_of(address)) as u32;
+        prefetch_index(&self.hashed, host as usize & (self.hashed.len() - 1));
         prefetch_index(&self.rows, row as usize);
-        Place { row, hashed }
+        Place { row, host, subnet: subnet_key(address) as u32 }
     }
 
     /// Adds some packets and bytes to the target at one level, and says whether that makes it warm.
@@ -174,14 +211,16 @@ impl Warmth {
         amounts: [f32; 2],
         now: Time,
     ) -> bool {
-        let ((levels, of_row), [hosts, subnets, _]) = (&mut self.rows[place.row as usize], &mut self.hashed);
-        let mask = hosts.len() - 1;
-        let (bucket, load) = match level {
-            Level::Host => (&mut hosts[place.hashed[0] as usize & mask], levels.host.load(class, amounts)),
-            Level::Subnet => (&mut subnets[place.hashed[1] as usize & mask], levels.wide[0].load(amounts)),
-            Level::Prefix => (of_row, levels.wide[1].load(amounts)),
+        let (row, mask) = (&mut self.rows[place.row as usize], self.hashed.len() - 1);
+        let (load, per_load) = (row.load(level, class, amounts) * self.gain, row.per_load[level as usize]);
+        let bucket = match level {
+            _ if level > row.widest => return false,
+            _ if level == row.widest => &mut row.bucket,
+            Level::Host => &mut self.hashed[place.host as usize & mask],
+            _ if row.subnet_bits > DENSE_BITS => &mut self.hashed[hash(place.of_subnet()) as usize & mask],
+            _ => &mut self.subnets[(row.first_subnet + place.subnet % (1 << row.subnet_bits)) as usize],
         };
-        bucket.pour(load * self.gain, levels.shapes[level as usize], now)
+        bucket.pour(load, Shape { per_load, depth: DEPTH * per_load }, now)
     }
 
     /// The same for traffic that was sent in an earlier half second.
@@ -193,36 +232,41 @@ impl Warmth {
         amounts: [f32; 2],
         now: Time,
     ) -> bool {
-        let (levels, buckets) = (&self.rows[place.row as usize].0, &mut self.hashed[2]);
-        let (target, load) = match level {
-            Level::Host => (place.hashed[0], levels.host.load(class, amounts)),
-            Level::Subnet => (place.hashed[1], levels.wide[0].load(amounts)),
-            Level::Prefix => (place.row, levels.wide[1].load(amounts)),
+        let (row, mask) = (&self.rows[place.row as usize], self.backlogs.len() - 1);
+        let target = match level {
+            _ if level > row.widest => return false,
+            Level::Host => place.host,
+            Level::Subnet => hash(place.of_subnet()),
+            Level::Prefix => hash(!u64::from(place.row)),
         };
-        let (first, mask) =
-            (FixedState::default().hash_one(u64::from(target) << 2 | level as u64) as i64, buckets.len() - 1);
-        [half - 1, half]
-            .map(|second| {
-                buckets[first.wrapping_add(second) as usize & mask].pour(load * self.gain, BACKLOG, now)
-            })
-            .contains(&true)
+        let load = row.load(level, class, amounts) * self.gain;
+        let pour = |second: i64| {
+            self.backlogs[target.wrapping_add(second as u32) as usize & mask].pour(load, BACKLOG, now)
+        };
+        [half - 1, half].map(pour).contains(&true)
     }
 
-    /// Call it before each alarm is poured. It keeps a bucket for each sign of half a second, and sets the gain.
+    /// Call it before each alarm is poured. It keeps enough buckets, and sets the gain.
     pub(super) fn prepare(&mut self, alarm: &Alarm, now: Time) {
         if now.ms_since(self.count.1) >= QUICK_MS {
             self.count = (0, now);
         }
         self.count.0 += alarm.sign_count() + alarm.sum_count();
         self.rate = self.rate.max(self.count.0 as f32 * 1000.0 / QUICK_MS as f32);
-        while self.hashed[0].len() < (self.rate as usize / 2).min(MOST_BUCKETS) {
-            self.hashed.iter_mut().for_each(|buckets| buckets.extend_from_within(..));
+        while self.hashed.len() < (self.rate as usize / SIGNS_PER_BUCKET).min(MOST_BUCKETS) {
+            self.hashed.extend_from_within(..);
+            self.backlogs.extend_from_within(..);
         }
         if alarm.has_slow_exporters {
             self.slow_until = now.plus_ms(SLOW_EXPORT.1);
         }
         let least = if now < self.slow_until { SLOW_EXPORT.0 } else { 1.0 };
         self.gain = (CHEAP / self.rate).clamp(least, HIGHEST_GAIN);
+    }
+
+    /// Watching is not cheap for a replica that is short of time, however few its signs.
+    pub(super) fn spare_time(&mut self) {
+        self.rate = self.rate.max(2.0 * CHEAP);
     }
 
     /// Call it every second and a half.
