@@ -30,6 +30,8 @@ pub(super) struct Bounds {
 
 pub(super) struct Estimate {
     pub(super) offset: Offset,
+    /// A smaller rise is drift. For a coarse clock that is as much as its whole seconds leave unknown.
+    pub(super) tolerance: Ms,
     /// Since when datagrams have been late.
     pub(super) late_since: Option<Ms>,
     /// The last time that they were late for more than a moment.
@@ -46,6 +48,7 @@ impl Estimate {
         let (ended, round) = ([bounds; 3], bounds);
         Self {
             offset: bounds.high,
+            tolerance: STEADY,
             late_since: None,
             delayed: Span::at(LONG_AGO),
             ended,
@@ -71,13 +74,13 @@ impl Estimate {
         is_step: impl Fn(Ms) -> bool,
     ) -> Option<Ms> {
         self.offset = self.offset.min(bounds.high);
-        if bounds.low - self.offset > STEADY {
+        if bounds.low - self.offset > self.tolerance {
             let from = *self.late_since.get_or_insert(now);
             if now - from > MOMENT || bounds.low - self.offset > MOMENT {
                 let sent = now - (bounds.high - self.offset);
                 self.delayed = Span { from: self.delayed_since(now).unwrap_or(sent), to: now };
             }
-        } else if bounds.high - self.offset <= STEADY {
+        } else if bounds.high - self.offset <= self.tolerance {
             self.late_since = None;
         }
         if now - self.round_began < ROUND {
@@ -95,12 +98,12 @@ impl Estimate {
         let [a, b, last] = self.ended;
         let (low, high) = (a.low.min(b.low).min(last.low), a.high.min(b.high).min(last.high));
         let highest_low = a.low.max(b.low).max(last.low);
-        let (is_small, is_level) = (low - self.offset <= STEADY, highest_low - high <= LEVEL);
+        let (is_small, is_level) = (low - self.offset <= self.tolerance, highest_low - high <= LEVEL);
         if is_small || !is_level {
             self.uneven_at = now;
         }
         // The tail of a delay that is draining says nothing of the clock.
-        let is_late = |offset| highest_low.max(self.round.low) - offset > STEADY;
+        let is_late = |offset| highest_low.max(self.round.low) - offset > self.tolerance;
         let has_risen = is_level && high.min(self.round.high) - self.offset > STEADY;
         let stepped = stepped.filter(|_| has_risen);
         if stepped.is_none() && is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {

@@ -9,8 +9,8 @@
 //! - **The offset falls**, because the clock stepped ahead, a delay ended or the [`estimate`] improved. The [`fence`]
 //!   makes up a small fall slowly, and takes no more evidence for the time that a large one would fill again.
 //! - **Stamps are used twice**, because the clock stepped back. The header shows that by running back, the [`front`]
-//!   by standing still, and a backlog by its [`repeats`]. Each raises the same fence. What none of them shows is too
-//!   short to matter.
+//!   by standing still, and a backlog by its [`repeats`]. Each raises the same fence. A single step that none of
+//!   them shows is too short to matter.
 //!
 //! A delay does neither. It leaves the offset and the stamps as they are, so its records stay evidence.
 //!
@@ -238,6 +238,7 @@ impl Clock {
             self.starting_until = None;
         }
 
+        self.estimate.tolerance = self.coarseness().max(STEADY);
         let before = self.estimate.offset;
         if runs_back {
             let paused = (now - last_heard - arrival.pause > 2 * STEADY).then_some(last_heard);

@@ -221,3 +221,13 @@ fn a_step_back_of_a_prompt_router_on_a_timer_near_a_second_is_followed_within_fi
         }
     }
 }
+
+#[test]
+fn a_step_within_what_a_slow_timer_leaves_unknown_costs_no_later_window() {
+    for at in (20_000..52_000).step_by(2_100) {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.period = 970);
+        rig.run_to(at).router().wall -= 150;
+        rig.run_to(at + 45_000).assert_innocent();
+        rig.assert_undisturbed(at / 1_000 + 6..at / 1_000 + 40);
+    }
+}
