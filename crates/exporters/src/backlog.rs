@@ -12,6 +12,8 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::surplus::{LEAST, Surplus};
 use crate::usual::{Rate, Usual};
 
+/// A pause that is less than this longer than usual cannot lift three quarters of a limit over it, and begins no stall.
+const HARMLESS: Ms = 130;
 /// A pause is a silence only if this many samples were due in it.
 const LEAST_DEBT: f32 = 10.0;
 /// Evidence may come this much faster than the mean. A stream that is no faster has no backlog that matters.
@@ -196,7 +198,13 @@ impl Backlog {
     }
 
     fn is_silence(&self, length: Ms) -> bool {
-        length > STEADY.max(self.pause.get() * 5 / 4 + 35) && self.records.get() * length as f32 >= LEAST_DEBT
+        let usual = self.pause.get();
+        let longest = if self.stall.is_some() {
+            STEADY.max(usual * 5 / 4 + 35)
+        } else {
+            usual + HARMLESS.max(usual / 4)
+        };
+        length > longest && self.records.get() * length as f32 >= LEAST_DEBT
     }
 
     pub(crate) fn observe(&mut self, turn: Turn) -> Judge<'_> {

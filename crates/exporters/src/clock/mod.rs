@@ -75,6 +75,7 @@ pub(crate) struct Clock {
     front: Option<Front>,
     repeats: Repeats,
     usual_pause: Ms,
+    first_heard: Ms,
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
     /// The last unusual pause in arrivals.
@@ -99,6 +100,7 @@ impl Clock {
             front: None,
             repeats: Repeats::new(arrived),
             usual_pause: SECOND,
+            first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + LONGEST_TICK),
             pause: Span::at(LONG_AGO),
             backlog: None,
@@ -310,7 +312,9 @@ impl Clock {
 
     /// A step takes whatever delay there is into the offset. Records may be late by that for as long as delays last.
     fn note_step_in_a_delay(&mut self, since: Option<Ms>, now: Ms) {
+        // A delay in a stream's first seconds is taken into the offset in any case.
         since
+            .filter(|_| now - self.first_heard > DECIDED)
             .into_iter()
             .for_each(|since| self.note_step(Span { from: since - self.grain(), to: now + LONGEST_LEVEL }));
     }

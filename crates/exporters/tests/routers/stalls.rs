@@ -181,7 +181,7 @@ fn a_short_stall_across_an_edge_is_no_burst_and_costs_its_windows_only_if_it_mus
             rig.run_to(10_000 - before).router().sending = false;
             let router = rig.run_to(10_040).router();
             (router.sending, router.most_at_once) = (true, 4 * speed);
-            rig.run_to(16_000).assert_no_burst();
+            rig.run_to(16_000).assert_innocent();
             if before <= 140 {
                 rig.assert_undisturbed(5..13);
                 assert!(rig.counted.iter().all(|flow| flow.at < 10_000 || flow.start >= 10_000));
@@ -356,5 +356,18 @@ fn short_pauses_that_recur_become_an_agents_habit_and_cost_no_window_and_no_burs
             rig.counted.iter().all(|flow| flow.start == flow.end && (flow.is_evidence || flow.at < 6_000))
         );
         assert!(blocked_at(evidence(&rig), 800.0).is_some());
+    }
+}
+
+#[test]
+fn a_burst_that_begins_just_after_a_pause_of_a_tenth_of_a_second_loses_no_evidence() {
+    for period in [5, 20, 50] {
+        let mut rig = Rig::with(Format::Sflow, |router| router.period = period);
+        rig.run_to(9_945).router().sending = false;
+        let router = rig.run_to(10_055).router();
+        (router.sending, router.packets) = (true, 3);
+        rig.run_to(11_055).router().packets = 1;
+        assert!(rig.run_to(16_000).counted.iter().all(|flow| flow.is_evidence));
+        rig.assert_undisturbed(5..12);
     }
 }
