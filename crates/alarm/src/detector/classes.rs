@@ -21,10 +21,10 @@ const PLAIN_RISE: f64 = 0.1;
 const PLAIN_EVIDENCE: f64 = 13.0;
 
 /// At a low worth no class of a mixed flood has that much, and to prove each remainder anew would take many seconds. So
-/// a class that was all but absent before is taken on less, while the rest runs at over this part of the limit.
+/// a class that was all but absent before is taken on less, while such classes leave over this part of the limit.
 const REST_LOAD: f64 = 0.85;
 /// The evidence that such a class needs, and the factor by which it has risen.
-const NEW_CLASS: (f64, f64) = (4.0, 8.0);
+const NEW_CLASS: (f64, f64) = (7.0, 8.0);
 
 /// How one class fared before and during a flood.
 #[derive(Default)]
@@ -72,18 +72,23 @@ pub(super) fn to_match(
     let baseline = Baseline { known_from: baseline.known_from.max(evidence_from), ..baseline };
     let mut risen: Vec<Rise> = rises(shares, baseline, matched, proof).collect();
     risen.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
-    let rate_left = |taken: ClassSet| {
-        let left = shares.iter().filter(|share| is_left(share, &proof.limit, taken.as_matched()));
-        let sum = left.fold(Amount::default(), |sum, share| sum + share.within(&proof.flood));
-        sum.load(units(proof.limit.limit)) / seconds(proof.flood.len() as Slice)
+    let new_left = |taken: ClassSet| {
+        let new = risen.iter().filter(|rise| rise.is_at_least((0.0, NEW_CLASS.1)));
+        new.filter(|rise| !rise.classes.without(taken.as_matched()).is_empty())
+            .map(|rise| rise.during)
+            .sum::<f64>()
     };
     let plain = risen.iter().fold(matched, |taken, rise| {
         let is_taken = rise.is_at_least((PLAIN_EVIDENCE, 2.0))
-            || (rise.is_at_least(NEW_CLASS) && rate_left(taken) > REST_LOAD);
+            || (rise.is_at_least(NEW_CLASS) && new_left(taken) > REST_LOAD);
         if is_taken { taken | rise.classes } else { taken }
     });
     let with = |chosen: &[ClassSet]| chosen.iter().fold(plain, |all, classes| all | *classes).as_matched();
-    let left = |chosen: &[ClassSet]| prove(shares, evidence_from, limits, with(chosen)).proof;
+    // The full test of chance allows for being tried all day. This one is tried only in the first seconds of a flood.
+    let left = |chosen: &[ClassSet]| {
+        let verdict = prove(shares, evidence_from, limits, with(chosen));
+        verdict.proof.or(verdict.crossing.filter(|crossing| crossing.evidence >= PLAIN_EVIDENCE))
+    };
     let mut chosen = Vec::new();
     while let Some(proof) = left(&chosen) {
         let rises = rises(shares, baseline, with(&chosen), &proof);

@@ -35,6 +35,10 @@ const REPEAT: (i64, u32) = (250, 3);
 /// Evidence that arrived longer ago than this starts no rule.
 const FRESH_MS: i64 = 10_000;
 
+/// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
+/// this long, and is made again whenever what it leaves crosses the limit.
+const CHOICE_MS: i64 = 3000;
+
 /// One target under one test.
 #[derive(Clone, Copy)]
 struct Case<'a> {
@@ -142,26 +146,53 @@ impl Detector {
         let covered = case.track.covered(test);
         let finding = self.look(case, covered, from);
         let Some(proof) = &finding.verdict.proof else { return finding };
-        let (compared, known_from) = self.comparable(case, &finding.shares, proof);
-        let baseline =
-            classes::Baseline { shares: compared.as_deref().unwrap_or(&finding.shares), known_from };
-        let classes = classes::to_match(
-            &finding.shares,
-            case.floor,
-            baseline,
-            &test.limits(row, target),
-            covered,
-            proof,
-        );
+        let classes = self.choose(case, &finding.shares, covered, proof);
+        let choice = (proof.flood.clone(), self.now.plus_ms(CHOICE_MS));
         let crossing = self.crossing(case, &finding.shares, proof, covered, classes);
         found.push(crossing.clone());
         let kept = Crossing { matched: case.track.matched, ..crossing };
         let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
-        self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] =
-            Some(Box::new(proved));
+        let track = self.tree.track(target).expect("it is tracked");
+        track.proved[test as usize] = Some(Box::new(proved));
+        if test == Test::Chosen && track.choice.as_ref().is_none_or(|(_, until)| *until < self.now) {
+            track.choice = Some(choice);
+        }
         self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
+    }
+
+    /// What a rule must match, on top of `matched`.
+    fn choose(&self, case: Case<'_>, shares: &[Share], matched: ClassSet, proof: &Proof) -> ClassSet {
+        let (compared, known_from) = self.comparable(case, shares, proof);
+        let baseline = classes::Baseline { shares: compared.as_deref().unwrap_or(shares), known_from };
+        classes::to_match(
+            shares,
+            case.floor,
+            baseline,
+            &case.test.limits(case.row, case.target),
+            matched,
+            proof,
+        )
+    }
+
+    /// A crossing of what `matched` leaves, if the choice of classes is still open and would now take more.
+    fn choose_again(
+        &self,
+        case: Case<'_>,
+        shares: &[Share],
+        matched: ClassSet,
+        verdict: &Verdict,
+    ) -> Option<Proof> {
+        let (first, _) =
+            case.track.choice.as_ref().filter(|(_, until)| self.now <= *until && !matched.is_empty())?;
+        let crossing = verdict.crossing.clone().filter(|crossing| crossing.second.end >= first.end)?;
+        let proof = Proof {
+            flood: (first.start - SECOND).min(crossing.second.start)..crossing.second.end,
+            ..crossing
+        };
+        let more = self.choose(case, shares, matched, &proof).without(matched.as_matched());
+        (!more.is_empty()).then_some(proof)
     }
 
     /// From when the traffic before a flood is known. If a few collectors were away then, it is compared without them.
@@ -243,7 +274,10 @@ impl Detector {
         let (limits, mut work) = (case.test.limits(case.row, case.target), 0);
         let mut try_on = |shares: Vec<Share>, from: Slice| {
             work += shares.len() + extent(&shares, from).len() + LOOK;
-            (prove(&shares, from, &limits, matched), shares)
+            let mut verdict = prove(&shares, from, &limits, matched);
+            verdict.proof =
+                verdict.proof.take().or_else(|| self.choose_again(case, &shares, matched, &verdict));
+            (verdict, shares)
         };
         let from = from.max(case.floor);
         let (mut verdict, mut shares) = try_on(self.shares(case, from), from);

@@ -25,6 +25,8 @@ pub(super) struct Proof {
     pub(super) second: Range<Slice>,
     /// The span that is least likely to be chance.
     pub(super) flood: Range<Slice>,
+    /// Its log-likelihood ratio against innocent traffic.
+    pub(super) evidence: f64,
 }
 
 #[derive(Default)]
@@ -88,7 +90,7 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
         let tested = ends.iter().filter(|_| !is_plain).map(|end| strongest(*end));
         let (evidence, flood) = tested.fold(newest, |best, next| if next.0 > best.0 { next } else { best });
-        let proof = Proof { limit: *limit, second: end - SECOND..*end, flood };
+        let proof = Proof { limit: *limit, second: end - SECOND..*end, flood, evidence };
         if evidence >= chance::THRESHOLD && load(end) > best {
             (best, verdict.proof) = (load(end), Some(proof.clone()));
         }

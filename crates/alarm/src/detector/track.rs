@@ -4,6 +4,8 @@
 //! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
 //! when to look. Every verdict comes from the logs alone.
 
+use std::ops::Range;
+
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
@@ -59,6 +61,8 @@ pub(super) struct Track {
     pub(super) matched: ClassSet,
     /// By [`Test`].
     pub(super) proved: [Option<Box<Proved>>; 2],
+    /// The span that proved its last flood, and until when the choice of that flood's classes stays open.
+    pub(super) choice: Option<(Range<Slice>, Time)>,
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -92,6 +96,7 @@ impl Track {
             level,
             matched,
             proved: [None, None],
+            choice: None,
             is_quiet: false,
             loudness: Bucket::empty(now),
             loud_at: now,

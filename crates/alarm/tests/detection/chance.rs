@@ -135,3 +135,36 @@ fn steady_traffic_after_a_flood_gives_no_crossing_that_could_start_a_rule() {
     let later = &shard.all_crossings[1..];
     assert!(!later.is_empty() && later.iter().all(|(_, crossing)| crossing.classes.is_empty()), "{later:?}");
 }
+
+#[test]
+fn a_mixed_flood_whose_first_samples_understate_it_is_stopped_without_a_second_test_of_chance() {
+    let five = [Udp, Icmp, Gre, Esp, floodwall_model::Class::Other];
+    for seed in 0..200 {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 1 << 20, 1 << 20])]).seeded(seed);
+        shard.sample_at_random(&victim(), Sample { class: Tcp, ..at_rate(RATE) }, 4000.0, 0..9000);
+        for class in &five[..4] {
+            shard.sample_at_random(
+                &victim(),
+                Sample { class: *class, ..at_rate(RATE) },
+                25_000.0,
+                3000..9000,
+            );
+        }
+        shard.send(&victim(), five[4], 24, 3400..9000);
+        let crossings = shard.play();
+        let last = crossings.last().unwrap();
+        assert!(five.iter().all(|class| last.classes.contains(*class)), "seed {seed}: {crossings:?}");
+        assert!(!last.classes.contains(Tcp) && delay(last, 3000) < 2500, "seed {seed}: {crossings:?}");
+    }
+}
+
+#[test]
+fn a_busy_servers_own_protocol_is_spared_though_it_crosses_a_limit_of_low_worth_by_chance() {
+    for seed in 0..1000 {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 1 << 20, 1 << 20])]).seeded(seed);
+        shard.sample_at_random(&victim(), Sample { class: Tcp, ..at_rate(RATE) }, 15_000.0, 0..8000);
+        shard.sample_at_random(&victim(), at_rate(RATE), 80_000.0, 4000..8000);
+        let classes: Vec<ClassSet> = shard.play().iter().map(|crossing| crossing.classes).collect();
+        assert_eq!(classes, [Protocol::Udp.classes()], "seed {seed}");
+    }
+}
