@@ -3,7 +3,8 @@
 //! At the moment of crossing, a flood is often not the largest class: a server at 0.6 of its limit in TCP crosses it when
 //! a UDP flood has reached 0.4. And a flood of five protocols has crossed with a fifth of each, so that taking any one
 //! would leave no crossing yet. So a rule takes every class that has plainly risen. Then it takes more only while what
-//! it leaves is still proved to be a flood, those that have risen most first.
+//! it leaves is still proved to be a flood, those that have risen most first. The detector asks again during a flood's first
+//! seconds, as more of it shows. `journal/mixed-floods.md` has the measurements.
 
 use std::collections::BTreeSet;
 
@@ -21,10 +22,14 @@ const PLAIN_RISE: f64 = 0.1;
 const PLAIN_EVIDENCE: f64 = 13.0;
 
 /// At a low worth no class of a mixed flood has that much, and to prove each remainder anew would take many seconds. So
-/// a class that was all but absent before is taken on less, while such classes leave over this part of the limit.
-const REST_LOAD: f64 = 0.85;
-/// The evidence that such a class needs, and the factor by which it has risen.
-const NEW_CLASS: (f64, f64) = (7.0, 8.0);
+/// a flood is mixed if so many protocols seem to have risen,
+const MIXED: usize = 3;
+/// each with this evidence and by this factor,
+const SEEMS_RISEN: (f64, f64) = (4.0, 2.0);
+/// and then a class is taken on these,
+const RISEN_IN_A_MIX: (f64, f64) = (8.0, 4.0);
+/// if its whole last second is up by this part of the limit, which a moment's luck of a steady class is not.
+const LASTING_RISE: f64 = 0.19;
 
 /// How one class fared before and during a flood.
 #[derive(Default)]
@@ -32,6 +37,8 @@ struct Rise {
     classes: ClassSet,
     /// In the second that crossed.
     load: f64,
+    /// In the last second of the flood's span.
+    last_load: f64,
     /// Its rates, as multiples of the limit. Both are zero if no rise shows.
     before: f64,
     during: f64,
@@ -45,10 +52,10 @@ impl Rise {
             && self.during >= factor * self.before
     }
 
-    /// A rise counts as far as it is sure. The rate decides between classes of which none has risen.
+    /// A rise counts beyond a doubling, and as far as it is sure. The rate decides between classes of which none has risen.
     fn rank(&self) -> f64 {
-        let surely = (self.evidence / PLAIN_EVIDENCE).min(1.0).powi(4);
-        (self.during - self.before).max(0.0) * surely + self.load * 0.01
+        let surely = (self.evidence / PLAIN_EVIDENCE).min(1.0).powi(2);
+        (self.during - 2.0 * self.before).max(0.0) * surely + self.load * 0.01
     }
 }
 
@@ -58,6 +65,10 @@ pub(super) struct Baseline<'a> {
     pub(super) shares: &'a [Share],
     /// From here on they lack nothing.
     pub(super) known_from: Slice,
+}
+
+pub(super) fn is_mixed(classes: ClassSet) -> bool {
+    classes.protocols().count() >= MIXED
 }
 
 /// What a rule must match, on top of `matched`. The shares are evidence from `evidence_from` on.
@@ -70,18 +81,14 @@ pub(super) fn to_match(
     proof: &Proof,
 ) -> ClassSet {
     let baseline = Baseline { known_from: baseline.known_from.max(evidence_from), ..baseline };
-    let mut risen: Vec<Rise> = rises(shares, baseline, matched, proof).collect();
-    risen.sort_by(|a, b| b.evidence.total_cmp(&a.evidence));
-    let new_left = |taken: ClassSet| {
-        let new = risen.iter().filter(|rise| rise.is_at_least((0.0, NEW_CLASS.1)));
-        new.filter(|rise| !rise.classes.without(taken.as_matched()).is_empty())
-            .map(|rise| rise.during)
-            .sum::<f64>()
+    let risen: Vec<Rise> = rises(shares, baseline, matched, proof).collect();
+    let with_risen = |has_risen: &dyn Fn(&Rise) -> bool| {
+        risen.iter().filter(|rise| has_risen(rise)).fold(matched, |taken, rise| taken | rise.classes)
     };
-    let plain = risen.iter().fold(matched, |taken, rise| {
-        let is_taken = rise.is_at_least((PLAIN_EVIDENCE, 2.0))
-            || (rise.is_at_least(NEW_CLASS) && new_left(taken) > REST_LOAD);
-        if is_taken { taken | rise.classes } else { taken }
+    let is_mix = is_mixed(with_risen(&|rise| rise.is_at_least(SEEMS_RISEN)));
+    let plain = with_risen(&|rise| {
+        rise.is_at_least((PLAIN_EVIDENCE, 2.0))
+            || (is_mix && rise.is_at_least(RISEN_IN_A_MIX) && rise.last_load - rise.before >= LASTING_RISE)
     });
     let with = |chosen: &[ClassSet]| chosen.iter().fold(plain, |all, classes| all | *classes).as_matched();
     // The full test of chance allows for being tried all day. This one is tried only in the first seconds of a flood.
@@ -129,9 +136,11 @@ fn rises<'a>(
         let mut rise = Rise {
             classes,
             load: crossed.fold(Amount::default(), |a, b| a + b).load(units),
+            last_load: series.span(end, SECOND).load(units),
             ..Rise::default()
         };
-        for length in LENGTHS.iter().copied().take_while(|length| *length <= longest) {
+        let lengths = LENGTHS.iter().copied().skip_while(|length| end - length > proof.began_by);
+        for length in lengths.take_while(|length| *length <= longest) {
             let before = (end - length - from).min(BASELINE[0]);
             let (amounts, lengths) =
                 ([usual.span(end - length, before), series.span(end, length)], [before, length].map(seconds));

@@ -36,8 +36,10 @@ const REPEAT: (i64, u32) = (250, 3);
 const FRESH_MS: i64 = 10_000;
 
 /// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
-/// this long, and is made again whenever what it leaves crosses the limit.
+/// this long. It is made again whenever what it leaves crosses the limit,
 const CHOICE_MS: i64 = 3000;
+/// and this often for a mixed flood.
+const MIXED_MS: i64 = 150;
 
 /// One target under one test.
 #[derive(Clone, Copy)]
@@ -112,6 +114,9 @@ impl Detector {
             (track.is_quiet, track.loud_at) = (false, now);
         }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
+        if track.choosing(now).is_some() && classes::is_mixed(track.covered(Test::Chosen)) {
+            self.agenda.add(target, track, now.plus_ms(pause_ms.max(MIXED_MS)));
+        }
         if all.waits {
             self.agenda.add(target, track, now.plus_ms(pause_ms.max(WAITING_MS)));
         }
@@ -147,15 +152,15 @@ impl Detector {
         let finding = self.look(case, covered, from);
         let Some(proof) = &finding.verdict.proof else { return finding };
         let classes = self.choose(case, &finding.shares, covered, proof);
-        let choice = (proof.flood.clone(), self.now.plus_ms(CHOICE_MS));
+        let choice = (proof.clone(), self.now.plus_ms(CHOICE_MS));
         let crossing = self.crossing(case, &finding.shares, proof, covered, classes);
         found.push(crossing.clone());
         let kept = Crossing { matched: case.track.matched, ..crossing };
         let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
         let track = self.tree.track(target).expect("it is tracked");
         track.proved[test as usize] = Some(Box::new(proved));
-        if test == Test::Chosen && track.choice.as_ref().is_none_or(|(_, until)| *until < self.now) {
-            track.choice = Some(choice);
+        if test == Test::Chosen && track.choosing(self.now).is_none() {
+            track.choice = Some(Box::new(choice));
         }
         self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
         let left = self.look(self.case(target, row, test), classes, from);
@@ -176,7 +181,7 @@ impl Detector {
         )
     }
 
-    /// A crossing of what `matched` leaves, if the choice of classes is still open and would now take more.
+    /// The grounds for matching more than `matched`, if the choice of classes is still open and would now do so.
     fn choose_again(
         &self,
         case: Case<'_>,
@@ -184,13 +189,12 @@ impl Detector {
         matched: ClassSet,
         verdict: &Verdict,
     ) -> Option<Proof> {
-        let (first, _) =
-            case.track.choice.as_ref().filter(|(_, until)| self.now <= *until && !matched.is_empty())?;
-        let crossing = verdict.crossing.clone().filter(|crossing| crossing.second.end >= first.end)?;
-        let proof = Proof {
-            flood: (first.start - SECOND).min(crossing.second.start)..crossing.second.end,
-            ..crossing
-        };
+        let first = case.track.choosing(self.now).filter(|_| !matched.is_empty())?;
+        let crossing = verdict.crossing.as_ref().filter(|crossing| crossing.second.end >= first.flood.end);
+        let grounds = crossing.or(classes::is_mixed(matched).then_some(first))?;
+        let end = extent(shares, case.floor).end.max(first.flood.end);
+        let proof =
+            Proof { flood: first.flood.start - SECOND..end, began_by: first.flood.start, ..grounds.clone() };
         let more = self.choose(case, shares, matched, &proof).without(matched.as_matched());
         (!more.is_empty()).then_some(proof)
     }
@@ -279,7 +283,8 @@ impl Detector {
                 verdict.proof.take().or_else(|| self.choose_again(case, &shares, matched, &verdict));
             (verdict, shares)
         };
-        let from = from.max(case.floor);
+        let is_choosing = classes::is_mixed(matched) && case.track.choosing(self.now).is_some();
+        let from = if is_choosing { case.floor } else { from.max(case.floor) };
         let (mut verdict, mut shares) = try_on(self.shares(case, from), from);
         if verdict.crossing.is_some() && from > case.floor {
             let highest = verdict.highest;

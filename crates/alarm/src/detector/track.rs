@@ -4,13 +4,11 @@
 //! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
 //! when to look. Every verdict comes from the logs alone.
 
-use std::ops::Range;
-
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
 use super::log::HORIZON;
-use super::proof::Verdict;
+use super::proof::{Proof, Verdict};
 use super::series::{Share, Slice};
 use super::warmth::{Bucket, Shape};
 use crate::SECOND;
@@ -61,8 +59,8 @@ pub(super) struct Track {
     pub(super) matched: ClassSet,
     /// By [`Test`].
     pub(super) proved: [Option<Box<Proved>>; 2],
-    /// The span that proved its last flood, and until when the choice of that flood's classes stays open.
-    pub(super) choice: Option<(Range<Slice>, Time)>,
+    /// The proof of its last flood, and until when the choice of that flood's classes stays open.
+    pub(super) choice: Option<Box<(Proof, Time)>>,
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -126,6 +124,11 @@ impl Track {
     /// What its rule matches, or will once it has answered the crossing that was sent.
     pub(super) fn covered(&self, test: Test) -> ClassSet {
         self.proved[test as usize].as_ref().map_or(self.matched, |proved| proved.crossing.classes)
+    }
+
+    /// The proof of its last flood, while the choice of that flood's classes is open.
+    pub(super) fn choosing(&self, now: Time) -> Option<&Proof> {
+        self.choice.as_deref().filter(|(_, until)| now <= *until).map(|(proof, _)| proof)
     }
 
     /// Notes a new piece. Returns when the target must be judged, if it must.
