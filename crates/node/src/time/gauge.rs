@@ -32,6 +32,8 @@ const DOUBTFUL_WIDTH_US: i64 = 40_000;
 const DOUBTFUL_JITTER_US: i64 = 40_000;
 /// A wide intersection needs this many, since fewer congested round trips can be alike by chance.
 const WIDE_SAMPLES: usize = 8;
+/// So many round trips that are alike are a reason to see at once whether congestion has ended.
+const CALMED_SAMPLES: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Gauge {
@@ -75,7 +77,7 @@ pub(super) struct Reading {
 }
 
 impl Gauge {
-    /// Takes in a round trip, and says whether more are needed soon.
+    /// Takes in a round trip, and says whether more are needed soon: to have an estimate, or to end the doubt in one.
     pub(super) fn handle_pong(&mut self, sent: i64, remote: i64, now: Instant) -> bool {
         if !(0..=MAX_ROUND_TRIP_US).contains(&now.0.saturating_sub(sent)) {
             return true;
@@ -106,7 +108,13 @@ impl Gauge {
             self.settled =
                 Some(Reading { offset: best.low.midpoint(best.high), at: now, is_sure: self.is_sure });
         }
-        !settled
+        !settled || (!self.is_sure && self.seems_to_have_calmed())
+    }
+
+    /// Whether the last few round trips were alike. To hurry without that would give luck many more tries.
+    fn seems_to_have_calmed(&self) -> bool {
+        let widths = self.samples.iter().take(CALMED_SAMPLES).map(|sample| sample.width());
+        widths.clone().max().zip(widths.min()).is_some_and(|(most, least)| most - least <= CONGESTED_US)
     }
 
     /// Whether the middle of an intersection this wide can be trusted, going by the recent round trips.
@@ -203,6 +211,19 @@ mod tests {
                 .reading()
                 .is_some_and(|reading| reading.is_sure && reading.offset.abs_diff(7_000_000) < 20_000)
         );
+    }
+
+    #[test]
+    fn pings_are_hurried_when_congestion_seems_to_have_ended_and_not_before() {
+        let mut gauge = Gauge::default();
+        let mut hurries = |ping: i64, each_way_ms: i64| {
+            let [sent, remote, back] = [0, 1, 2].map(|trips| (ping * 500 + trips * each_way_ms) * 1000);
+            gauge.handle_pong(sent, remote, Instant(back))
+        };
+        let congested: Vec<bool> = (0..24).map(|ping| hurries(ping, 45 + ping % 4 * 40)).collect();
+        assert!(!congested[WIDE_SAMPLES..].contains(&true));
+        let calm: Vec<bool> = (24..36).map(|ping| hurries(ping, 45)).collect();
+        assert!(calm[2] && !calm[11], "{calm:?}");
     }
 
     #[test]
