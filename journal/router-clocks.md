@@ -1,6 +1,7 @@
 # Placing records when routers' clocks are wrong
 
-Slewing, shedding and the division of backlogs that are described here were later replaced by [one bound](squeezing.md).
+Slewing, shedding and the division of backlogs that are described here were later replaced by [one bound](squeezing.md), and
+that by [a fence](fence.md).
 
 ## The problem
 

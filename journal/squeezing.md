@@ -1,5 +1,7 @@
 # One bound on how far traffic is squeezed
 
+The chart, the trials and the backlog that are described here were later replaced by [a fence](fence.md).
+
 ## The problem
 
 A span may hold at most 1.11 seconds' traffic, or 0.9 times a limit is blocked. [The first design](router-clocks.md)
