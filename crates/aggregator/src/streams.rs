@@ -205,6 +205,16 @@ impl Streams {
         }
     }
 
+    /// An early sign that a collector cannot say what a window lacks: it has restarted, or missed two heartbeats.
+    pub(crate) fn cannot_speak_for(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Option<Unclosed> {
+        let newest = self.live(id, now).max_by_key(|stream| stream.advanced_at)?;
+        if now - newest.advanced_at > CURRENT {
+            Some(Unclosed::Silent)
+        } else {
+            (newest.first_window > epoch).then_some(Unclosed::NotListening)
+        }
+    }
+
     /// An acknowledgement for each stream that has sent anything since the last call. It leaves out the runs
     /// that have not changed, since those between deltas that are lost stay for good.
     pub(crate) fn take_acks(

@@ -8,6 +8,7 @@ use floodwall_wire::query::{Backing, Reply, Standing, Status};
 
 use super::Replica;
 use crate::Now;
+use crate::streams::Unclosed;
 use crate::window::{Lack, Window};
 
 /// A second is the latest once every running collector has sketched it, or one was heard in it and it ended this long ago.
@@ -96,7 +97,17 @@ impl Replica {
         };
         let lacks =
             latest.into_iter().flat_map(|window| window.shown_lacks(Status::Open)).filter(Lack::is_silence);
-        lacks.chain(is_alone.then_some(Lack::Alone)).map(|lack| lack.describe(&self.streams, self.shard))
+        let awaited = self.windows.ledgers[&epoch].lacks.iter().filter(move |_| self.is_attentive(now));
+        let mute = awaited.filter_map(move |lack| match *lack {
+            Lack::Unclosed(id, Unclosed::Waiting | Unclosed::Behind) => {
+                Some(Lack::Unclosed(id, self.streams.cannot_speak_for(id, epoch, now.instant)?))
+            }
+            _ => None,
+        });
+        lacks
+            .chain(mute)
+            .chain(is_alone.then_some(Lack::Alone))
+            .map(|lack| lack.describe(&self.streams, self.shard))
     }
 
     /// The first window of which this replica knows all that its earlier lives did, as to its being seconded.

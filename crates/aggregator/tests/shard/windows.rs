@@ -112,6 +112,18 @@ async fn a_dead_collector_is_named_in_exactly_the_windows_that_it_did_not_close(
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_open_window_names_a_collector_that_has_missed_two_heartbeats() {
+    let mut shard = Shard::start().await;
+    shard.run(0.1).await;
+    let died = shard.epoch();
+    shard.collectors[1].running = false;
+    shard.run(1.4).await;
+    let part = shard.part("a", window_of(died)).await;
+    let names: Vec<_> = part.missing.iter().map(|missing| missing.name.as_str()).collect();
+    assert_eq!((part.status, names), (Status::Open, vec!["y"]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_every_collector_dead_latest_stops_and_windows_are_partial() {
     let mut shard = Shard::start().await;
     shard.run(0.5).await;
