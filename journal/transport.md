@@ -3,7 +3,7 @@
 At the carrier load, 60 collectors each send 12 replicas a delta every 20 ms: 36,000 messages a second. The
 same connections carry plans and summaries of many megabytes. The whole cluster has about four cores.
 
-The figures are from `cargo run --release -p floodwall-node --example fanout`, with real TLS on loopback, on a
+The figures are from `cargo run --release -p floodwall-process --example fanout`, with real TLS on loopback, on a
 32-core AMD EPYC virtual machine that was compiling at the same time (load average 9 to 53). Each is one run of
 ten seconds, so differences under a tenth mean nothing.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
 use floodwall_model::{NodeName, Role, RuleId, Time, Volume};
-use floodwall_node::{Frame, Net, Shelf};
+use floodwall_node::{Frame, Net, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
 use ipnet::IpNet;
@@ -56,7 +56,7 @@ pub struct Attacks {
     net: Net,
     recorder: Mutex<Recorder>,
     /// Locked for each use, so that those who wait hold no thread.
-    pub(crate) database: tokio::sync::Mutex<Shelf>,
+    pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
 }
 
@@ -66,7 +66,7 @@ impl Attacks {
             controller,
             net: tap.net.clone(),
             recorder: Mutex::default(),
-            database: Shelf::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
+            database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
         })
     }

@@ -8,7 +8,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use floodwall_testkit::Ports;
+use floodwall_ports::Ports;
 use floodwall_traffic::World;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;

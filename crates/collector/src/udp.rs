@@ -145,8 +145,8 @@ impl Socket for UdpSocket {
 
 #[cfg(test)]
 mod tests {
+    use floodwall_fakes::{World, member};
     use floodwall_model::Role;
-    use floodwall_node::memory::{World, member};
     use tokio::time::timeout;
 
     use super::*;

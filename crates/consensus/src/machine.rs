@@ -125,9 +125,9 @@ fn unless_older(contents: &Contents, meta: &SnapshotMeta, bytes: &Bytes) -> Vec<
 
 #[cfg(test)]
 mod tests {
+    use floodwall_fakes::{World, member};
     use floodwall_model::Role;
     use floodwall_node::Env;
-    use floodwall_node::memory::{World, member};
     use openraft::StorageError;
     use openraft::testing::log::{StoreBuilder, Suite};
     use tokio::task::JoinSet;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use floodwall_config::edge::Device;
 use floodwall_model::{Filter, Time};
-use floodwall_node::{Disk, DiskError, Offloaded, Shelf};
+use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
 use redb::{Database, ReadableDatabase, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,21 +26,21 @@ pub(crate) struct Saved {
 }
 
 #[derive(Clone)]
-pub(crate) struct Store(Arc<Shelf>);
+pub(crate) struct Store(Arc<ReopeningDatabase>);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
     pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Devices), DiskError> {
-        let shelf = Shelf::new(disk.clone(), "rules", FORMAT);
+        let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
         let both = |database: &Database| Ok((read(database, SAVED)?, read(database, DEVICES)?));
-        let (saved, devices) = match shelf.load(both).await {
+        let (saved, devices) = match file.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
                 (None, None)
             }
             saved => saved?,
         };
-        Ok((Self(Arc::new(shelf)), saved, devices.unwrap_or_default()))
+        Ok((Self(Arc::new(file)), saved, devices.unwrap_or_default()))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Role, Threshold, Time};
-use floodwall_rules::policy::{self, Forbidden};
-use floodwall_rules::{budget, is_fresh, version};
+use floodwall_policy::{self as policy, Forbidden, is_fresh, version};
 use floodwall_wire::edge::Widening;
 use floodwall_wire::rules::{Provisional, RuleUpdate};
 use foldhash::fast::FixedState;
@@ -152,7 +151,7 @@ impl Wanted {
             return;
         }
         let unplaced = large.iter().filter(|filter| !self.filters.contains_key(&filter.target)).count();
-        self.make_room(budget::places(&self.plan, true).saturating_sub(unplaced), false);
+        self.make_room(policy::places(&self.plan, true).saturating_sub(unplaced), false);
         for (filters, is_large) in [(large, true), (filters, false)] {
             for filter in filters {
                 self.offer(Awaiting { filter, judged, since: instant, is_large });
@@ -244,7 +243,7 @@ impl Wanted {
         let target = new.filter.target;
         let committed = self.committed.get(&target).map(|filter| &**filter);
         let has_place = self.filters.contains_key(&target)
-            || self.filters.len() < budget::places(&self.plan, new.is_large);
+            || self.filters.len() < policy::places(&self.plan, new.is_large);
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
             && !self.provisional.may_be_forbidden(target, new.judged)
@@ -262,7 +261,7 @@ impl Wanted {
 
     /// The leader may have given the places to other floods than those that have provisional filters.
     fn keep_budget(&mut self) {
-        let (ordinary, budget) = (budget::places(&self.plan, false), budget::places(&self.plan, true));
+        let (ordinary, budget) = (policy::places(&self.plan, false), policy::places(&self.plan, true));
         if self.filters.len() > ordinary {
             let large = self.provisional.by_target.values().filter(|awaiting| awaiting.is_large).count();
             self.make_room(ordinary + large, false);

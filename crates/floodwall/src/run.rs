@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
 use floodwall_controller::{Base, Files, Handle, PackedTexts};
 use floodwall_model::Role;
-use floodwall_node::{http, process};
+use floodwall_node::http;
+use floodwall_process as process;
 use nix::sys::signal::Signal;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.

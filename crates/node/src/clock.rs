@@ -20,7 +20,7 @@ const LONGEST_SLEW_US: i64 = 300_000;
 const MARGIN_US: i64 = 50_000;
 
 /// The clock seam. All readings are microseconds.
-pub(crate) trait Oscillator: Send + Sync {
+pub trait Oscillator: Send + Sync {
     /// Never steps.
     fn monotonic(&self) -> i64;
     /// Unix time as the machine has it. It may be wrong by any amount, and may step.
@@ -57,7 +57,7 @@ impl Offset {
 
 impl Clock {
     /// Until it hears from the controllers, true time runs on from the wall clock.
-    pub(crate) fn new(oscillator: Arc<dyn Oscillator>) -> Self {
+    pub fn new(oscillator: Arc<dyn Oscillator>) -> Self {
         let (target_us, since) = (oscillator.wall() - oscillator.monotonic(), oscillator.monotonic());
         let offset = Mutex::new(Offset { target_us, excess_us: 0, since });
         Self(Arc::new(Shared { oscillator, offset, synced: false.into(), doubtful: false.into() }))

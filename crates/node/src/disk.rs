@@ -18,10 +18,10 @@ pub const ARCHIVE: &str = "minutes";
 const CACHE_BYTES: usize = 4 << 20;
 
 /// A piece of blocking work.
-pub(crate) type Job = Box<dyn FnOnce() + Send>;
+pub type Job = Box<dyn FnOnce() + Send>;
 
 /// The disk seam.
-pub(crate) trait Storage: Send + Sync {
+pub trait Storage: Send + Sync {
     /// Opens a database, or creates it. Blocks.
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
     /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
@@ -58,7 +58,7 @@ impl DiskError {
 pub struct Disk(Arc<dyn Storage>);
 
 impl Disk {
-    pub(crate) fn new(storage: Arc<dyn Storage>) -> Self {
+    pub fn new(storage: Arc<dyn Storage>) -> Self {
         Self(storage)
     }
 
@@ -110,7 +110,7 @@ impl Disk {
 }
 
 /// A database that its node can run without, and so goes on writing to whatever became of earlier writes.
-pub struct Shelf {
+pub struct ReopeningDatabase {
     disk: Disk,
     name: &'static str,
     format: u32,
@@ -118,7 +118,7 @@ pub struct Shelf {
     database: Arc<Mutex<Option<Arc<Database>>>>,
 }
 
-impl Shelf {
+impl ReopeningDatabase {
     pub fn new(disk: Disk, name: &'static str, format: u32) -> Self {
         Self { disk, name, format, database: Arc::default() }
     }

@@ -10,7 +10,7 @@ use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Publisher};
 use crate::reporter::Reporter;
-use crate::time::{Council, Notebook};
+use crate::time::{ControllerTime, Notebook};
 use crate::{Env, Event, Frame, Peer, RuleSet};
 
 /// Enforcers come first: they are the ones that a block waits for.
@@ -73,7 +73,7 @@ impl Roster {
 pub struct Downlink {
     pub env: Env,
     reporter: Reporter,
-    council: Council,
+    true_time: ControllerTime,
     notebook: Notebook,
     publisher: Publisher,
     membership: Membership,
@@ -86,13 +86,13 @@ pub struct Downlink {
 
 impl Downlink {
     pub fn new(env: Env) -> Self {
-        let mut council = Council::new(env.me.name.clone(), env.clock.instant());
-        council.set_controllers(env.controllers.iter().map(|member| member.name.clone()));
+        let mut true_time = ControllerTime::new(env.me.name.clone(), env.clock.instant());
+        true_time.set_controllers(env.controllers.iter().map(|member| member.name.clone()));
         let roster = Roster::default();
         roster.handle_up(&env.me.name, env.clock.now());
         Self {
             reporter: Reporter::new(&env),
-            council,
+            true_time,
             notebook: Notebook::open(env.disk.clone()),
             publisher: Publisher::default(),
             membership: Membership::default(),
@@ -111,7 +111,7 @@ impl Downlink {
     /// Hands these committed plans to every node, and takes the cluster's members from them.
     pub fn publish_plans(&mut self, plans: Plans) {
         let controllers = plans.newest().with_role(Role::Controller);
-        self.council.set_controllers(controllers.map(|member| member.name.clone()));
+        self.true_time.set_controllers(controllers.map(|member| member.name.clone()));
         self.membership.update(&self.env.net, &plans, self.env.clock.now());
         self.publisher.publish(&self.env.disk, plans.clone());
         self.plans = Some(plans);
@@ -174,7 +174,7 @@ impl Downlink {
             Event::Up(ref peer) => self.handle_up(peer),
             Event::Down(ref peer) => {
                 self.reporter.handle_down(&peer.name);
-                self.council.handle_down(&peer.name);
+                self.true_time.handle_down(&peer.name);
                 let now = self.env.clock.now();
                 self.roster
                     .change(&peer.name, |node| (node.up, node.ready, node.since) = (false, false, now));
@@ -184,7 +184,7 @@ impl Downlink {
                 return None;
             }
             Event::Message(peer, Message::FromController(FromController::Pong(pong))) => {
-                if self.council.handle_pong(&peer.name, &pong, self.env.clock.instant()) {
+                if self.true_time.handle_pong(&peer.name, &pong, self.env.clock.instant()) {
                     self.reporter.hurry(&peer.name);
                 }
                 self.count_votes();
@@ -231,9 +231,9 @@ impl Downlink {
         let is_guess = clock.is_guess();
         let mut pong = Pong { ping_sent: ping.sent, wall, true_time, is_guess, hearsay: Vec::new() };
         if from.role == Role::Controller {
-            pong.hearsay = self.council.hearsay(wall - now.0, now);
+            pong.hearsay = self.true_time.hearsay(wall - now.0, now);
         } else {
-            self.council.handle_ping(&from.name, ping, now);
+            self.true_time.handle_ping(&from.name, ping, now);
         }
         self.env.net.send(&from.name, &Message::FromController(FromController::Pong(pong)));
         self.note_wall_clock(&from.name, ping.wall);
@@ -245,10 +245,10 @@ impl Downlink {
     }
 
     fn note_clocks(&mut self) {
-        self.council.past_errors.clone_from(&self.notebook.errors());
+        self.true_time.past_errors.clone_from(&self.notebook.errors());
         let clock = &self.env.clock;
         if clock.is_synced() && !clock.is_guess() {
-            for (name, vote) in self.council.votes(clock.wall_offset_us()) {
+            for (name, vote) in self.true_time.votes(clock.wall_offset_us()) {
                 self.notebook.note(name, vote.saturating_sub(clock.offset_us()));
             }
         }
@@ -257,9 +257,9 @@ impl Downlink {
     fn count_votes(&self) {
         let (clock, now) = (&self.env.clock, self.env.clock.instant());
         let wall_offset = clock.wall_offset_us();
-        if let Some(offset) = self.council.offset(wall_offset, now) {
+        if let Some(offset) = self.true_time.offset(wall_offset, now) {
             clock.correct(offset);
-            clock.set_doubtful(!self.council.is_settled(wall_offset));
+            clock.set_doubtful(!self.true_time.is_settled(wall_offset));
         }
     }
 }

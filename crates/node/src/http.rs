@@ -178,7 +178,7 @@ mod tests {
     async fn https_is_valid_for_the_node_s_host_and_a_silent_client_holds_up_no_other() {
         let authority = Authority::generate().unwrap();
         let credentials = authority
-            .issue(&crate::memory::member("ctl", Role::Controller, None), &["192.0.2.7".into()])
+            .issue(&floodwall_fakes::member("ctl", Role::Controller, None), &["192.0.2.7".into()])
             .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();

@@ -1,18 +1,16 @@
 //! What every node stands on.
 //!
 //! A role runs on an [`Env`], which holds its only ways to the outside: network, clock, disk and
-//! randomness. [`process`] makes one from sockets and files, and [`memory`] makes a cluster of them for tests
-//! and simulations. On top of it a controller runs a [`Downlink`], and every other node an [`Uplink`].
+//! randomness. The `process` crate makes one from sockets and files, and `fakes` makes a cluster of them in memory
+//! for tests. On top of it a controller runs a [`Downlink`], and every other node an [`Uplink`].
 
 mod clock;
 mod disk;
 mod downlink;
 pub mod http;
-pub mod memory;
 mod monitor;
 mod net;
 mod plans;
-pub mod process;
 mod reporter;
 mod rules;
 mod time;
@@ -22,12 +20,19 @@ use floodwall_model::Member;
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, Shelf};
+pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer};
 pub use rules::RuleSet;
 pub use uplink::{Input, Uplink};
+
+/// What the maker of an [`Env`] implements. Roles have no use for it.
+pub mod seam {
+    pub use crate::clock::Oscillator;
+    pub use crate::disk::{Job, Storage};
+    pub use crate::net::{Admitted, Dial, Dialling, Mesh, Task, Verified};
+}
 
 /// Everything that a role may touch outside itself.
 pub struct Env {

@@ -33,7 +33,7 @@ impl Default for Monitor {
 
 impl Monitor {
     /// A monitor that also shows the state of the node's clock.
-    pub(crate) fn new(clock: &Clock) -> Self {
+    pub fn new(clock: &Clock) -> Self {
         let monitor = Self::default();
         monitor.register_collector(Box::new(ClockMetrics(clock.clone())));
         monitor

@@ -11,7 +11,7 @@ use floodwall_wire::link::FromController;
 
 use crate::plans::{Fetcher, Membership};
 use crate::reporter::Reporter;
-use crate::time::Follower;
+use crate::time::NodeTime;
 use crate::{Env, Event, Peer, RuleSet};
 
 /// How long a starting node waits for the controllers before it goes by its cached plans.
@@ -51,7 +51,7 @@ pub enum Input {
 pub struct Uplink {
     pub env: Env,
     reporter: Reporter,
-    follower: Follower,
+    true_time: NodeTime,
     fetcher: Fetcher,
     membership: Membership,
     rules: Option<Arc<RuleSet>>,
@@ -73,7 +73,7 @@ impl Uplink {
         let mut uplink = Self {
             fetcher: Fetcher::open(&env).await,
             reporter: Reporter::new(&env),
-            follower: Follower::default(),
+            true_time: NodeTime::default(),
             membership: Membership::default(),
             rules: None,
             witnessed: BTreeMap::new(),
@@ -165,7 +165,7 @@ impl Uplink {
             }
             Event::Down(peer) => {
                 self.reporter.handle_down(&peer.name);
-                self.follower.handle_down(&peer.name);
+                self.true_time.handle_down(&peer.name);
                 self.fetcher.handle_down(&peer.name);
                 self.ready.push_back(Input::Down(peer));
                 self.poll_plans();
@@ -196,13 +196,13 @@ impl Uplink {
         match message {
             FromController::Pong(pong) => {
                 let (clock, now) = (&self.env.clock, self.env.clock.instant());
-                if self.follower.handle_pong(&from.name, &pong, now) {
+                if self.true_time.handle_pong(&from.name, &pong, now) {
                     self.reporter.hurry(&from.name);
                 }
-                if let Some(offset) = self.follower.offset(clock.offset_us(), now) {
+                if let Some(offset) = self.true_time.offset(clock.offset_us(), now) {
                     clock.correct(offset);
-                    clock.set_doubtful(self.follower.is_doubtful(now));
-                    self.reporter.has_had_true_time = self.follower.has_had_true_time();
+                    clock.set_doubtful(self.true_time.is_doubtful(now));
+                    self.reporter.has_had_true_time = self.true_time.has_had_true_time();
                 }
             }
             FromController::Offer(offer) => {

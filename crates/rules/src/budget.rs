@@ -16,16 +16,11 @@ use floodwall_model::{ClassSet, Plan, RuleId, Time, subnet_of};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
+pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
 use crate::rule::add_crossed;
 use crate::{Context, Decision, Floods, Ledger, Rule};
-
-/// How many rules may be in force once a flood has been given one.
-pub fn places(plan: &Plan, is_large: bool) -> usize {
-    let budget = plan.policy.budget as usize;
-    if is_large { budget } else { budget - budget / 10 }
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct Allotment {

@@ -5,7 +5,7 @@
 //! seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
 //! and the enforcers consult it again.
 
-pub mod budget;
+mod budget;
 mod command;
 mod decider;
 mod edges;
@@ -15,22 +15,21 @@ mod flood;
 mod journal;
 mod ledger;
 mod pending;
-pub mod policy;
 mod prefix;
 mod proposals;
 mod quiet;
 mod rule;
 mod silence;
 mod verdict;
-pub mod version;
 mod view;
 
 pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
 pub use flood::PROPOSE_WITHIN;
+pub use floodwall_policy as policy;
+use floodwall_policy::{is_fresh, version};
 pub use journal::{Event, EventKind, Progress};
 pub use ledger::{Ledger, v030};
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
-pub use verdict::is_fresh;
 pub use view::{EdgeState, EdgeView, RuleView, State};

@@ -10,15 +10,8 @@ use crate::ledger::Past;
 use crate::policy::{self, Permit};
 use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
 
-/// Evidence that arrived longer ago than this starts no rule.
-const FRESH_MS: i64 = 10_000;
 /// How far apart two nodes' ideas of true time can be without the time having stepped.
 const SKEW_MS: i64 = 1000;
-
-/// Whether evidence is recent enough to act on. After a step back in time, old evidence lies in the future.
-pub fn is_fresh(arrived_at: Time, now: Time) -> bool {
-    (-FRESH_MS..=FRESH_MS).contains(&now.ms_since(arrived_at))
-}
 
 #[derive(Debug)]
 pub(crate) enum Verdict<'a> {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use floodwall_fakes::Conditions;
 use floodwall_model::NodeName;
-use floodwall_node::memory::Conditions;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Fault {

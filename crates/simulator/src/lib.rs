@@ -21,7 +21,7 @@ mod script;
 
 use std::time::Duration;
 
-use floodwall_node::memory::{World, seeded_runtime};
+use floodwall_fakes::{World, seeded_runtime};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;

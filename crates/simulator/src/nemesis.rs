@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_controller::{Actor, Base, Deed, Files, Route};
+use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Member, NodeName, Plan, Role, Row, Time};
-use floodwall_node::memory::{Conditions, DiskImage};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

@@ -15,11 +15,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use floodwall_api::traffic::Period;
+use floodwall_fakes::{DiskImage, World, member};
 use floodwall_model::{
     Action, ClassSet, Count, Epoch, Limit, Limits, NodeName, Plan, Policy, Role, Row, Time,
 };
 use floodwall_node::Uplink;
-use floodwall_node::memory::{DiskImage, World, member};
 use floodwall_rules::{Block, Command, Withdrawal};
 use floodwall_wire::query::Status;
 use rand::SeedableRng;
@@ -199,7 +199,7 @@ fn kept(version: &Path) -> Folders {
 }
 
 fn simulate<T>(future: impl Future<Output = T>) -> T {
-    floodwall_node::memory::seeded_runtime(0).start_paused(true).build().unwrap().block_on(future)
+    floodwall_fakes::seeded_runtime(0).start_paused(true).build().unwrap().block_on(future)
 }
 
 #[test]

@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodwall_api::Error;
 use floodwall_api::traffic::Row;
+use floodwall_fakes::World;
 use floodwall_model::{
     ClassSet, Count, Epoch, Member, Missing, NodeName, Protocol, Role, RuleId, ShardId, Time,
 };
-use floodwall_node::memory::World;
 use floodwall_rules::Rule;
 use floodwall_sketch::By;
 use floodwall_traffic::Truth;

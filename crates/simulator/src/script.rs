@@ -5,9 +5,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, member};
 use floodwall_model::routers::Router;
 use floodwall_model::{Class, Member, Plan, Policy, Role, ShardId, Time};
-use floodwall_node::memory::{self, Conditions, member};
 use floodwall_traffic::{
     Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, VectorUse, World,
 };
@@ -76,7 +76,7 @@ impl Script {
         let (customers, policy) = (traffic.customers().clone(), policy(&traffic));
         let (delay, jitter, loss) = pick(rng, &[(0, 0, 0.0), (1, 2, 0.0), (1, 2, 0.0), (40, 10, 0.001)]);
         let [delay, jitter] = [delay, jitter].map(Duration::from_millis);
-        let boot = memory::World::START.plus_ms(rng.random_range(0..60_000));
+        let boot = floodwall_fakes::World::START.plus_ms(rng.random_range(0..60_000));
         let routers_start = boot.plus_ms(ROUTERS_START_MS);
         Self {
             plan: Plan { version: 0, from: 0, customers, shards, members, policy },

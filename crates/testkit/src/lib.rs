@@ -1,17 +1,16 @@
-//! Free ports and real clusters for tests. Anything that goes wrong here panics.
+//! Real clusters and edges for tests. Anything that goes wrong here panics.
 
 mod cluster;
 mod netflow;
 mod network;
-mod ports;
 mod speakers;
 
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node, Spec};
+pub use floodwall_ports::Ports;
 pub use netflow::{unix_ms, v5_datagram};
 pub use network::{Daemon, Network, shell};
-pub use ports::Ports;
 pub use speakers::{GOBGP, Speakers};
 
 /// Long enough for a starved machine. Tests wait for conditions and assert nothing about speed.

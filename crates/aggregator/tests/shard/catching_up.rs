@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::Epoch;
-use floodwall_node::memory::{Conditions, DiskImage};
 use floodwall_wire::query::{Backing, Reply};
 
 use crate::harness::{BACKGROUND, REPLICAS, Shard, minute_of, packets, window_of};

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use floodwall_aggregator::{Metrics, Now, Output, Replica};
+use floodwall_fakes::member;
 use floodwall_model::{Instant, NodeName, Plans, Role, Time};
-use floodwall_node::memory::member;
 use floodwall_wire::delta::{Ack, DELTA_OVERHEAD_BYTES, Delta};
 use rangemap::RangeSet;
 

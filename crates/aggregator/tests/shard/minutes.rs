@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Epoch, Protocol, Time};
-use floodwall_node::memory::{Conditions, DiskImage};
 use floodwall_wire::query::Request::{Peaks, Series};
 use floodwall_wire::query::{Part, Reply, Request, Saving, Status, Subject};
 

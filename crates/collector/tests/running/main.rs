@@ -5,10 +5,10 @@ mod rig;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_fakes::DiskImage;
 use floodwall_model::routers::Router;
 use floodwall_model::{Action, ClassSet, Count, Filter, Plan, Row, Time, Volume};
 use floodwall_node::RuleSet;
-use floodwall_node::memory::DiskImage;
 use floodwall_wire::delta::Delta;
 
 use crate::rig::{COLLECTOR, Publish, REPLICAS, ROUTER, Rig, SECOND, sleep_ms};

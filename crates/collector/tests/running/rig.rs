@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use floodwall_collector::memory::MemorySocket;
 use floodwall_collector::{Queue, Received, Socket};
+use floodwall_fakes::{World, member};
 use floodwall_model::{Action, Count, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
-use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Env, Event, Monitor, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Ack, Close, Delta, Incarnation};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_consensus::{Charter, Consensus, Machine, Unavailable};
+use floodwall_fakes::{DiskImage, World, member};
 use floodwall_model::{Customers, Plan, Policy, Role};
-use floodwall_node::memory::{DiskImage, World, member};
 use floodwall_node::{Disk, Uplink};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_consensus::Unavailable;
-use floodwall_node::memory::Conditions;
+use floodwall_fakes::Conditions;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;

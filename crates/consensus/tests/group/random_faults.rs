@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_consensus::Consensus;
-use floodwall_node::memory::{self, Conditions, DiskImage};
+use floodwall_fakes::{Conditions, DiskImage};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -135,7 +135,7 @@ async fn run(seed: u64) -> Vec<u64> {
 
 fn simulate(seed: u64) -> Vec<u64> {
     println!("seed {seed}");
-    memory::seeded_runtime(seed).start_paused(true).build().unwrap().block_on(run(seed))
+    floodwall_fakes::seeded_runtime(seed).start_paused(true).build().unwrap().block_on(run(seed))
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_consensus::{Trouble, Unavailable};
-use floodwall_node::memory::DiskImage;
+use floodwall_fakes::DiskImage;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, WITNESSES};

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use floodwall_controller::{Error, Unavailable};
+use floodwall_fakes::{Conditions, DiskImage, member};
 use floodwall_model::{Class, ClassSet, Protocol, Role};
-use floodwall_node::memory::{Conditions, DiskImage, member};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
 

@@ -2,11 +2,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_controller::{Error, Files, Handle};
+use floodwall_fakes::{DiskImage, World, member};
 use floodwall_model::{
     Action, Class, ClassLimit, ClassSet, Crossing, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
     RuleId, Volume,
 };
-use floodwall_node::memory::{DiskImage, World, member};
 use floodwall_node::{Monitor, Net, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::{Evidence, Reading};

@@ -3,8 +3,8 @@ use std::time::Duration;
 use floodwall_controller::{
     Actor, Base, Deed, Denial, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route, Token,
 };
+use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Plan, Privilege};
-use floodwall_node::memory::{Conditions, DiskImage};
 use floodwall_rules::Command;
 use tokio::time::{sleep, timeout};
 

@@ -1,8 +1,8 @@
 //! The BGP edge: GoBGP announces, and BIRD in another network says what it received.
 
 use floodwall_config::edge::Settings;
+use floodwall_fakes::DiskImage;
 use floodwall_model::{Action, Class, Filter, Mitigation};
-use floodwall_node::memory::DiskImage;
 use floodwall_testkit::{GOBGP, Speakers, shell};
 
 use crate::rig::*;

@@ -3,8 +3,8 @@
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
+use floodwall_fakes::DiskImage;
 use floodwall_model::{Action, Class, Filter};
-use floodwall_node::memory::DiskImage;
 use floodwall_testkit::{Network, shell};
 use socket2::{Domain, Socket, Type};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_enforcer::Handle;
+use floodwall_fakes::{World, member};
 use floodwall_model::*;
-use floodwall_node::memory::{World, member};
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;

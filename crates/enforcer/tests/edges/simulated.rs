@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Class, Filter, Time, Volume};
-use floodwall_node::memory::{Conditions, DiskImage};
 
 use crate::rig::*;
 

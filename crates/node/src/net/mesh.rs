@@ -29,22 +29,22 @@ const RETRY_REFUSED: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An authenticated byte stream to a peer.
-pub(crate) trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// A stream, and the generation of the key with which its other end proved who it is.
-pub(crate) struct Verified {
-    pub(crate) stream: Box<dyn Stream>,
-    pub(crate) key_generation: u32,
+pub struct Verified {
+    pub stream: Box<dyn Stream>,
+    pub key_generation: u32,
 }
 
-pub(crate) type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Verified>> + Send + 'a>>;
+pub type Dialling<'a> = Pin<Box<dyn Future<Output = io::Result<Verified>> + Send + 'a>>;
 
-pub(crate) type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+pub type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The network seam, with [`Mesh::accept`] as its other end.
-pub(crate) trait Dial: Send + Sync {
+pub trait Dial: Send + Sync {
     /// Connects to `address`, and fails unless it is `peer` that answers.
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a>;
 
@@ -78,9 +78,9 @@ fn is_holder(member: &Member, role: Role, key_generation: u32) -> bool {
 }
 
 /// The peers that are members, each with the earliest generation of its key that is not revoked.
-pub(crate) type Admitted = BTreeMap<NodeName, u32>;
+pub type Admitted = BTreeMap<NodeName, u32>;
 
-pub(crate) struct Mesh {
+pub struct Mesh {
     pub(super) me: Member,
     pub(super) inbox: mpsc::Sender<Event>,
     pub(super) metrics: Metrics,
@@ -93,7 +93,7 @@ pub(crate) struct Mesh {
     unlisted: Mutex<Vec<Member>>,
     links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
     /// As of the last plan. `None` before the first.
-    pub(crate) admitted: watch::Sender<Option<Admitted>>,
+    pub admitted: watch::Sender<Option<Admitted>>,
     /// `None` once stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -109,7 +109,7 @@ struct Link {
 
 impl Mesh {
     /// Starts connecting to those of `members` that this node dials.
-    pub(crate) fn start(
+    pub fn start(
         me: Member,
         members: Vec<Member>,
         dial: Box<dyn Dial>,
@@ -134,13 +134,13 @@ impl Mesh {
     }
 
     /// Closes every connection, for good.
-    pub(crate) fn stop(&self) {
+    pub fn stop(&self) {
         self.tasks.lock().unwrap().take();
         self.links.write().unwrap().clear();
     }
 
     /// Takes a connection that `peer` opened. It is dropped unless that is a member that dials this node.
-    pub(crate) fn accept(&self, peer: &Peer, stream: Verified) {
+    pub fn accept(&self, peer: &Peer, stream: Verified) {
         let links = self.links.read().unwrap();
         let expected =
             |member: &Member| is_holder(member, peer.role, stream.key_generation) && dials(member, &self.me);

@@ -17,7 +17,7 @@ use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
 use tokio::sync::mpsc;
 
-pub(crate) use mesh::{Admitted, Dial, Dialling, Mesh, Task, Verified};
+pub use mesh::{Admitted, Dial, Dialling, Mesh, Task, Verified};
 
 /// The other end of a connection, as its certificate names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,20 +10,20 @@ use floodwall_wire::link::PlanDigest;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Disk, Shelf};
+use crate::{Disk, ReopeningDatabase};
 
 /// Values are plans as they travel, so this rises with any change to [`Plan`].
 const FORMAT: u32 = 2;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 
-pub(super) struct Cache(Shelf);
+pub(super) struct Cache(ReopeningDatabase);
 
 impl Cache {
     /// Opens the cache and reads it.
     pub(super) async fn open(disk: Disk) -> (Self, Vec<(PlanDigest, Arc<Plan>)>) {
-        let shelf = Shelf::new(disk, "plans", FORMAT);
-        let plans = shelf.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
-        (Self(shelf), plans)
+        let file = ReopeningDatabase::new(disk, "plans", FORMAT);
+        let plans = file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
+        (Self(file), plans)
     }
 
     /// Adds a plan in the background, and removes those that are not among `keep`.

@@ -1,5 +1,5 @@
+use floodwall_fakes::World;
 use floodwall_node::DiskError;
-use floodwall_node::memory::World;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 
 const KEYS: TableDefinition<u32, ()> = TableDefinition::new("keys");

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use floodwall_fakes::{World, member};
 use floodwall_model::{Member, Plan, Plans, Policy, Role};
-use floodwall_node::memory::{World, member};
 use floodwall_node::{Clock, Downlink, Input, Monitor, Roster, RuleSet, Uplink};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, World, member};
 use floodwall_model::Role;
-use floodwall_node::memory::{Conditions, World, member};
 use floodwall_node::{Env, Event, Frame};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, ToController};

@@ -1,7 +1,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
+use floodwall_fakes::{DiskImage, member};
 use floodwall_model::{Action, Limit, Limits, Member, Plan, Plans, Role, Row};
-use floodwall_node::memory::{DiskImage, member};
 
 use crate::{CONTROLLERS, Cluster, members, plan, wait_ms};
 

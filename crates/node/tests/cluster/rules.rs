@@ -1,8 +1,8 @@
 use std::time::Duration;
 
+use floodwall_fakes::Conditions;
 use floodwall_model::{Action, ClassSet, Filter};
 use floodwall_node::RuleSet;
-use floodwall_node::memory::Conditions;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use floodwall_fakes::{Conditions, DiskImage, member};
 use floodwall_model::Role;
-use floodwall_node::memory::{Conditions, DiskImage, member};
 
 use crate::{CONTROLLERS, Cluster, EDGES, wait_ms};
 

@@ -13,11 +13,11 @@ use serde::Deserialize;
 
 use super::Past;
 use crate::journal::Journal;
-use crate::verdict::{self, is_fresh};
 use crate::{
     Change, Decision, Ending, Event, EventKind, Floods, Ledger, Lifting, Origin, Progress, Rule, Step,
     Unblocked, budget, policy, version,
 };
+use crate::{is_fresh, verdict};
 
 /// The most covers that one of its `Fit` entries made.
 const COVERS: usize = 250;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_rules::policy;
+use floodwall_policy as policy;
 
 use super::nlri::Key;
 use super::routes::Route;

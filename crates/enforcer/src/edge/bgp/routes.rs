@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
 use floodwall_model::{Filter, Mitigation};
-use floodwall_rules::policy;
+use floodwall_policy as policy;
 use ipnet::IpNet;
 
 use super::attributes;

@@ -1,7 +1,7 @@
 //! Measures the transport alone: every sender sends each receiver a message every 20 ms, over real TLS on
 //! loopback, with a thread and a runtime for each node.
 //!
-//! `cargo run --release -p floodwall-node --example fanout -- SENDERS RECEIVERS BYTES [bulk|urgent]`
+//! `cargo run --release -p floodwall-process --example fanout -- SENDERS RECEIVERS BYTES [bulk|urgent]`
 //!
 //! With a lane named, each sender also sends each receiver 20 MB a second in that lane.
 
@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use floodwall_keys::Authority;
 use floodwall_model::{Member, Role};
-use floodwall_node::process::{self, Settings};
 use floodwall_node::{Env, Event, Frame};
+use floodwall_process::{self as process, Settings};
 use floodwall_testkit::Ports;
 use floodwall_wire::Message;
 use floodwall_wire::link::FromController;
@@ -36,7 +36,7 @@ fn main() {
     let ports = Ports::reserve(senders);
     let member = |role, index: u16| Member {
         peer: format!("127.0.0.1:{}", ports.base + index),
-        ..floodwall_node::memory::member(&format!("{role}-{index}"), role, None)
+        ..floodwall_fakes::member(&format!("{role}-{index}"), role, None)
     };
     let senders: Vec<_> = (0..senders).map(|index| member(Role::Controller, index)).collect();
     let receivers: Vec<_> = (0..receivers).map(|index| member(Role::Enforcer, index)).collect();

@@ -1,9 +1,14 @@
-//! What may be blocked, whoever asks.
+//! What may be blocked, whoever asks. Controllers decide by this, and each enforcer checks it again.
 
-use floodwall_model::{Abilities, Action, ClassSet, Filter, Plan, Row, RuleId, Volume};
+pub mod version;
+
+use floodwall_model::{Abilities, Action, ClassSet, Filter, Plan, Row, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
+
+/// Evidence that arrived longer ago than this starts no rule.
+const FRESH_MS: i64 = 10_000;
 
 /// Why no rule may have a target.
 #[derive(Clone, Copy, Debug, Error, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +33,8 @@ pub struct Permit<'a> {
 }
 
 impl Permit<'_> {
-    pub(crate) fn filter(
+    /// The filter that a new rule starts with.
+    pub fn filter(
         &self,
         rule_id: RuleId,
         classes: ClassSet,
@@ -68,6 +74,17 @@ pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
         return Err(Forbidden::Spared);
     }
     Ok(Permit { target, row, except })
+}
+
+/// Whether evidence is recent enough to act on. After a step back in time, old evidence lies in the future.
+pub fn is_fresh(arrived_at: Time, now: Time) -> bool {
+    (-FRESH_MS..=FRESH_MS).contains(&now.ms_since(arrived_at))
+}
+
+/// How many rules may be in force once a flood has been given one.
+pub fn places(plan: &Plan, is_large: bool) -> usize {
+    let budget = plan.policy.budget as usize;
+    if is_large { budget } else { budget - budget / 10 }
 }
 
 /// Whether a rule for `row` must leave a row inside it alone: it is another customer's, or accepts less.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use floodwall_model::{Instant, NodeName};
 use floodwall_wire::link::Pong;
 
-use super::gauge::Gauge;
 use super::middles;
+use super::offset::OffsetEstimator;
 
 /// A controller that has been silent for longer no longer counts.
 const FRESH: Duration = Duration::from_millis(1200);
@@ -16,21 +16,21 @@ const FRESH: Duration = Duration::from_millis(1200);
 /// from its monotonic clock.
 ///
 /// Running on is also better than a controller's guess, so guesses count only until the node has had the real
-/// thing. They have gauges of their own, or their round trips would go on narrowing the later ones.
+/// thing. They have estimators of their own, or their round trips would go on narrowing the later ones.
 #[derive(Default)]
-pub(crate) struct Follower {
-    gauges: BTreeMap<NodeName, Gauge>,
-    guesses: BTreeMap<NodeName, Gauge>,
+pub(crate) struct NodeTime {
+    estimators: BTreeMap<NodeName, OffsetEstimator>,
+    guesses: BTreeMap<NodeName, OffsetEstimator>,
     has_had_true_time: bool,
 }
 
-impl Follower {
+impl NodeTime {
     /// Takes in a pong, and says whether that controller should be pinged again soon.
     pub(crate) fn handle_pong(&mut self, from: &NodeName, pong: &Pong, now: Instant) -> bool {
-        let gauges = if pong.is_guess { &mut self.guesses } else { &mut self.gauges };
-        let gauge = gauges.entry(from.clone()).or_default();
-        let unsettled = pong.true_time.is_none_or(|time| gauge.handle_pong(pong.ping_sent, time, now));
-        self.has_had_true_time |= !pong.is_guess && gauge.reading().is_some();
+        let estimators = if pong.is_guess { &mut self.guesses } else { &mut self.estimators };
+        let estimator = estimators.entry(from.clone()).or_default();
+        let unsettled = pong.true_time.is_none_or(|time| estimator.handle_pong(pong.ping_sent, time, now));
+        self.has_had_true_time |= !pong.is_guess && estimator.reading().is_some();
         unsettled
     }
 
@@ -40,21 +40,24 @@ impl Follower {
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
-        self.gauges.get_mut(controller).into_iter().for_each(Gauge::handle_down);
+        self.estimators.get_mut(controller).into_iter().for_each(OffsetEstimator::handle_down);
         self.guesses.remove(controller);
     }
 
     /// Whether the controllers in reach all guess, or half of the rest have been heard only through congestion.
     pub(crate) fn is_doubtful(&self, now: Instant) -> bool {
-        let fresh =
-            self.gauges.values().filter_map(Gauge::reading).filter(|reading| now - reading.at <= FRESH);
+        let fresh = self
+            .estimators
+            .values()
+            .filter_map(OffsetEstimator::reading)
+            .filter(|reading| now - reading.at <= FRESH);
         2 * fresh.clone().filter(|reading| !reading.is_sure).count() >= fresh.count()
     }
 
     /// True time's offset. Between two middle values, the one nearer to `current` wins.
     pub(crate) fn offset(&self, current: i64, now: Instant) -> Option<i64> {
-        let gauges = if self.has_had_true_time { &self.gauges } else { &self.guesses };
-        let readings = gauges.values().filter_map(Gauge::reading);
+        let estimators = if self.has_had_true_time { &self.estimators } else { &self.guesses };
+        let readings = estimators.values().filter_map(OffsetEstimator::reading);
         let fresh = readings.filter(|reading| now - reading.at <= FRESH).map(|reading| reading.offset);
         let (low, high) = middles(fresh.collect())?;
         Some(if high.abs_diff(current) < low.abs_diff(current) { high } else { low })

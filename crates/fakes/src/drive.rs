@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 
 use super::Processor;
-use crate::disk::{Job, Storage};
+use floodwall_node::seam::{Job, Storage};
 
 const PAGE: usize = 4096;
 /// What a disk writes whole or not at all.
@@ -69,18 +69,18 @@ impl DiskImage {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Drive {
-    pub(super) synced: DiskImage,
+pub(crate) struct Drive {
+    pub(crate) synced: DiskImage,
     /// Rises with each crash. A process from an earlier one can change nothing.
-    pub(super) boot: u64,
-    pub(super) full: bool,
+    pub(crate) boot: u64,
+    pub(crate) full: bool,
     /// How long each offloaded job takes.
-    pub(super) latency: Duration,
-    pub(super) power: Power,
+    pub(crate) latency: Duration,
+    pub(crate) power: Power,
 }
 
 #[derive(Debug, Default)]
-pub(super) enum Power {
+pub(crate) enum Power {
     #[default]
     On,
     /// It goes in the middle of the next sync.
@@ -91,10 +91,10 @@ pub(super) enum Power {
 
 /// A drive as one run of a node sees it.
 #[derive(Clone, Debug)]
-pub(super) struct Mount {
-    pub(super) drive: Arc<Mutex<Drive>>,
-    pub(super) boot: u64,
-    pub(super) processor: Processor,
+pub(crate) struct Mount {
+    pub(crate) drive: Arc<Mutex<Drive>>,
+    pub(crate) boot: u64,
+    pub(crate) processor: Processor,
 }
 
 impl Storage for Mount {

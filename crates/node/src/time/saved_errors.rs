@@ -9,7 +9,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableErro
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::{Disk, Shelf};
+use crate::{Disk, ReopeningDatabase};
 
 const FORMAT: u32 = 1;
 const ERRORS: TableDefinition<&str, i64> = TableDefinition::new("errors");
@@ -30,7 +30,7 @@ impl Notebook {
     /// Reads the notebook in the background.
     pub(crate) fn open(disk: Disk) -> Self {
         let (errors, mut keeper) = (watch::Sender::default(), JoinSet::new());
-        keeper.spawn(keep(Shelf::new(disk, "clocks", FORMAT), errors.clone()));
+        keeper.spawn(keep(ReopeningDatabase::new(disk, "clocks", FORMAT), errors.clone()));
         Self { errors, _keeper: keeper }
     }
 
@@ -48,12 +48,12 @@ impl Notebook {
     }
 }
 
-async fn keep(shelf: Shelf, errors: watch::Sender<Option<ClockErrors>>) {
-    errors.send_replace(Some(shelf.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default()));
+async fn keep(file: ReopeningDatabase, errors: watch::Sender<Option<ClockErrors>>) {
+    errors.send_replace(Some(file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default()));
     let mut changes = errors.subscribe();
     while changes.changed().await.is_ok() {
         let errors = changes.borrow_and_update().clone().unwrap_or_default();
-        drop(shelf.write(move |database| write(database, &errors)).await.inspect_err(|error| warn(error)));
+        drop(file.write(move |database| write(database, &errors)).await.inspect_err(|error| warn(error)));
     }
 }
 

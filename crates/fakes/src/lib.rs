@@ -24,9 +24,9 @@ pub use processor::Processor;
 
 use self::drive::{Drive, Mount, Power};
 use self::pipe::{Medium, Pipe};
-use crate::clock::Oscillator;
-use crate::net::{Dial, Dialling, Mesh, Task, Verified};
-use crate::{Clock, Disk, Env, Monitor, Peer};
+use floodwall_node::seam::Oscillator;
+use floodwall_node::seam::{Dial, Dialling, Mesh, Task, Verified};
+use floodwall_node::{Clock, Disk, Env, Monitor, Peer};
 
 /// How long a dial into a cut takes to fail.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);

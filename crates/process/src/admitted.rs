@@ -12,7 +12,7 @@ use floodwall_model::{Member, Role};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::net::Admitted;
+use floodwall_node::seam::Admitted;
 
 const FILE: &str = "peers.json";
 
@@ -22,7 +22,7 @@ enum Stored {
 }
 
 /// Takes from the configured members what the last plan did not allow. Controllers are never retired.
-pub(super) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member> {
+pub(crate) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member> {
     let path = data_dir.join(FILE);
     match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Ok(Stored::V1(admitted)) => members.retain_mut(|member| {
@@ -37,7 +37,7 @@ pub(super) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member>
 }
 
 /// Writes down each change.
-pub(super) async fn keep(mut admitted: watch::Receiver<Option<Admitted>>, data_dir: PathBuf) {
+pub(crate) async fn keep(mut admitted: watch::Receiver<Option<Admitted>>, data_dir: PathBuf) {
     while admitted.changed().await.is_ok() {
         let Some(admitted) = admitted.borrow_and_update().clone() else { continue };
         let data_dir = data_dir.clone();

@@ -10,9 +10,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::Monitor;
+use floodwall_node::Monitor;
 
-pub(super) fn register(monitor: &Monitor) {
+pub(crate) fn register(monitor: &Monitor) {
     monitor.register("build", "The program's version", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
     monitor.register_collector(Box::new(Usage));
 }

@@ -13,9 +13,9 @@ use tokio_rustls::rustls::CommonState;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Peer;
-use crate::net::{Dial, Dialling, Mesh, Verified};
 use floodwall_keys::{CertError, Credentials};
+use floodwall_node::Peer;
+use floodwall_node::seam::{Dial, Dialling, Mesh, Verified};
 
 /// The kernel would wait a second before it resent a lost SYN, and then longer each time.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -33,10 +33,10 @@ fn protocol() -> Vec<u8> {
     format!("floodwall/{}", floodwall_wire::VERSION).into_bytes()
 }
 
-pub(super) struct Dialler(TlsConnector);
+pub(crate) struct Dialler(TlsConnector);
 
 impl Dialler {
-    pub(super) fn new(credentials: &Credentials) -> Result<Self, CertError> {
+    pub(crate) fn new(credentials: &Credentials) -> Result<Self, CertError> {
         let mut config = credentials.peer_client()?;
         config.alpn_protocols = vec![protocol()];
         Ok(Self(Arc::new(config).into()))
@@ -59,13 +59,13 @@ impl Dial for Dialler {
     }
 }
 
-pub(super) fn acceptor(credentials: &Credentials) -> Result<TlsAcceptor, CertError> {
+pub(crate) fn acceptor(credentials: &Credentials) -> Result<TlsAcceptor, CertError> {
     let mut config = credentials.peer_server()?;
     config.alpn_protocols = vec![protocol()];
     Ok(Arc::new(config).into())
 }
 
-pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -73,7 +73,7 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Hands every connection that proves who it is to the mesh.
-pub(super) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mesh: Arc<Mesh>) {
+pub(crate) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mesh: Arc<Mesh>) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     while let Ok(permit) = handshakes.clone().acquire_owned().await {
         // axum's accept waits and tries again when the process is out of file descriptors.

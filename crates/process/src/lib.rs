@@ -21,9 +21,9 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::net::Mesh;
-use crate::{Clock, Disk, Env, Monitor};
 use floodwall_keys::{CertError, Credentials};
+use floodwall_node::seam::Mesh;
+use floodwall_node::{Clock, Disk, Env, Monitor};
 
 /// A controller's rules, log and connections share these. Every other role runs on one thread.
 const CONTROLLER_THREADS: usize = 4;

@@ -1,4 +1,4 @@
-//! Port ranges that no other test process is using.
+//! Port ranges that no other benchmark or test is using.
 //!
 //! The ports below the kernel's ephemeral range are cut into blocks. A process holds a block by binding an
 //! abstract socket named after it: such a name is exclusive, has the same scope as the ports (the network

@@ -10,14 +10,15 @@ use std::time::Duration;
 use redb::{Builder, Database, DatabaseError};
 
 use super::StartError;
-use crate::disk::{ARCHIVE, Job, Storage};
+use floodwall_node::ARCHIVE;
+use floodwall_node::seam::{Job, Storage};
 
 /// A process that has just been killed holds its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LOCK_RETRY: Duration = Duration::from_millis(20);
 
 /// A data folder that this process has to itself.
-pub(super) struct Folder {
+pub(crate) struct Folder {
     path: PathBuf,
     /// The folder itself, locked.
     handle: File,
@@ -25,7 +26,7 @@ pub(super) struct Folder {
 
 impl Folder {
     /// Makes the folder if it is gone, and locks it.
-    pub(super) async fn lock(path: PathBuf) -> Result<Self, StartError> {
+    pub(crate) async fn lock(path: PathBuf) -> Result<Self, StartError> {
         let failed = |source| StartError::Folder { path: path.clone(), source };
         let handle = make(&path).map_err(failed)?;
         let give_up = tokio::time::Instant::now() + LOCK_PATIENCE;

@@ -32,15 +32,15 @@ pub struct Conditions {
 }
 
 /// The network between all nodes.
-pub(super) struct Medium {
-    pub(super) rng: StdRng,
-    pub(super) conditions: Conditions,
+pub(crate) struct Medium {
+    pub(crate) rng: StdRng,
+    pub(crate) conditions: Conditions,
     /// From and to.
-    pub(super) cuts: BTreeSet<(NodeName, NodeName)>,
+    pub(crate) cuts: BTreeSet<(NodeName, NodeName)>,
 }
 
 impl Medium {
-    pub(super) fn draw_delay(&mut self) -> Duration {
+    pub(crate) fn draw_delay(&mut self) -> Duration {
         let Conditions { delay, jitter, loss } = self.conditions;
         let resent = if self.rng.random_bool(loss) { RETRANSMIT } else { Duration::ZERO };
         delay + jitter.mul_f64(self.rng.random()) + resent
@@ -57,7 +57,7 @@ struct Direction {
 }
 
 /// One end of a connection.
-pub(super) struct Pipe {
+pub(crate) struct Pipe {
     medium: Arc<Mutex<Medium>>,
     /// From the other end to this one.
     path: (NodeName, NodeName),
@@ -67,7 +67,7 @@ pub(super) struct Pipe {
 }
 
 impl Pipe {
-    pub(super) fn pair(medium: &Arc<Mutex<Medium>>, a: &NodeName, b: &NodeName) -> (Self, Self) {
+    pub(crate) fn pair(medium: &Arc<Mutex<Medium>>, a: &NodeName, b: &NodeName) -> (Self, Self) {
         let (to_a, to_b) = (Arc::default(), Arc::default());
         let end = |here: &NodeName, there: &NodeName, incoming, outgoing| Self {
             medium: medium.clone(),

@@ -6,7 +6,7 @@
 const PERMISSIVE_BITS: u32 = 16;
 
 /// The version that follows `version` after a change that can forbid a block.
-pub(crate) fn after_restriction(version: u64) -> u64 {
+pub fn after_restriction(version: u64) -> u64 {
     last_restriction(version) + (1 << PERMISSIVE_BITS)
 }
 

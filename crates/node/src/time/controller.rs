@@ -21,9 +21,9 @@ use std::time::Duration;
 use floodwall_model::{Instant, NodeName};
 use floodwall_wire::link::{Hearsay, Ping, Pong};
 
-use super::gauge::{Gauge, MAX_ROUND_TRIP_US, Reading};
 use super::middles;
-use super::notebook::ClockErrors;
+use super::offset::{MAX_ROUND_TRIP_US, OffsetEstimator, Reading};
+use super::saved_errors::ClockErrors;
 
 /// How long a starting controller waits for every vote before it makes do with fewer.
 const PATIENCE: Duration = Duration::from_millis(1000);
@@ -38,7 +38,7 @@ const NUDGE_US: i64 = 1000;
 /// A missing vote can move the median between two others. Half a window's margin is allowed for that.
 const AGREEMENT_US: u64 = 25_000;
 
-pub(crate) struct Council {
+pub(crate) struct ControllerTime {
     me: NodeName,
     started: Instant,
     others: BTreeMap<NodeName, Voter>,
@@ -68,11 +68,11 @@ enum Ground {
 
 #[derive(Default)]
 struct Voter {
-    gauge: Gauge,
+    estimator: OffsetEstimator,
     vote: Option<Reading>,
 }
 
-impl Council {
+impl ControllerTime {
     pub(crate) fn new(me: NodeName, now: Instant) -> Self {
         Self { me, started: now, others: BTreeMap::new(), beliefs: BTreeMap::new(), past_errors: None }
     }
@@ -130,8 +130,8 @@ impl Council {
             self.note_belief(from, time, if pong.is_guess { Ground::Guess } else { Ground::TrueTime }, now);
         }
         let Some(teller) = self.others.get_mut(from) else { return false };
-        let unsettled = teller.gauge.handle_pong(pong.ping_sent, pong.wall, now);
-        let Some(reading) = teller.gauge.reading().filter(|_| !unsettled) else { return true };
+        let unsettled = teller.estimator.handle_pong(pong.ping_sent, pong.wall, now);
+        let Some(reading) = teller.estimator.reading().filter(|_| !unsettled) else { return true };
         teller.vote = Some(reading);
         for hearsay in &pong.hearsay {
             let Some(voter) = self.others.get_mut(&hearsay.controller) else { continue };
@@ -227,8 +227,8 @@ mod tests {
     /// A controller with a right clock, of five, which has heard clocks that are so many milliseconds off.
     fn is_settled_by(errors_ms: &[i64]) -> bool {
         let names = ["b", "c", "d", "e"].map(NodeName::from);
-        let mut council = Council::new("a".into(), Instant(0));
-        council.set_controllers(names.iter().cloned());
+        let mut true_time = ControllerTime::new("a".into(), Instant(0));
+        true_time.set_controllers(names.iter().cloned());
         for (name, error_ms) in names.iter().zip(errors_ms) {
             let pong = Pong {
                 ping_sent: 0,
@@ -237,19 +237,19 @@ mod tests {
                 is_guess: false,
                 hearsay: vec![],
             };
-            council.handle_pong(name, &pong, Instant(0));
+            true_time.handle_pong(name, &pong, Instant(0));
         }
-        council.is_settled(0)
+        true_time.is_settled(0)
     }
 
     #[test]
     fn pings_that_waited_two_seconds_do_not_set_a_lone_controller_back() {
-        let mut council = Council::new("a".into(), Instant(0));
-        council.set_controllers(["b", "c"].map(NodeName::from).into_iter());
+        let mut true_time = ControllerTime::new("a".into(), Instant(0));
+        true_time.set_controllers(["b", "c"].map(NodeName::from).into_iter());
         let mut offset_after = |sent_ms: i64, read_ms: i64| {
             let ping = Ping { sent: 0, wall: 0, believed: sent_ms * 1000, synced: true };
-            council.handle_ping(&"node".into(), &ping, Instant(read_ms * 1000));
-            council.offset(0, Instant(read_ms * 1000))
+            true_time.handle_ping(&"node".into(), &ping, Instant(read_ms * 1000));
+            true_time.offset(0, Instant(read_ms * 1000))
         };
         assert_eq!([0, 40, 500].map(|sent_ms| offset_after(sent_ms, 2000)), [None; 3]);
         assert_eq!(offset_after(2499, 2500), Some(-1000));
@@ -257,8 +257,8 @@ mod tests {
 
     #[test]
     fn a_vote_passed_on_through_congestion_settles_nothing_until_it_is_passed_on_again() {
-        let mut council = Council::new("a".into(), Instant(0));
-        council.set_controllers(["b", "c"].map(NodeName::from).into_iter());
+        let mut true_time = ControllerTime::new("a".into(), Instant(0));
+        true_time.set_controllers(["b", "c"].map(NodeName::from).into_iter());
         // b's clock is 9 s ahead. c has been silent for a minute, and its clock is right.
         let mut hear_b = |sent_ms: i64, out_ms: i64, back_ms: i64, tells_of_c: bool| {
             let age_us = 60_000_000 + sent_ms * 1000;
@@ -267,8 +267,8 @@ mod tests {
                 ((sent_ms + out_ms + 9000) * 1000, Vec::from_iter(tells_of_c.then_some(of_c)));
             let pong = Pong { ping_sent: sent_ms * 1000, wall, true_time: None, is_guess: false, hearsay };
             let now = Instant((sent_ms + out_ms + back_ms) * 1000);
-            council.handle_pong(&"b".into(), &pong, now);
-            council.is_settled(0).then(|| council.offset(0, now))
+            true_time.handle_pong(&"b".into(), &pong, now);
+            true_time.is_settled(0).then(|| true_time.offset(0, now))
         };
         for ping in 0..12 {
             assert_eq!(hear_b(ping * 500, 150 + ping % 3 * 70, 50, true), None);
@@ -279,8 +279,8 @@ mod tests {
 
     #[test]
     fn a_teller_whose_clock_steps_by_less_than_the_round_trip_does_not_move_a_remembered_vote() {
-        let mut council = Council::new("b".into(), Instant(0));
-        council.set_controllers(["a", "c"].map(NodeName::from).into_iter());
+        let mut true_time = ControllerTime::new("b".into(), Instant(0));
+        true_time.set_controllers(["a", "c"].map(NodeName::from).into_iter());
         let pong = |sent: i64, wall, hearsay| Pong {
             ping_sent: sent,
             wall,
@@ -288,14 +288,14 @@ mod tests {
             is_guess: false,
             hearsay,
         };
-        council.handle_pong(&"c".into(), &pong(0, 0, vec![]), Instant(0));
+        true_time.handle_pong(&"c".into(), &pong(0, 0, vec![]), Instant(0));
         // a's clock is 9 s slow, and then gains 90 ms. Each way takes 100 ms.
         for (sent, step) in (0..20).map(|ping| (ping * 500_000, if ping < 12 { 0 } else { 90_000 })) {
             let error = step - 9_000_000;
             let of_c = Hearsay { controller: "c".into(), ahead_us: -error, age_us: sent + 100_000 };
             let now = Instant(sent + 200_000);
-            council.handle_pong(&"a".into(), &pong(sent, sent + 100_000 + error, vec![of_c]), now);
-            assert!(council.offset(0, now).is_none_or(|offset| offset.abs() < 10_000));
+            true_time.handle_pong(&"a".into(), &pong(sent, sent + 100_000 + error, vec![of_c]), now);
+            assert!(true_time.offset(0, now).is_none_or(|offset| offset.abs() < 10_000));
         }
     }
 

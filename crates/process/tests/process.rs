@@ -8,8 +8,8 @@ use axum::routing::{get, post};
 use floodwall_keys::{Authority, token_digest};
 use floodwall_model::{Member, Role};
 use floodwall_node::http::{self, Tokens};
-use floodwall_node::process::{self, Settings, StartError};
 use floodwall_node::{Env, Event, Frame, Monitor};
+use floodwall_process::{self as process, Settings, StartError};
 use floodwall_testkit::Ports;
 use floodwall_wire::Message;
 use floodwall_wire::link::FromController;
@@ -42,7 +42,7 @@ impl Site {
     fn settings(&self, (name, role): (&str, Role), other: (&str, Role)) -> Settings {
         let member = |(name, role): (&str, Role)| Member {
             peer: self.address().to_string(),
-            ..floodwall_node::memory::member(name, role, None)
+            ..floodwall_fakes::member(name, role, None)
         };
         Settings {
             me: member((name, role)),
@@ -96,7 +96,7 @@ async fn a_certificate_from_another_authority_is_refused_in_either_direction() {
         let credentials = &mut if foreign == EDGE { &mut edge } else { &mut controller }.credentials;
         let forged = Authority::generate()
             .unwrap()
-            .issue(&floodwall_node::memory::member(foreign.0, foreign.1, None), &[])
+            .issue(&floodwall_fakes::member(foreign.0, foreign.1, None), &[])
             .unwrap();
         (credentials.cert_pem, credentials.key_pem) = (forged.cert_pem, forged.key_pem);
         let mut controller = process::start(controller).await.unwrap();

@@ -8,20 +8,20 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::clock::Oscillator;
+use floodwall_node::seam::Oscillator;
 
 /// For tests: names a folder in which a file called after a node holds the milliseconds by which that node's
 /// wall clock is to be wrong.
 const SKEW_VARIABLE: &str = "FLOODWALL_CLOCK_SKEW_DIR";
 const SKEW_POLL: Duration = Duration::from_millis(100);
 
-pub(super) struct Machine {
+pub(crate) struct Machine {
     origin: Instant,
     skew_us: AtomicI64,
 }
 
 impl Machine {
-    pub(super) fn start(node: &str) -> Arc<Self> {
+    pub(crate) fn start(node: &str) -> Arc<Self> {
         let machine = Arc::new(Self { origin: Instant::now(), skew_us: AtomicI64::new(0) });
         if let Some(folder) = std::env::var_os(SKEW_VARIABLE) {
             let file = PathBuf::from(folder).join(node);

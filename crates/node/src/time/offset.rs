@@ -36,7 +36,7 @@ const WIDE_SAMPLES: usize = 8;
 const CALMED_SAMPLES: usize = 3;
 
 #[derive(Default)]
-pub(super) struct Gauge {
+pub(super) struct OffsetEstimator {
     /// Newest first.
     samples: VecDeque<Sample>,
     /// The intersection behind the last estimate.
@@ -76,7 +76,7 @@ pub(super) struct Reading {
     pub(super) is_sure: bool,
 }
 
-impl Gauge {
+impl OffsetEstimator {
     /// Takes in a round trip, and says whether more are needed soon: to have an estimate, or to end the doubt in one.
     pub(super) fn handle_pong(&mut self, sent: i64, remote: i64, now: Instant) -> bool {
         if !(0..=MAX_ROUND_TRIP_US).contains(&now.0.saturating_sub(sent)) {
@@ -138,41 +138,47 @@ impl Gauge {
 mod tests {
     use super::*;
 
-    fn trip(gauge: &mut Gauge, sent_ms: i64, out_ms: i64, back_ms: i64, offset_ms: i64) -> Option<i64> {
+    fn trip(
+        estimator: &mut OffsetEstimator,
+        sent_ms: i64,
+        out_ms: i64,
+        back_ms: i64,
+        offset_ms: i64,
+    ) -> Option<i64> {
         let remote = (sent_ms + out_ms + offset_ms) * 1000;
-        gauge.handle_pong(sent_ms * 1000, remote, Instant((sent_ms + out_ms + back_ms) * 1000));
-        gauge.reading().map(|reading| (reading.offset + 500).div_euclid(1000))
+        estimator.handle_pong(sent_ms * 1000, remote, Instant((sent_ms + out_ms + back_ms) * 1000));
+        estimator.reading().map(|reading| (reading.offset + 500).div_euclid(1000))
     }
 
     #[test]
     fn the_quickest_trips_out_and_back_decide_though_no_ping_had_both() {
-        let mut gauge = Gauge::default();
-        assert_eq!(trip(&mut gauge, 0, 40, 90, 7000), None);
-        trip(&mut gauge, 200, 75, 60, 7000);
-        (0..5).for_each(|ping| _ = trip(&mut gauge, 400 + ping * 10, 120, 40, 7000));
-        assert_eq!(trip(&mut gauge, 600, 45, 300, 7000), Some(7000));
+        let mut estimator = OffsetEstimator::default();
+        assert_eq!(trip(&mut estimator, 0, 40, 90, 7000), None);
+        trip(&mut estimator, 200, 75, 60, 7000);
+        (0..5).for_each(|ping| _ = trip(&mut estimator, 400 + ping * 10, 120, 40, 7000));
+        assert_eq!(trip(&mut estimator, 600, 45, 300, 7000), Some(7000));
     }
 
     #[test]
     fn a_step_is_followed_at_the_first_quick_ping_after_it() {
-        let mut gauge = Gauge::default();
-        assert_eq!(trip(&mut gauge, 0, 1, 1, 7000), Some(7000));
-        assert_eq!(trip(&mut gauge, 500, 1, 1, -90_000), Some(-90_000));
+        let mut estimator = OffsetEstimator::default();
+        assert_eq!(trip(&mut estimator, 0, 1, 1, 7000), Some(7000));
+        assert_eq!(trip(&mut estimator, 500, 1, 1, -90_000), Some(-90_000));
     }
 
     #[test]
     fn a_minute_of_congestion_in_one_direction_does_not_move_the_estimate() {
-        let mut gauge = Gauge::default();
-        trip(&mut gauge, 0, 1, 1, 7000);
+        let mut estimator = OffsetEstimator::default();
+        trip(&mut estimator, 0, 1, 1, 7000);
         for ping in 1..120 {
-            let offset = trip(&mut gauge, ping * 500, 300, 20, 7000).unwrap();
+            let offset = trip(&mut estimator, ping * 500, 300, 20, 7000).unwrap();
             assert!((6995..=7005).contains(&offset), "{offset} after {ping} pings");
         }
     }
 
     #[test]
     fn an_estimate_from_congested_trips_alone_is_doubtful_and_one_from_a_long_path_is_not() {
-        let (mut congested, mut long) = (Gauge::default(), Gauge::default());
+        let (mut congested, mut long) = (OffsetEstimator::default(), OffsetEstimator::default());
         for ping in 0..20 {
             trip(&mut congested, ping * 500, 150 + ping % 3 * 70, 60, 7000);
             trip(&mut long, ping * 500, 150 + ping % 3 * 5, 150, 7000);
@@ -184,7 +190,7 @@ mod tests {
 
     #[test]
     fn jitter_on_a_long_path_leaves_doubt_unless_the_path_was_measured_before() {
-        let (mut fresh, mut measured) = (Gauge::default(), Gauge::default());
+        let (mut fresh, mut measured) = (OffsetEstimator::default(), OffsetEstimator::default());
         for ping in 0..8 {
             trip(&mut measured, ping * 500, 40, 40, 7000);
         }
@@ -197,17 +203,17 @@ mod tests {
 
     #[test]
     fn doubt_ends_with_the_congestion_though_the_congested_path_was_shorter_than_the_calm_one() {
-        let mut gauge = Gauge::default();
+        let mut estimator = OffsetEstimator::default();
         for ping in 0..24 {
             let (out_ms, back_ms) = if ping % 2 == 0 { (22, 150) } else { (150, 22) };
-            trip(&mut gauge, ping * 500, out_ms, back_ms, 7000);
+            trip(&mut estimator, ping * 500, out_ms, back_ms, 7000);
         }
-        assert!(!gauge.is_sure);
+        assert!(!estimator.is_sure);
         for ping in 24..36 {
-            trip(&mut gauge, ping * 500, 45, 45, 7000);
+            trip(&mut estimator, ping * 500, 45, 45, 7000);
         }
         assert!(
-            gauge
+            estimator
                 .reading()
                 .is_some_and(|reading| reading.is_sure && reading.offset.abs_diff(7_000_000) < 20_000)
         );
@@ -215,10 +221,10 @@ mod tests {
 
     #[test]
     fn pings_are_hurried_when_congestion_seems_to_have_ended_and_not_before() {
-        let mut gauge = Gauge::default();
+        let mut estimator = OffsetEstimator::default();
         let mut hurries = |ping: i64, each_way_ms: i64| {
             let [sent, remote, back] = [0, 1, 2].map(|trips| (ping * 500 + trips * each_way_ms) * 1000);
-            gauge.handle_pong(sent, remote, Instant(back))
+            estimator.handle_pong(sent, remote, Instant(back))
         };
         let congested: Vec<bool> = (0..24).map(|ping| hurries(ping, 45 + ping % 4 * 40)).collect();
         assert!(!congested[WIDE_SAMPLES..].contains(&true));
@@ -228,18 +234,18 @@ mod tests {
 
     #[test]
     fn four_long_trips_give_no_estimate_since_congested_ones_can_be_alike_by_chance() {
-        let mut gauge = Gauge::default();
+        let mut estimator = OffsetEstimator::default();
         for ping in 0..4 {
-            trip(&mut gauge, ping * 400, 250 + ping * 5, 50, 7000);
+            trip(&mut estimator, ping * 400, 250 + ping * 5, 50, 7000);
         }
-        assert!(gauge.reading().is_none());
+        assert!(estimator.reading().is_none());
     }
 
     #[test]
     fn a_pong_read_after_a_pause_changes_nothing() {
-        let mut gauge = Gauge::default();
-        trip(&mut gauge, 0, 1, 1, 7000);
-        assert_eq!(trip(&mut gauge, 500, 1, 800, 7000), Some(7000));
-        assert_eq!(trip(&mut gauge, 2000, 1, 60_000, 7000), Some(7000));
+        let mut estimator = OffsetEstimator::default();
+        trip(&mut estimator, 0, 1, 1, 7000);
+        assert_eq!(trip(&mut estimator, 500, 1, 800, 7000), Some(7000));
+        assert_eq!(trip(&mut estimator, 2000, 1, 60_000, 7000), Some(7000));
     }
 }
