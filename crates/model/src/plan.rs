@@ -52,8 +52,7 @@ pub struct Member {
 #[derive(Serialize, Deserialize)]
 struct StoredMember(NodeName, Role, String, String, Tail);
 
-/// Version 0.1.0 ended a member with `Option<ShardId>`, and the first two variants have the same bytes. So its
-/// plans are read as they are, and keep their digests.
+/// The end of a stored member. Plans are known by the digest of their bytes, so this layout stays as 0.3.0 has it.
 #[derive(Serialize, Deserialize)]
 enum Tail {
     Plain,
