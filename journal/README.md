@@ -25,6 +25,7 @@ the sketch. The files follow the data's path.
 - [Answering while a replica is away, lags or comes back](answering.md)
 - [Taking the leader out of the time to block](failover.md)
 - [Decisions in the log, and filters that do not lapse](decisions.md)
+- [One write to the edges for each flood](fan-out.md)
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
 - [Counting quiet seconds](quiet-counting.md)

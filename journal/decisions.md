@@ -87,5 +87,8 @@ Real processes on loopback, an unoptimised build, on a shared machine.
 | three protocols, every sync 2 s | stopped after 6 s | 0.53 to 0.65 s |
 | two of three machines back | nothing blocked | a filter in 60 of 60 looks, from 3 s after the onset |
 
+With the new detector and an optimised build, 50,000 victims of either family were all behind filters at the look after 2.5 to 2.8 s, and a new flood at 1,000 times
+its limit was blocked in 0.04 to 0.06 s. With 50,000 victims in as many rows, 2,700 had filters and the rest alerts.
+
 In one run with 50,000, an edge held 2,983 filters for 4 s: provisional ones that covers had made needless, which it gave up only at the whole budget. It now gives
 them up at nine tenths.
