@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use floodwall_model::Instant;
 use floodwall_node::Clock;
+use tokio::sync::Notify;
 
 use crate::{Queue, Received, Socket};
 
@@ -15,6 +16,8 @@ pub struct MemorySocket {
     clock: Clock,
     capacity_bytes: u32,
     shared: Arc<Mutex<Shared>>,
+    /// Told when the queue is a quarter full, which is when a real socket is read too.
+    filling: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -27,7 +30,7 @@ struct Shared {
 impl MemorySocket {
     /// `clock` is the collector's.
     pub fn new(clock: Clock, capacity_bytes: u32) -> Self {
-        Self { clock, capacity_bytes, shared: Arc::default() }
+        Self { clock, capacity_bytes, shared: Arc::default(), filling: Arc::default() }
     }
 
     /// A datagram arrives now. False if the queue is full and has dropped it.
@@ -40,6 +43,9 @@ impl MemorySocket {
             shared.used_bytes += payload.len();
         } else {
             shared.drops = shared.drops.wrapping_add(1);
+        }
+        if shared.used_bytes >= self.capacity_bytes as usize / 4 {
+            self.filling.notify_one();
         }
         fits
     }
@@ -64,6 +70,6 @@ impl Socket for MemorySocket {
     }
 
     async fn filling(&mut self) {
-        std::future::pending().await
+        self.filling.notified().await
     }
 }

@@ -154,6 +154,13 @@ impl Record {
         self.most_controllers(|name| self.is_reachable(name, span))
     }
 
+    /// Whether a commit could be witnessed: by every controller, or by a majority of some shard.
+    pub(crate) fn has_witnesses(&self, span: Span) -> bool {
+        let is_reachable = |name: &NodeName| self.is_reachable(name, span);
+        self.with_role(Role::Controller).all(|member| is_reachable(&member.name))
+            || (0..self.shards(span.from)).any(|shard| self.has_majority(shard, is_reachable))
+    }
+
     /// Whether a majority of the controllers could send filters, which needs neither votes nor quick disks.
     pub(crate) fn has_controllers_in_touch(&self, span: Span) -> bool {
         self.most_controllers(|name| self.is_in_touch(name, span))

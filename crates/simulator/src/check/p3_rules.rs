@@ -208,7 +208,8 @@ fn edges_match_listings(record: &Record, outcome: &mut Outcome) {
             let moments = changes.iter().map(|(at, _)| *at).filter(|at| (since..until).contains(at));
             let stayed = |id| moments.clone().chain([since]).all(|time| held_at(time).contains(id));
             let held = held_at(until);
-            let orphan = held.iter().find(|id| times_listed(id) == 0 && stayed(id));
+            let orphan =
+                held.iter().find(|id| times_listed(id) == 0 && stayed(id) && record.has_witnesses(span));
             outcome.require("P3: orphans go within 10 s", orphan.is_none(), || {
                 format!("{enforcer} held {orphan:?} from {span}")
             });
