@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
+use floodwall_wire::alarm::SLICE_MS;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
@@ -201,7 +203,7 @@ impl Detector {
 
     /// From when the traffic before a flood is known. If a few collectors were away then, it is compared without them.
     fn comparable(&self, case: Case<'_>, all: &[Share], proof: &Proof) -> (Option<Vec<Share>>, Slice) {
-        let filled_from = case.track.filled_at.plus_ms(-BACKFILL_MS);
+        let filled_from = case.track.filled_at.plus_ms(-BACKFILL_MS - self.steady_lag_ms(case));
         let wanted = filled_from.max(self.time(proof.flood.start - classes::BASELINE[0]));
         if self.collectors.whole_from > wanted {
             let mut shares = Vec::new();
@@ -217,6 +219,25 @@ impl Detector {
             }
         }
         (None, self.slice(self.collectors.whole_from.max(filled_from)))
+    }
+
+    /// The export lag of a target's records, if they have all had the same for a while. A backfill goes by arrival, so it
+    /// reaches that much further back.
+    fn steady_lag_ms(&self, case: Case<'_>) -> i64 {
+        let mut seen = Vec::new();
+        let note = |piece: &Piece| {
+            let lag = Slice::from(piece.lag) - Slice::from(piece.delay);
+            seen.extend((!piece.share.tag.is_doubted()).then_some((lag, piece.arrived())));
+        };
+        self.tree.own((case.target, case.row, case.test), case.floor, note, |_| {});
+        let lags = seen.iter().map(|(lag, _)| *lag).minmax().into_option();
+        let arrivals = seen.iter().map(|(_, arrived)| *arrived).minmax().into_option();
+        let is_steady = |((least, most), (first, last)): &((Slice, Slice), (Slice, Slice))| {
+            most - least <= SECOND / 5 && last - first >= SECOND / 2
+        };
+        lags.zip(arrivals)
+            .filter(is_steady)
+            .map_or(0, |((least, _), _)| i64::from(least.clamp(0, SECOND)) * SLICE_MS)
     }
 
     /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.

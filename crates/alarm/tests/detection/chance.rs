@@ -168,3 +168,14 @@ fn a_busy_servers_own_protocol_is_spared_though_it_crosses_a_limit_of_low_worth_
         assert_eq!(classes, [Protocol::Udp.classes()], "seed {seed}");
     }
 }
+
+#[test]
+fn late_export_does_not_shorten_the_time_that_a_mixed_floods_protocols_are_compared_with() {
+    let five = [Udp, Icmp, Gre, Esp, floodwall_model::Class::Other];
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 1 << 20, 1 << 20])]);
+    for (class, phase) in five.into_iter().zip(0..) {
+        shard.send_late(&victim(), class, 8, 3000 + phase * 25..12_000, 900);
+    }
+    let first = &shard.play()[0];
+    assert!(five.iter().all(|class| first.classes.contains(*class)), "{first:?}");
+}
