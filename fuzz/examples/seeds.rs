@@ -44,7 +44,7 @@ fn main() {
         caught_up: true,
         remembers_from: 0,
         complete: Default::default(),
-        seconded: Default::default(),
+        replicated: Default::default(),
         silent: Vec::new(),
         windows: vec![(START.epoch(), None)],
     };
@@ -105,7 +105,7 @@ fn delta(sketch: Sketch) -> Delta {
         exports: Exports { parcels: vec![parcel], ..Exports::default() },
         sketched_through: START.epoch(),
         outlook: Vec::new(),
-        sightings: Vec::new(),
+        attributions: Vec::new(),
     }
 }
 

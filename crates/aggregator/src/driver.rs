@@ -240,7 +240,7 @@ impl Driver {
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
-            Request::Second(epoch) => respond(self.replica.second(epoch, now)),
+            Request::MarkReplicated(epoch) => respond(self.replica.mark_replicated(epoch, now)),
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {
                 Ok((standing, counts)) => {
                     match self.answers.begin(counts, question, self.uplink.plans().at(epoch).clone()) {

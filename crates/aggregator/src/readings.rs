@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use floodwall_alarm::Detector;
 use floodwall_model::{Crossing, Epoch, Instant, ShardId, Volume};
-use floodwall_wire::delta::Sighting;
+use floodwall_wire::delta::Attribution;
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::replica::FloodShares;
 use ipnet::IpNet;
@@ -23,7 +23,7 @@ use crate::watch::Watch;
 use crate::window::{Lack, Window};
 use crate::windows::Windows;
 
-/// A settled window is read this long after its end, which gives its sightings time to arrive.
+/// A settled window is read this long after its end, which gives its attributions time to arrive.
 const READ_SETTLED: Duration = Duration::from_millis(1500);
 /// An open one waits a little longer, since most settle by then and need only one reading.
 const READ_OPEN: Duration = Duration::from_millis(2400);
@@ -174,14 +174,14 @@ impl Readings {
         self.unruled.retain(|_, (_, until)| now < *until);
     }
 
-    pub(crate) fn handle_sighting(
+    pub(crate) fn handle_attribution(
         &mut self,
         collector: CollectorId,
-        sighting: Sighting,
+        attribution: Attribution,
         is_copy: impl Fn(IpAddr) -> bool,
     ) {
-        if let Some(watch) = self.watches.get_mut(&sighting.target) {
-            watch.handle_sighting(collector, sighting.epoch, sighting.detail, is_copy);
+        if let Some(watch) = self.watches.get_mut(&attribution.target) {
+            watch.handle_attribution(collector, attribution.epoch, attribution.detail, is_copy);
         }
     }
 

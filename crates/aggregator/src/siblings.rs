@@ -35,7 +35,7 @@ struct Sibling {
     remembers_from: Epoch,
     silent: Vec<NodeName>,
     windows: BTreeMap<Epoch, Option<Standing>>,
-    seconded: RangeSet<Epoch>,
+    replicated: RangeSet<Epoch>,
 }
 
 pub(crate) struct Siblings {
@@ -117,8 +117,8 @@ impl Siblings {
 
     /// What the siblings have said of a window that has no ledger here.
     pub(crate) fn backing(&self, epoch: Epoch) -> Backing {
-        let seconded = self.members.values().flatten().any(|sibling| sibling.seconded.contains(&epoch));
-        if seconded { Backing::Confirmed } else { Backing::Unknown }
+        let replicated = self.members.values().flatten().any(|sibling| sibling.replicated.contains(&epoch));
+        if replicated { Backing::Confirmed } else { Backing::Unknown }
     }
 
     pub(crate) fn handle_beat(&mut self, from: &NodeName, beat: Beat, windows: &mut Windows, now: Now) {
@@ -131,22 +131,22 @@ impl Siblings {
             self.uncopied.extend(held.keys().filter(|epoch| !self.tried.contains_key(epoch)));
         }
         for (epoch, window) in &mut windows.ledgers {
-            if beat.seconded.contains(epoch) {
+            if beat.replicated.contains(epoch) {
                 window.back(Backing::Confirmed);
             } else if window.status == Status::Complete && beat.complete.contains(epoch) {
-                window.back(Backing::Seconded);
+                window.back(Backing::Replicated);
             }
         }
-        let Beat { caught_up, remembers_from, silent, seconded, .. } = beat;
+        let Beat { caught_up, remembers_from, silent, replicated, .. } = beat;
         let sibling =
-            Sibling { heard_at: now.instant, caught_up, remembers_from, silent, windows: held, seconded };
+            Sibling { heard_at: now.instant, caught_up, remembers_from, silent, windows: held, replicated };
         self.members.insert(from.clone(), Some(sibling));
         let each =
             self.members.values().map(|sibling| sibling.as_ref().map_or(Epoch::MAX, |it| it.remembers_from));
         self.remember_from = self.remember_from.min(each.max().unwrap_or(Epoch::MAX));
     }
 
-    /// A window that has been called complete is known to two replicas as seconded. So whoever has heard both
+    /// A window that has been called complete is known to two replicas as replicated. So whoever has heard both
     /// others, and they remember it, knows that too.
     pub(crate) fn remember_from(&self) -> Epoch {
         self.remember_from

@@ -21,7 +21,7 @@ use crate::window::{Lack, Window};
 const LATE_SAMPLES: usize = 5;
 /// The longest that each list in a reading's detail gets.
 const DETAIL_ENTRIES: usize = 8;
-/// How many seconds' sightings wait for their reading.
+/// How many seconds' attributions wait for their reading.
 const DETAIL_SECONDS: usize = 4;
 /// How often a replica that did not see a flood start asks for a sibling that did.
 const ASKS: u8 = 3;
@@ -113,7 +113,7 @@ impl Watch {
     }
 
     /// `is_copy` tells the exporters that count at another collector.
-    pub(crate) fn handle_sighting(
+    pub(crate) fn handle_attribution(
         &mut self,
         collector: CollectorId,
         epoch: Epoch,
@@ -353,8 +353,8 @@ mod tests {
         };
         let both = detail(&[(shared, volume(300)), (own, volume(100))], 400);
         let mut watch = Watch::new(true);
-        watch.handle_sighting(0, 5, detail(&[(shared, volume(300))], 300), |_| false);
-        watch.handle_sighting(1, 5, both.clone(), |exporter| exporter == shared);
+        watch.handle_attribution(0, 5, detail(&[(shared, volume(300))], 300), |_| false);
+        watch.handle_attribution(1, 5, both.clone(), |exporter| exporter == shared);
         assert_eq!(watch.take_detail(5), both);
     }
 }

@@ -144,7 +144,7 @@ pub(crate) struct Window {
     pub(crate) status: Status,
     pub(crate) revised: bool,
     pub(crate) backing: Backing,
-    /// Until when it is shown as open, if it is neither partial nor seconded. `None` while a slow exporter holds it.
+    /// Until when it is shown as open, if it is neither partial nor replicated. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
     /// When its counts, closes or status last changed.
@@ -245,7 +245,7 @@ impl Window {
     /// owed a settled window on time, even by a replica that has yet to find out what it slept through.
     pub(crate) fn shown_status(&self, now: Instant) -> Status {
         match self.status {
-            Status::Complete if self.backing >= Backing::Seconded => Status::Complete,
+            Status::Complete if self.backing >= Backing::Replicated => Status::Complete,
             Status::Open | Status::Complete if self.open_until.is_none_or(|until| now < until) => {
                 Status::Open
             }
@@ -269,14 +269,14 @@ impl Window {
     /// has their word on what is missing so far.
     pub(crate) fn shown_lacks(&self, shown: Status) -> Vec<Lack> {
         let expected = |lack: &Lack| shown == Status::Open && (lack.is_awaited() || *lack == Lack::Alone);
-        let unseconded = shown == Status::Partial && self.lacks.is_empty();
+        let unreplicated = shown == Status::Partial && self.lacks.is_empty();
         let is_closed = |stream| self.contributions.get(stream).is_some_and(|held| held.close.is_some());
         let unclosed =
             self.outlook.iter().filter(|(stream, _)| self.status != Status::Complete && !is_closed(*stream));
         let so_far =
             unclosed.flat_map(|(stream, (_, gaps))| gaps.iter().map(|gap| Lack::Gap(stream.0, gap.clone())));
         let lacks = self.lacks.iter().filter(|lack| !expected(lack)).cloned();
-        lacks.chain(so_far).chain(unseconded.then_some(Lack::Alone)).collect()
+        lacks.chain(so_far).chain(unreplicated.then_some(Lack::Alone)).collect()
     }
 
     /// Brings `status` and `lacks` up to date. Status only ever moves from open to partial to complete.
@@ -399,7 +399,7 @@ mod tests {
         window.judge(0, &around);
         assert_eq!(window.shown_status(now), Status::Open);
         assert_eq!(window.shown_status(now + SECONDING), Status::Partial);
-        window.back(Backing::Seconded);
+        window.back(Backing::Replicated);
         assert_eq!(window.shown_status(now), Status::Complete);
     }
 }

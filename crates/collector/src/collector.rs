@@ -14,10 +14,10 @@ use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
 use crate::Received;
+use crate::attributions::Attributions;
 use crate::counting::Counting;
 use crate::intake::{Intake, Moment};
 use crate::samples::Samples;
-use crate::sightings::Sightings;
 
 /// A delta tells when its newest datagram arrived, and old evidence must not pass for new. So when a backlog
 /// is read, as after a pause, no delta covers more than this much of it.
@@ -41,7 +41,7 @@ pub(crate) struct Collector {
     intake: Intake,
     forwarder: Forwarder,
     counting: Counting,
-    sightings: Sightings,
+    attributions: Attributions,
     plans: Plans,
     /// Empty, except while the lanes work beside the intake.
     spare: Samples,
@@ -61,7 +61,7 @@ impl Collector {
         Self {
             forwarder: Forwarder::new(plans.clone(), incarnation, since.time),
             counting: Counting::new(plans.clone(), incarnation, exporters.first_window(), since.instant),
-            sightings: Sightings::default(),
+            attributions: Attributions::default(),
             intake: Intake::new(exporters, plans.newest(), since),
             plans,
             spare: Samples::default(),
@@ -91,9 +91,9 @@ impl Collector {
         self.plans = plans;
     }
 
-    /// Sets the targets whose traffic is described in sightings. Call it again after `set_plans`.
+    /// Sets the targets whose traffic is described in attributions. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
-        self.sightings.set_targets(targets, self.plans.newest(), self.intake.read_through);
+        self.attributions.set_targets(targets, self.plans.newest(), self.intake.read_through);
     }
 
     /// `shared` lists the sources that a replica also has from another collector.
@@ -130,7 +130,7 @@ impl Collector {
         std::mem::swap(&mut self.intake.sink.samples, &mut self.spare);
         let result = std::thread::scope(|scope| {
             scope.spawn(|| self.spare.forward(&mut self.forwarder));
-            scope.spawn(|| self.spare.count(&mut self.counting, &mut self.sightings));
+            scope.spawn(|| self.spare.count(&mut self.counting, &mut self.attributions));
             other_work(&mut self.intake)
         });
         self.spare.clear(ROOM[1]);
@@ -144,7 +144,7 @@ impl Collector {
             return self.feed_lanes_beside(|_| ());
         }
         samples.forward(&mut self.forwarder);
-        samples.count(&mut self.counting, &mut self.sightings);
+        samples.count(&mut self.counting, &mut self.attributions);
         [samples, &mut self.spare].into_iter().for_each(|samples| samples.clear(ROOM[usize::from(is_heavy)]));
     }
 
@@ -175,8 +175,9 @@ impl Collector {
     pub(crate) fn count(&mut self) {
         let Intake { exporters, sink, .. } = &mut self.intake;
         let (through, read_at) = (self.ticked_through, sink.now.time_at(self.ticked_through));
-        self.sightings
-            .poll_sightings(through, read_at, |shard, sighting| self.counting.add_sighting(shard, sighting));
+        self.attributions.poll_attributions(through, read_at, |shard, attribution| {
+            self.counting.add_attribution(shard, attribution)
+        });
         self.counting.handle_tick(exporters, &mut sink.apart, through, read_at);
     }
 

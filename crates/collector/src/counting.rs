@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_exporters::Exporters;
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Sketch, Sketcher};
-use floodwall_wire::delta::{Delta, Incarnation, Sighting};
+use floodwall_wire::delta::{Attribution, Delta, Incarnation};
 use floodwall_wire::gap::Gap;
 
 use crate::apart::{Apart, Place};
@@ -46,7 +46,7 @@ pub(crate) struct Counting {
     for_parcels: Sketcher,
     streams: Streams,
     verdicts: BTreeMap<Epoch, Vec<Gap>>,
-    sightings: Vec<(ShardId, Sighting)>,
+    attributions: Vec<(ShardId, Attribution)>,
     /// As of the last delta.
     ended: Epoch,
     closed: Epoch,
@@ -63,7 +63,7 @@ impl Counting {
             unparcelled: BTreeMap::new(),
             streams: Streams::new(incarnation, first_window),
             verdicts: BTreeMap::new(),
-            sightings: Vec::new(),
+            attributions: Vec::new(),
             ended: Epoch::MIN,
             closed: Epoch::MIN,
             sent_at: now,
@@ -88,8 +88,8 @@ impl Counting {
         }
     }
 
-    pub(crate) fn add_sighting(&mut self, shard: ShardId, sighting: Sighting) {
-        self.sightings.push((shard, sighting));
+    pub(crate) fn add_attribution(&mut self, shard: ShardId, attribution: Attribution) {
+        self.attributions.push((shard, attribution));
     }
 
     /// Makes deltas if they are due. Everything that arrived up to `through`, which is `read_at` in true time, has
@@ -111,7 +111,7 @@ impl Counting {
         let newest_verdict = self.verdicts.keys().next_back().copied();
         let is_due = ended != self.ended
             || newest_verdict.is_some_and(|epoch| epoch > self.closed || waited >= BETWEEN_REVISIONS)
-            || !self.sightings.is_empty()
+            || !self.attributions.is_empty()
             || waited >= if self.unparcelled.is_empty() { HEARTBEAT } else { BETWEEN_PARCELS };
         if is_due {
             self.closed = self.closed.min(ended).max(newest_verdict.unwrap_or(Epoch::MIN));
@@ -138,7 +138,9 @@ impl Counting {
         std::mem::take(&mut self.verdicts)
             .into_iter()
             .for_each(|(epoch, gaps)| streams.close(epoch, gaps, plans));
-        self.sightings.drain(..).for_each(|(shard, sighting)| streams.add_sighting(shard, sighting));
+        self.attributions
+            .drain(..)
+            .for_each(|(shard, attribution)| streams.add_attribution(shard, attribution));
     }
 
     pub(crate) fn poll_delta(&mut self) -> Option<(ShardId, Delta)> {

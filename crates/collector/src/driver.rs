@@ -26,7 +26,7 @@ const SMALLEST_GROUP: usize = 12;
 /// The longest that reading may keep the node from its connections and timers.
 const LONGEST_READ: Duration = Duration::from_millis(5);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
-/// Rules change hundreds of times a second in a large attack, and sightings run a second behind anyway.
+/// Rules change hundreds of times a second in a large attack, and attributions run a second behind anyway.
 const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
 /// Old deltas are resent only while less than this waits for the replica.
 const RESEND_BACKLOG_BYTES: usize = 512 << 10;

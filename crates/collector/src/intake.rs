@@ -8,8 +8,8 @@ use floodwall_sketch::{Sample, Treatment};
 
 use crate::Received;
 use crate::apart::Apart;
+use crate::attributions::Origin;
 use crate::samples::{Run, Samples};
-use crate::sightings::Origin;
 use crate::trusted::Trusted;
 
 /// One moment by both clocks.

@@ -3,7 +3,7 @@
 //! ```text
 //! socket -> exporters (decode, correct time) -> forwarder (alarms, each tick) ----------------> aggregators
 //!                                           \-> counting (sketches, each second) -> outbox --/
-//!                                           \-> sightings -------/                       \-> store (disk)
+//!                                           \-> attributions ----/                       \-> store (disk)
 //! ```
 //!
 //! [`run`] is the driver. Everything that it decides with is in `collector`, which does no I/O. It all
@@ -11,6 +11,7 @@
 
 mod ahead;
 mod apart;
+mod attributions;
 mod collector;
 mod counting;
 mod driver;
@@ -21,7 +22,6 @@ mod old_spool;
 mod outbox;
 mod samples;
 mod saver;
-mod sightings;
 mod socket;
 mod store;
 mod streams;

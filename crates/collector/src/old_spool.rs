@@ -11,7 +11,7 @@ use floodwall_wire::dual::{Exports, Folded, Parcel, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 use serde::Deserialize;
 
-/// Its sightings follow, and are not read.
+/// Its attributions follow, and are not read.
 #[derive(Deserialize)]
 struct OldDelta {
     _kind_of_message: u32,
@@ -59,6 +59,6 @@ pub(crate) fn convert(frame: &[u8]) -> Option<Frame> {
         exports: Exports { folded: folded.collect(), parcels: parcels.collect() },
         outlook: Vec::new(),
         closes: closes.collect(),
-        sightings: Vec::new(),
+        attributions: Vec::new(),
     })))
 }

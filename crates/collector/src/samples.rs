@@ -12,8 +12,8 @@ use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Source;
 
 use crate::apart::Place;
+use crate::attributions::{Attributions, Origin};
 use crate::counting::Counting;
-use crate::sightings::{Origin, Sightings};
 
 /// What the samples of one datagram share.
 pub(crate) struct Run {
@@ -50,13 +50,13 @@ impl Samples {
         }
     }
 
-    pub(crate) fn count(&self, counting: &mut Counting, sightings: &mut Sightings) {
+    pub(crate) fn count(&self, counting: &mut Counting, attributions: &mut Attributions) {
         for (run, samples) in self.by_run() {
-            sightings.begin(run.exporter, run.arrived.0, run.arrived.1);
+            attributions.begin(run.exporter, run.arrived.0, run.arrived.1);
             counting.add(run.place, samples.iter().map(|(sample, _)| sample));
             for (sample, origin) in samples {
                 if sample.treatment != Treatment::Trusted {
-                    sightings.add(sample, *origin);
+                    attributions.add(sample, *origin);
                 }
             }
         }

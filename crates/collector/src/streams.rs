@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwall_exporters::Verdict;
 use floodwall_model::{Count, Epoch, Plans, ShardId, Time};
 use floodwall_sketch::Sketch;
-use floodwall_wire::delta::{Close, Delta, Incarnation, Sighting};
+use floodwall_wire::delta::{Attribution, Close, Delta, Incarnation};
 use floodwall_wire::dual::{Exports, Folded, Parcel};
 use floodwall_wire::gap::Gap;
 
@@ -42,7 +42,7 @@ struct Stream {
     sketches: Vec<Sketch>,
     exports: Exports,
     closes: BTreeSet<Epoch>,
-    sightings: Vec<Sighting>,
+    attributions: Vec<Attribution>,
 }
 
 /// How far the collector has got. See [`Delta`].
@@ -126,8 +126,8 @@ impl Streams {
         }
     }
 
-    pub(crate) fn add_sighting(&mut self, shard: ShardId, sighting: Sighting) {
-        self.shards.entry(shard).or_default().sightings.push(sighting);
+    pub(crate) fn add_attribution(&mut self, shard: ShardId, attribution: Attribution) {
+        self.shards.entry(shard).or_default().attributions.push(attribution);
     }
 
     /// Closes a window on every shard, or closes it again with other gaps.
@@ -160,7 +160,7 @@ impl Streams {
                 exports: std::mem::take(&mut stream.exports),
                 outlook: self.outlook.clone(),
                 closes: std::mem::take(&mut stream.closes).into_iter().map(close).collect(),
-                sightings: std::mem::take(&mut stream.sightings),
+                attributions: std::mem::take(&mut stream.attributions),
             };
             (shard, delta)
         });

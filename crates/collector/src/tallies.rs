@@ -1,4 +1,4 @@
-//! Sums, for each ruled target and second, the records that `sightings` kept.
+//! Sums, for each ruled target and second, the records that `attributions` kept.
 
 use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::ops::BitAnd;
 
 use floodwall_model::{Epoch, Plan, ShardId};
-use floodwall_wire::delta::Sighting;
+use floodwall_wire::delta::Attribution;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
@@ -103,7 +103,7 @@ impl Tallies {
     }
 
     /// Gives out the seconds up to `through`.
-    pub(crate) fn poll(&mut self, through: Epoch, mut send: impl FnMut(ShardId, Sighting)) {
+    pub(crate) fn poll(&mut self, through: Epoch, mut send: impl FnMut(ShardId, Attribution)) {
         let through = if self.len > MAX_TALLIES { Epoch::MAX } else { through };
         if through == std::mem::replace(&mut self.sent_through, through) && through != Epoch::MAX {
             return;
@@ -113,7 +113,7 @@ impl Tallies {
                 self.len -= 1;
                 send(
                     *shard,
-                    Sighting {
+                    Attribution {
                         target: *net,
                         epoch,
                         detail: tally.take_detail(net.addr().is_ipv6(), &mut self.sorted),

@@ -1,13 +1,13 @@
 //! How one shard's part of a period stands, such that "complete" and "saved" are final and any two replicas can tell.
 //!
-//! A window is *seconded* once two replicas have had all of it. A replica can know that, and say so, without having
+//! A window is *replicated* once two replicas have had all of it. A replica can know that, and say so, without having
 //! all of it itself. One rule makes the rest follow:
 //!
-//! > A window is called complete only once two replicas know that it is seconded.
+//! > A window is called complete only once two replicas know that it is replicated.
 //!
 //! So of any two replicas that answer later, one knows, and one has the counts. If neither knows, nobody has called
 //! it complete, and their lesser answer stands whatever the third holds. If one knows and cannot say that another
-//! does, the controller tells them all, as a reader of a replicated register writes back what it has read. That
+//! does, the controller tells them all, as a reader of a quorum register writes back what it has read. That
 //! moves no counts, so it waits for no replica to catch up.
 //!
 //! A minute is saved once two replicas have voted for the same bytes, and at first only one replica knows that. So
@@ -61,14 +61,14 @@ impl<A: Aggregators> Replicas<A> {
         let judge = |reply| {
             let word = Word::of(reply)?;
             let merit = match &word.standing {
-                _ if word.backing >= Backing::Seconded => Merit::Enough,
+                _ if word.backing >= Backing::Replicated => Merit::Enough,
                 Some(standing) => lesser(rank(standing.status, &standing.missing)),
                 None => Merit::Unconfirmed(i64::MIN),
             };
             Some((merit, word))
         };
         let mut best = self.ask(shard, &Request::Standing(epoch), Approach::AllAtOnce, judge).await?;
-        if best.as_ref().is_some_and(|(word, _)| word.backing >= Backing::Seconded && !word.is_final()) {
+        if best.as_ref().is_some_and(|(word, _)| word.backing >= Backing::Replicated && !word.is_final()) {
             best = self.write_back(shard, epoch).await?;
         }
         let Some((word, origin)) = best else { return Ok(None) };
@@ -116,16 +116,16 @@ impl<A: Aggregators> Replicas<A> {
         if period.is_young_everywhere(self.aggregators.now()) { Merit::Fair } else { Merit::Unconfirmed }
     }
 
-    /// Tells the replicas that a window is seconded, and returns once two know.
+    /// Tells the replicas that a window is replicated, and returns once two know.
     async fn write_back(&self, shard: ShardId, epoch: Epoch) -> Result<Option<(Word, Origin)>, Error> {
         let judge = |reply| {
-            let word = Word::of(reply).filter(|word| word.backing >= Backing::Seconded)?;
+            let word = Word::of(reply).filter(|word| word.backing >= Backing::Replicated)?;
             Some((
                 if word.is_final() { Merit::Enough } else { Merit::Unconfirmed(word.is_complete().into()) },
                 word,
             ))
         };
-        self.ask(shard, &Request::Second(epoch), Approach::AllAtOnce, judge).await
+        self.ask(shard, &Request::MarkReplicated(epoch), Approach::AllAtOnce, judge).await
     }
 }
 

@@ -27,7 +27,7 @@ struct Script {
     summarised: Arc<Mutex<Vec<String>>>,
     /// These say at once how a window stands, and take a second to summarise it.
     busy: &'static [&'static str],
-    /// These have all of the window, and show that once it is seconded: when they are told, or asked for its counts.
+    /// These have all of the window, and show that once it is replicated: when they are told, or asked for its counts.
     whole: &'static [&'static str],
     /// These have voted on the minute, and do not know the outcome.
     voted: &'static [&'static str],
@@ -73,10 +73,10 @@ impl Aggregators for Script {
     async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
         let is_costly = matches!(request, Request::Window(..) | Request::Minute(..));
         self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
-        if let (Request::Second(_), Some(Reply::Standing(standing))) =
+        if let (Request::MarkReplicated(_), Some(Reply::Standing(standing))) =
             (&request, self.replies.lock().unwrap().get_mut(replica))
         {
-            standing.backing = standing.backing.max(Backing::Seconded);
+            standing.backing = standing.backing.max(Backing::Replicated);
             if self.whole.contains(&replica) {
                 (standing.status, standing.missing) = (Status::Complete, Vec::new());
             }
@@ -91,7 +91,7 @@ impl Aggregators for Script {
                 Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
             }
             (
-                Request::Standing(_) | Request::Second(_),
+                Request::Standing(_) | Request::MarkReplicated(_),
                 Some(Reply::Part(Part { status, missing, revised, shards, routing, findings, .. })),
             ) => {
                 let total = findings.total;
@@ -391,17 +391,17 @@ async fn status_without(script: &Script, paused: &str) -> Result<Status, Error> 
 
 #[tokio::test(start_paused = true)]
 async fn any_two_replicas_answer_at_once_and_never_take_complete_back() {
-    use Backing::{Confirmed, Seconded, Unknown};
+    use Backing::{Confirmed, Replicated, Unknown};
     // `0a` and `0b` have all of it, and `0c` lags or has yet to copy it. A confirmed one has a sibling that knows.
-    let backings = [Unknown, Seconded, Confirmed];
+    let backings = [Unknown, Replicated, Confirmed];
     let states = backings.into_iter().flat_map(|a| backings.map(|b| backings.map(|c| [a, b, c]))).flatten();
-    let knowing = |state: &[Backing; 3]| state.iter().filter(|backing| **backing >= Seconded).count();
+    let knowing = |state: &[Backing; 3]| state.iter().filter(|backing| **backing >= Replicated).count();
     let names = ["0a", "0b", "0c"];
     for state in states.filter(|state| !state.contains(&Confirmed) || knowing(state) >= 2) {
         for (first, second, uncopied) in (0..18).map(|n| (names[n % 3], names[n / 3 % 3], n >= 9)) {
             let script = Script { whole: &["0a", "0b"], ..healthy().0 };
             for (name, backing) in names.into_iter().zip(state) {
-                let is_shown = name != "0c" && backing >= Seconded;
+                let is_shown = name != "0c" && backing >= Replicated;
                 script
                     .set(name, standing(if is_shown { Status::Complete } else { Status::Partial }, backing));
             }
@@ -417,7 +417,7 @@ async fn any_two_replicas_answer_at_once_and_never_take_complete_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_seconded_window_is_not_called_partial_by_replicas_that_lack_it() {
+async fn a_replicated_window_is_not_called_partial_by_replicas_that_lack_it() {
     let (script, reader) = healthy();
     script.set("0a", down());
     script.set("0b", standing(Status::Partial, Backing::Unknown));

@@ -36,7 +36,7 @@ pub struct Delta {
     /// What is known so far to be missing from windows that it has not closed, where that has changed.
     pub outlook: Vec<(Epoch, Vec<Gap>)>,
     pub closes: Vec<Close>,
-    pub sightings: Vec<Sighting>,
+    pub attributions: Vec<Attribution>,
 }
 
 impl Delta {
@@ -65,9 +65,9 @@ pub struct Close {
 /// What a collector saw in one second of the traffic that a rule's target received.
 ///
 /// It is sent two seconds after that second ends, and reaches back to a second before the rule was made.
-/// Records that come later give another sighting of the same second.
+/// Records that come later give another attribution of the same second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct Attribution {
     pub target: IpNet,
     pub epoch: Epoch,
     pub detail: Detail,

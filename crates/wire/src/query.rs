@@ -22,8 +22,8 @@ pub enum Request {
     Latest,
     /// A window's status and total. It costs a replica nothing.
     Standing(Epoch),
-    /// The same, after telling the replica that the window is [`Backing::Seconded`].
-    Second(Epoch),
+    /// The same, after telling the replica that the window is [`Backing::Replicated`].
+    MarkReplicated(Epoch),
     Window(Epoch, Question),
     /// How far a minute is on its way to being saved.
     Saving(Epoch),
@@ -118,7 +118,7 @@ pub enum Backing {
     #[default]
     Unknown,
     /// Two replicas have had all of it.
-    Seconded,
+    Replicated,
     /// And two have known that, so any majority includes one that does.
     Confirmed,
 }

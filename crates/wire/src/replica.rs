@@ -28,7 +28,7 @@ pub enum Exchange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub caught_up: bool,
-    /// Of windows from this one on, it has not forgotten that they were seconded.
+    /// Of windows from this one on, it has not forgotten that they were replicated.
     pub remembers_from: Epoch,
     /// The collectors that the sender does not hear.
     pub silent: Vec<NodeName>,
@@ -37,7 +37,7 @@ pub struct Beat {
     /// Those that are complete.
     pub complete: RangeSet<Epoch>,
     /// Those that it knows to have been complete on two replicas.
-    pub seconded: RangeSet<Epoch>,
+    pub replicated: RangeSet<Epoch>,
 }
 
 /// How much of a window a replica has. The greater is the better copy.

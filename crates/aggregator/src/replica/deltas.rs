@@ -60,9 +60,9 @@ impl Replica {
                 window.add_close(stream, delta.sequence, close, now.instant);
             }
         }
-        for sighting in delta.sightings {
+        for attribution in delta.attributions {
             let is_copy = |exporter| self.arbiter.leaves_out(stream.0, exporter);
-            self.readings.handle_sighting(stream.0, sighting, is_copy);
+            self.readings.handle_attribution(stream.0, attribution, is_copy);
         }
     }
 

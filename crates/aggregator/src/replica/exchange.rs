@@ -120,7 +120,7 @@ impl Replica {
             silent,
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),
-            seconded: those(|window| window.backing >= Backing::Seconded),
+            replicated: those(|window| window.backing >= Backing::Replicated),
         };
         self.tell_siblings(&Exchange::Beat(beat));
     }

@@ -61,7 +61,7 @@ impl Replica {
             let window = &self.windows.ledgers[&epoch];
             let status = window.shown_status(now.instant);
             // Resends can bring back a part of a window that the replicas' earlier lives had whole.
-            let is_known = epoch >= self.remembers_from() || window.backing >= Backing::Seconded;
+            let is_known = epoch >= self.remembers_from() || window.backing >= Backing::Replicated;
             if !is_known && !window.was_never_complete() {
                 return unavailable("it has restarted since, and the window may have been complete");
             }
@@ -110,15 +110,15 @@ impl Replica {
             .map(|lack| lack.describe(&self.streams, self.shard))
     }
 
-    /// The first window of which this replica knows all that its earlier lives did, as to its being seconded.
+    /// The first window of which this replica knows all that its earlier lives did, as to its being replicated.
     pub(super) fn remembers_from(&self) -> Epoch {
         self.started.time.epoch().min(self.siblings.remember_from())
     }
 
     /// Takes a controller's word that two replicas have had all of a window.
-    pub fn second(&mut self, epoch: Epoch, now: Now) -> Reply {
+    pub fn mark_replicated(&mut self, epoch: Epoch, now: Now) -> Reply {
         if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
-            window.back(Backing::Seconded);
+            window.back(Backing::Replicated);
         }
         self.standing(epoch, now)
     }

@@ -93,7 +93,7 @@ impl Windows {
             (own.copied, own.total) = (theirs.copied, theirs.total);
             if copy.complete {
                 own.status = Status::Complete;
-                own.back(Backing::Seconded);
+                own.back(Backing::Replicated);
             }
             own.touch(now.instant);
         }

@@ -38,7 +38,7 @@ fn delta(sequence: u64) -> Delta {
         outlook: Vec::new(),
         exports: Default::default(),
         closes: Vec::new(),
-        sightings: Vec::new(),
+        attributions: Vec::new(),
     }
 }
 

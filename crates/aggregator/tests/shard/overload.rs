@@ -84,7 +84,7 @@ impl Rig {
             exports: Default::default(),
             outlook: Vec::new(),
             closes: Vec::from_iter((time.slice() == 0 && close.epoch >= START).then_some(close)),
-            sightings: Vec::new(),
+            attributions: Vec::new(),
         }
     }
 
@@ -96,7 +96,7 @@ impl Rig {
             silent: Vec::new(),
             windows: self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect(),
             complete: Default::default(),
-            seconded: Default::default(),
+            replicated: Default::default(),
         }
     }
 
@@ -243,7 +243,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
             silent: Vec::new(),
             windows,
             complete: Default::default(),
-            seconded: Default::default(),
+            replicated: Default::default(),
         })
     };
     for (name, beat) in [

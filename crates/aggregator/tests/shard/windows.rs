@@ -1,6 +1,6 @@
 use floodwall_model::{Epoch, MissingKind, Time};
 use floodwall_wire::gap::{Gap, Reason};
-use floodwall_wire::query::Request::{Latest, Second, Standing};
+use floodwall_wire::query::Request::{Latest, MarkReplicated, Standing};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, ROUTER, Shard, packets, victim, window_of};
@@ -48,7 +48,7 @@ async fn backing(shard: &mut Shard, replica: &str, request: Request) -> Backing 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_that_lacks_deltas_learns_that_a_window_is_seconded_from_a_sibling_or_a_controller() {
+async fn a_replica_that_lacks_deltas_learns_that_a_window_is_replicated_from_a_sibling_or_a_controller() {
     let mut shard = Shard::start().await;
     let epoch = shard.epoch() + 1;
     shard.collectors[0].reaches = vec!["a", "b"];
@@ -58,7 +58,7 @@ async fn a_replica_that_lacks_deltas_learns_that_a_window_is_seconded_from_a_sib
     }
     assert_ne!(shard.part("c", window_of(epoch)).await.status, Status::Complete);
     assert_eq!(backing(&mut shard, "c", Standing(epoch + 1)).await, Backing::Unknown);
-    assert_eq!(backing(&mut shard, "c", Second(epoch + 1)).await, Backing::Seconded);
+    assert_eq!(backing(&mut shard, "c", MarkReplicated(epoch + 1)).await, Backing::Replicated);
 }
 
 #[tokio::test(start_paused = true)]

@@ -228,17 +228,17 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     sleep_ms(4000).await;
 
     let notes = rig.notes(0);
-    let sightings: Vec<_> = notes.0.iter().flat_map(|delta| &delta.sightings).collect();
-    let targets: Vec<_> = sightings.iter().map(|sighting| sighting.target.to_string()).collect();
+    let attributions: Vec<_> = notes.0.iter().flat_map(|delta| &delta.attributions).collect();
+    let targets: Vec<_> = attributions.iter().map(|attribution| attribution.target.to_string()).collect();
     assert_eq!(targets, ["10.0.0.0/24", "10.0.0.1/32"]);
-    let [(exporter, Volume { packets, .. })] = sightings[1].detail.exporters[..] else {
+    let [(exporter, Volume { packets, .. })] = attributions[1].detail.exporters[..] else {
         panic!("one exporter")
     };
     assert!(
         exporter == std::net::IpAddr::from(ROUTER.0) && (70_000..=100_000).contains(&packets),
         "{packets}"
     );
-    assert_eq!(sightings[1].detail.source_networks[0].0.to_string(), "192.0.2.0/24");
+    assert_eq!(attributions[1].detail.source_networks[0].0.to_string(), "192.0.2.0/24");
 }
 
 #[tokio::test(start_paused = true)]

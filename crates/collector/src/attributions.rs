@@ -14,7 +14,7 @@ use std::time::Duration;
 use floodwall_flow::Record;
 use floodwall_model::{Instant, Plan, ShardId, Time};
 use floodwall_sketch::Sample;
-use floodwall_wire::delta::Sighting;
+use floodwall_wire::delta::Attribution;
 use ipnet::IpNet;
 
 use crate::tallies::{Family, Page, Rest, Run, Tallies};
@@ -30,7 +30,7 @@ const PAGE: (usize, Duration) = (2000, Duration::from_millis(100));
 const MAX_WAITING: usize = 9 << 15;
 const SPARE_PAGES: usize = 16;
 
-/// What a sighting needs of a record besides its sample.
+/// What an attribution needs of a record besides its sample.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
     /// The first bytes of its source address.
@@ -52,7 +52,7 @@ impl Origin {
 }
 
 #[derive(Default)]
-pub(crate) struct Sightings {
+pub(crate) struct Attributions {
     open: Page,
     /// When the open page's first datagram arrived, and the start of the second that its records' ends count from.
     began: (Instant, Time),
@@ -63,7 +63,7 @@ pub(crate) struct Sightings {
     tallies: Tallies,
 }
 
-impl Sightings {
+impl Attributions {
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan, now: Instant) {
         self.examine(now);
         self.tallies.set_targets(targets, plan);
@@ -123,7 +123,12 @@ impl Sightings {
     }
 
     /// Gives out the seconds that are finished.
-    pub(crate) fn poll_sightings(&mut self, now: Instant, time: Time, send: impl FnMut(ShardId, Sighting)) {
+    pub(crate) fn poll_attributions(
+        &mut self,
+        now: Instant,
+        time: Time,
+        send: impl FnMut(ShardId, Attribution),
+    ) {
         if !self.open.runs.is_empty() && now - self.began.0 >= PAGE.1 {
             self.turn_page();
         }
