@@ -185,3 +185,55 @@ packed, among other changes.
 
 So the highest rate without loss has fallen. Packing runs on the decoding thread, which is the limit there, so it is the likely cause; that
 was not isolated. It stays for now: those rates are 25 times a collector's share of the carrier, and the memory is saved on all sixty.
+
+## The receiving half on the untidy mix
+
+With both lanes new, a collector's profile on the carrier's mix was flat. The shares below are of its samples under `perf`,
+one run each, on a machine that other work kept busy. The lanes were changing meanwhile, so they show where time went and
+are no comparison of speed.
+
+| part | before | after | what changed |
+| --- | --- | --- | --- |
+| attribution: the queue and the tallies | 11%, and most of 2.7% in B-trees | 7% | A filter and a pass with no branch find the hits. A tally appends a thinned sample and sorts it once, where it searched three cold lists for each record. |
+| decoding | 7.3% | 6.5% | One pass and one look-up for a datagram, where there were a dozen passes and seven look-ups. |
+| the kernel | 19% | 23 to 29% | Nothing. It is one `recvmmsg` for 32 datagrams, and about 110 wake-ups a second. |
+
+Twice a structure was built on the stack and then copied, and the processor stalled on it: 8% of a saturated collector for
+the staged sample, and 1% for a flow's times. Both are now written in place. On the flow-cache load, the table of long
+flows' ends took 4.8% in cache misses, so a datagram's buckets are now loaded together. That gain was not measured.
+
+The collector as a whole is no cheaper than 0.3.0's. With `bench --preset carrier --scale 0.15 --seconds 30` on eight cores:
+
+| | collectors, M records a CPU-second | largest collector, MiB | cluster, M records a CPU-second |
+| --- | --- | --- | --- |
+| 0.3.0 | 1.7, 1.6, 1.8 | 38 | 0.50, 0.48, 0.54 |
+| 33fd4d2 | 1.6, 1.6 | 65, 63 | 0.62, 0.64 |
+| f71d3b3 | 1.9, 1.7 | 66, 65 | 0.77, 0.71 |
+
+Old and new ran in turn. Six more runs ended without figures: one on a port that was in use, and five for reasons not recorded. The collector
+took over work from three replicas: the alarm lane is a fifth of its time, and keeps two seconds of records, about 11 MiB. Attribution
+keeps one second, about 7 MiB. Having the allocator return freed pages at once gave 58 MiB, for a fifth more processor time in
+one run.
+
+Not tried: taking attribution's volumes from the alarm lane's exact sums, which would remove its queue, but leaves ports and
+networks to a thin sample; and sleeping through the replicas' messages between ticks, which would bias the measuring of true time.
+
+## The lanes on threads of their own
+
+The counting workers went with the old sketcher. In their place, samples are staged and each lane goes through them in its
+own loop. When the socket is behind, two scoped threads run those loops on the last 5 ms of samples while the next are decoded.
+There is no pool and no second code path, and the lanes' results do not depend on it. The read-ahead queue grew from 16 to 64 MiB,
+since sketching a second of 4 M records outlasted the smaller one.
+
+`experiments/collector_rates.sh`, IPFIX, four cores, 6 s from the first datagram, three runs on a quiet machine, in % lost:
+
+| M records a second | 0.3.0 | 7ba7176 | `nfcapd`, discarding its output |
+| --- | --- | --- | --- |
+| 5 | 0.8, 3.4, 0 | 1.5, 0, 0 | 1.0, 2.6, 3.2, 4.9, 0.3, 1.7 |
+| 7 | | 6.8, 5.5, 6.9 | 26, 22, 24 |
+| 10 | | 26, 24, 26 | 51, 46, 53 |
+
+So it takes about 7.5 M a second at most, against `nfcapd`'s 5.1, in 300 to 330 MiB. On a smaller machine it lost 0.3, 0 and 0% at
+4.5 M. In the one run that was traced, most of the loss came in the first two seconds, while a new router's records are held and kept
+apart. Twice `nfcapd`'s rate is missed: only two of the four cores are busy, because decoding and the sketching of each second
+share one thread.
