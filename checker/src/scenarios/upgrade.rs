@@ -33,9 +33,10 @@ pub(super) fn upgrade(setting: &Setting) -> Result<Report> {
     let minute = minute_at(&run, 66);
     expect_saved(run.at(minute as f64 + 60.0), minute, 14.0, "a minute is saved");
 
+    run.cluster.binary = setting.binary.clone();
+    run.operate("check")?;
     let names = run.at(STOPPING).cluster.names("");
     names.iter().try_for_each(|name| run.kill(name))?;
-    run.cluster.binary = setting.binary.clone();
     let (edges, others): (Vec<_>, Vec<_>) = names.iter().partition(|name| name.starts_with("enforcer"));
     edges.iter().try_for_each(|name| run.restart(name, Disk::Own))?;
     run.expect_within(2.0, "an upgraded edge has its filters before any controller runs", |run| {
@@ -50,6 +51,8 @@ pub(super) fn upgrade(setting: &Setting) -> Result<Report> {
     expect_saved(&mut run, minute, 5.0, "P4: a saved minute survives an upgrade");
     let (_, history) = run.get("controller-1", "/api/v1/rules/history");
     run.expect(history.to_string().contains(&ended.to_string()), "the history survives an upgrade", history);
+    run.operate("reload")?;
+    run.operate("status")?;
     run.cluster.edit_settings("never_block = []", "never_block = ['172.23.255.255']")?;
     run.operate("reload")?;
     run.finish()
