@@ -24,8 +24,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         detector.handle_time(now);
         for crossing in detector.poll_crossings() {
             assert!(plans.newest().customers.covering(crossing.target).is_some(), "{crossing:?}");
-            assert_ne!(crossing.classes, ClassSet::NONE);
-            rules.insert(crossing.target, crossing.classes);
+            // One that names no classes only holds a rule.
+            let classes = crossing.classes | crossing.matched;
+            assert_ne!(classes, ClassSet::NONE);
+            rules.insert(crossing.target, classes);
         }
         if control & 4 != 0 {
             rules.pop_first();
