@@ -93,3 +93,24 @@ beside its rules, and clears those that are no longer its own.
 | Remember an edge once it has answered. | At the start | One that never worked, as for want of `CAP_NET_ADMIN`, could never be cleared. |
 | A GoBGP that refuses connections is clear. | Trying for ever | Its routes end with its process, and stopping it is the usual last step of a move. |
 | Clear once, and forget. | Keeping it empty | It may be another enforcer's next. If it is already, that one restores its filters at its next reading. |
+
+## Structure and names, for 0.4.0
+
+| was | now |
+| --- | --- |
+| `node` held the fake machines of the tests, and the real sockets and files. | They are the crates `fakes` and `process`, which implement `node::seam`. The program no longer links the fakes. |
+| `enforcer` depended on all of `rules`. | Both depend on `policy`: what may be blocked, the budget's places, and fresh evidence. |
+| The program linked `testkit`, for free ports. | `bench` and `testkit` both depend on `ports`. |
+| `hooks` depended on `api`, `config` on `node`, and the quorum read was in `api`. | `hooks` uses `attacks`, `config` uses `keys`, and the read is in `query`. |
+| council, follower, gauge, notebook | `ControllerTime`, `NodeTime`, `OffsetEstimator`, `SavedErrors` |
+| shelf, seconded, sighting | `ReopeningDatabase`, replicated, attribution |
+
+Left as it was:
+
+- `node` still has the network, true time, the disk and the links to the controllers. They share private state through `Clock` and `Mesh`, and every role needs all four.
+- `Source`, `Second`, `Tally`, `Stream`, `Reading`, `Batch` and `Standing` each still name three to seven types, and "room" and "stretch" keep several meanings. Each needs a choice
+  in each place, in files that were still being changed for right answers.
+- The fake UDP socket is still in `collector`, since it implements that crate's own trait.
+- Circles of files inside crates, and the prefix tables, were not counted again.
+
+LOCTABLE
