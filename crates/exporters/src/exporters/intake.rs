@@ -11,6 +11,7 @@ use crate::exporter::{Exporter, settings_of};
 use crate::gaps::Reason;
 use crate::senders::Identity;
 use crate::span::{Ms, SECOND, Span};
+use crate::stream::WARM_UP;
 use crate::succession::Move;
 use crate::windows::Outlet;
 
@@ -102,7 +103,12 @@ impl Exporters {
             self.marks.add(Reason::TooManyExporters, Span::at(arrived), 1.0);
             return Err(Refusal::TooManyExporters);
         }
-        self.exporters.insert(name, Exporter::new(router, source, arrived));
+        let mut exporter = Exporter::new(router, source, arrived);
+        // The collector may have lost its roster while this router was stalled, and the backlog need not show that.
+        if arrived - self.started_at < WARM_UP {
+            exporter.absent_until = arrived;
+        }
+        self.exporters.insert(name, exporter);
         Ok(())
     }
 

@@ -108,6 +108,7 @@ pub struct Exporters {
     memory: Memory,
     /// An upper bound between reviews.
     streams: usize,
+    started_at: Ms,
     now: Ms,
     reviewed_at: Ms,
     reviews: usize,
@@ -146,6 +147,7 @@ impl Exporters {
             socket: Pace::new(now),
             memory: Memory::default(),
             streams: 0,
+            started_at: now,
             now,
             reviewed_at: now,
             reviews: 0,

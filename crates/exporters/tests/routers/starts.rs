@@ -60,3 +60,11 @@ fn a_tick_that_is_lost_with_a_routers_first_datagrams_is_made_up_for_within_five
         }
     }
 }
+
+#[test]
+fn an_agent_that_was_stalled_when_its_collector_started_afresh_leaves_the_waiting_windows_partial() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.sending = false);
+    rig.run_to(3_600).router().sending = true;
+    rig.run_to(15_000).assert_partial(1..3, "silent since its collector restarted");
+    rig.assert_complete(10..12);
+}
