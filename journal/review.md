@@ -113,4 +113,3 @@ Left as it was:
 - The fake UDP socket is still in `collector`, since it implements that crate's own trait.
 - Circles of files inside crates, and the prefix tables, were not counted again.
 
-LOCTABLE
