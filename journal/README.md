@@ -17,6 +17,8 @@ the sketch. The files follow the data's path.
 - [Delta identity, closes and the spool](delta-identity.md)
 - [The transport between nodes](transport.md)
 - [Judging two million hosts over a sliding second](detection.md)
+- [The test of chance](chance.md)
+- [The alarm lane](alarm-lane.md)
 - [Choosing the protocols of a mixed flood](mixed-floods.md)
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)
