@@ -29,6 +29,8 @@ const SHORT: Ms = 200;
 const LONGEST: Ms = 30 * SECOND;
 /// A clock that steps, or a delay that ends, can hide this much of a silence.
 const LONGEST_HIDDEN: Ms = 5 * SECOND;
+/// A stream is thin while it sends less than this part of its usual rate.
+const THIN: f32 = 0.5;
 /// Destinations are judged in this many groups.
 const GROUPS: usize = 256;
 
@@ -63,12 +65,34 @@ struct Look {
     samples: f32,
 }
 
+/// A pause that is too short to begin a stall. What it owes is harmless at the usual rate, but takes longer to send if
+/// the stream becomes thin.
+struct Lull {
+    length: Ms,
+    until: Ms,
+    look: Look,
+}
+
+impl Lull {
+    /// Takes a datagram, and returns whether the stream has been thin.
+    fn is_thin(&mut self, now: Ms, records: usize, usual: f32) -> bool {
+        let due = usual * (now - self.look.from) as f32;
+        let is_due = now - self.look.from >= STEADY / 2 && due >= 2.0 * LEAST_DEBT;
+        let is_thin = is_due && self.look.samples < THIN * due;
+        self.look = if is_due { Look { from: now, samples: 0.0 } } else { self.look };
+        self.look.samples += records as f32;
+        is_thin
+    }
+}
+
 pub(crate) struct Stall {
     /// When the first silence began, less what clocks have hidden of it. All its samples were taken since.
     began: Ms,
     /// The last silence, and the length of them all.
     silence: Span,
     silent: Ms,
+    /// For how long the stream has been thin since. A throttled agent pays off next to nothing then.
+    thin: Ms,
     /// They have been long enough to move samples by more than [`SHORT`].
     is_long: bool,
     now: Ms,
@@ -82,7 +106,7 @@ pub(crate) struct Stall {
     pub(crate) is_backlog: bool,
     /// Since when the pace has kept to the mean.
     calm_since: Ms,
-    /// One for each tenth of a second since the last silence, oldest first.
+    /// One for each tenth of a second since the last long silence, oldest first.
     looks: Vec<Look>,
 }
 
@@ -125,13 +149,20 @@ impl Stall {
         self.is_long |= silence.to - silence.from + hidden > self.usual_pause + SHORT
             || (self.silent > 2 * SHORT && 2 * self.silent > silence.to - self.began);
         self.groups.iter_mut().chain([&mut self.all]).for_each(|group| group.spread = 0.0);
-        self.looks = [Look { from: silence.to, samples: self.all.samples }].into();
+        let length = silence.to - silence.from;
+        if self.looks.is_empty() || length + hidden > self.usual_pause + HARMLESS {
+            self.looks = [Look { from: silence.to, samples: self.all.samples }].into();
+        } else {
+            // A short pause is left out of the pace. If each began the watch afresh, one a second would never let it end.
+            self.looks.iter_mut().for_each(|look| look.from += length);
+        }
     }
 
     /// Whether the backlog has been sent, or there is none. `usual` is the stream's rate before it.
     fn is_over(&mut self, now: Ms, usual: f32) -> bool {
         let (samples, elapsed) = (self.all.samples, now - self.began);
-        if elapsed > SLOWEST * self.silent || now - self.silence.to > LONGEST {
+        let slowest = SLOWEST * self.silent;
+        if elapsed > slowest + self.thin.min(slowest) || now - self.silence.to > LONGEST {
             return true;
         }
         let Some(last) = self.looks.last().copied().filter(|last| now - last.from >= STEADY) else {
@@ -139,15 +170,20 @@ impl Stall {
         };
         self.looks.push(Look { from: now, samples });
         let pace = |look: Look| (samples - look.samples) / (now - look.from) as f32;
+        let is_thin = pace(last) < THIN * usual && usual * (now - last.from) as f32 >= 2.0 * LEAST_DEBT;
+        self.thin += if is_thin { now - last.from } else { 0 };
         let mean = PACE * samples / elapsed as f32;
         self.calm_since = if pace(last) > mean { now } else { self.calm_since };
         // An agent that sends half of what it owes at once is not throttled. One that is may only seem to be done.
-        let is_unthrottled = 2.0 * self.at_once >= usual * (self.silence.to - self.began) as f32;
+        let is_unthrottled =
+            self.thin == 0 && 2.0 * self.at_once >= usual * (self.silence.to - self.began) as f32;
         let is_made_up = samples >= usual * (elapsed - STEADY) as f32;
+        // One second says little of a stream whose rate swings.
+        let length = if self.thin > 0 { 2 * SECOND } else { SECOND };
         let second = self
             .looks
             .iter()
-            .rfind(|look| now - look.from >= SECOND && (is_made_up || samples - look.samples >= LEAST));
+            .rfind(|look| now - look.from >= length && (is_made_up || samples - look.samples >= LEAST));
         (is_unthrottled && self.calm_since < now)
             || (is_made_up && now - self.calm_since >= SECOND / 2)
             || second.is_some_and(|second| pace(*second) <= mean.max(USUAL * usual))
@@ -176,6 +212,9 @@ pub(crate) struct Backlog {
     numbers: Rate,
     /// When silences began to recur, and the end of the last one.
     stalling: Span,
+    /// Whether the last datagram that moved the stamps counted towards the rates.
+    is_learning: bool,
+    lull: Option<Lull>,
     suspicion: Option<Suspicion>,
     stall: Option<Box<Stall>>,
 }
@@ -183,7 +222,17 @@ pub(crate) struct Backlog {
 impl Backlog {
     pub(crate) fn new(now: Ms) -> Self {
         let (records, numbers, stalling) = (Rate::default(), Rate::default(), Span::at(LONG_AGO));
-        Self { last: None, pause: Usual::new(now), records, numbers, stalling, suspicion: None, stall: None }
+        Self {
+            last: None,
+            pause: Usual::new(now),
+            records,
+            numbers,
+            stalling,
+            is_learning: true,
+            lull: None,
+            suspicion: None,
+            stall: None,
+        }
     }
 
     /// The start of a silence that samples may yet be spread over.
@@ -240,6 +289,7 @@ impl Backlog {
             let until = now + SLOWEST * (length + hidden);
             self.suspicion = Some(Suspicion { surplus, until, queued: (waited > stamped).then_some(queued) });
         }
+        self.watch_lull(silence, length.saturating_sub(lost), turn.records);
         self.suspicion.take_if(|suspicion| {
             now > suspicion.until
                 || suspicion.surplus.is_calm
@@ -260,13 +310,29 @@ impl Backlog {
         if self.stall.as_ref().is_none_or(|stall| !stall.is_long) || is_habit {
             self.pause.observe(if missing > 0 { 0 } else { pause }, now);
         }
-        if (self.stall.is_none() || is_habit) && missing <= 0 && (pause - stamped).abs() < STEADY / 2 {
+        // The datagrams of one turn share its time, so the rest of a turn is left out with its first.
+        self.is_learning =
+            (self.is_learning || stamped > 0) && missing <= 0 && (pause - stamped).abs() < STEADY / 2;
+        if (self.stall.is_none() || is_habit) && self.is_learning {
             self.records.observe(turn.records, stamped.max(0));
             self.numbers.observe(turn.numbers as usize, stamped.max(0));
         }
         let is_evidence =
             self.suspicion.as_mut().is_none_or(|suspicion| suspicion.surplus.admits(turn.records, pause));
         Judge { is_evidence, stall: self.stall.as_deref_mut() }
+    }
+
+    /// Begins a stall where the stream becomes thin soon after a lull. `length` is the part of a pause that no loss explains.
+    fn watch_lull(&mut self, pause: Span, length: Ms, records: usize) {
+        let (now, usual) = (pause.to, self.records.get());
+        self.lull.take_if(|lull| now > lull.until || self.stall.is_some());
+        if length > self.pause.get() + STEADY / 4 && usual * length as f32 >= LEAST_DEBT {
+            let look = Look { from: now, samples: records as f32 };
+            self.lull = Some(Lull { length, until: now + SLOWEST * length, look });
+        } else if let Some(lull) = self.lull.take_if(|lull| lull.is_thin(now, records, usual)) {
+            self.fall_silent(Span { from: pause.from.min(now - 1), ..pause }, lull.length, now);
+            self.stall.iter_mut().for_each(|stall| stall.thin = STEADY / 2);
+        }
     }
 
     #[cold]
@@ -281,6 +347,7 @@ impl Backlog {
                 began: silence.from,
                 silence,
                 silent: 0,
+                thin: 0,
                 is_long: false,
                 at_once: 0.0,
                 first: silence,

@@ -143,7 +143,7 @@ impl Placer {
         // A flow that began before a step back can seem to end before its start.
         if to < from || !self.is_believable(to) {
             let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
-            return self.ending_now(to - from, true, fence.stands() || is_too_late);
+            return self.ending_now(to - from, true, fence.stands() || is_too_late || self.is_astray());
         }
         // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds' traffic
         // could fall into one span.

@@ -94,6 +94,11 @@ impl Timeline {
         self.main.clock.jumps(self.main.reading(header), arrival)
     }
 
+    /// See [`Clock::prepare_for_jump`].
+    pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
+        self.main.clock.prepare_for_jump(now);
+    }
+
     /// Whether records must wait beyond the next tick.
     #[inline]
     pub(crate) fn is_unsure(&self) -> bool {

@@ -16,6 +16,8 @@ use crate::usual::Usual;
 pub(super) const HARMLESS: Ms = 150;
 /// How long the front has to return.
 const PATIENCE: Ms = 2_050;
+/// How much longer it has if no records have come to judge it by, as when a slow timer's datagram is delayed.
+const GRACE: Ms = 450;
 /// Each datagram that moves the front forgives this much of its standing, so that a growing delay adds up to nothing.
 pub(super) const CREDIT: Ms = 50;
 /// With one record a second for this much of disorder, a front that is only unlucky is sure to return.
@@ -28,6 +30,8 @@ struct Suspicion {
     through: Stamp,
     /// The front's usual distance from arrival.
     usual: Offset,
+    /// It began inside a backlog, where a surplus stands guard.
+    is_in_backlog: bool,
     /// The records and packets of the last second of the wait.
     records: Ms,
     packets: f32,
@@ -36,6 +40,7 @@ struct Suspicion {
 pub(super) struct Front {
     stamp: Stamp,
     arrived: Ms,
+    moved_at: Ms,
     /// For how long records have come without moving it.
     standing: Ms,
     usual_standing: Usual,
@@ -51,6 +56,7 @@ impl Front {
         Self {
             stamp,
             arrived,
+            moved_at: arrived,
             standing: 0,
             usual_standing: Usual::new(arrived),
             usual_advance: Usual::new(arrived),
@@ -74,6 +80,7 @@ impl Front {
         self.standing =
             (self.standing + pause.min(usual_pause) - advance - advance.min(pause).min(CREDIT)).max(0);
         (self.stamp, self.arrived) = (self.stamp + advance, arrived);
+        self.moved_at = if advance > 0 { arrived } else { self.moved_at };
         let distance = self.distance();
         if arrived - self.nearest[0].0 >= SECOND {
             self.nearest = [(arrived, distance), self.nearest[0]];
@@ -112,6 +119,11 @@ impl Front {
         self.suspicion.as_ref().map(|suspicion| suspicion.since)
     }
 
+    /// Ends a wait that can no longer be decided, and gives the last stamp that may have been used twice.
+    pub(super) fn give_up(&mut self) -> Option<Stamp> {
+        self.suspicion.take().map(|suspicion| suspicion.through)
+    }
+
     /// If the front has not returned, gives the last stamp that may have been used twice. `disorder` is how far
     /// behind the front flows usually end, if they make it, and `receded_at` when one last ended much further behind.
     pub(super) fn handle_time(
@@ -124,19 +136,29 @@ impl Front {
         self.longest_standing.observe(self.standing, now);
         if self.suspicion.is_none() && self.is_behind() {
             let (through, usual) = (self.stamp + self.standing, self.usual_distance());
-            self.suspicion = Some(Suspicion { since: now, through, usual, records: 0, packets: 0.0 });
+            self.suspicion = Some(Suspicion {
+                since: now,
+                through,
+                usual,
+                is_in_backlog: is_backlog,
+                records: 0,
+                packets: 0.0,
+            });
         }
         if now - self.arrived < HARMLESS
             && self.suspicion.as_ref().is_none_or(|suspicion| suspicion.since == now)
         {
             self.usual_standing.observe(self.standing, now);
         }
-        let has_receded = now - receded_at < SECOND;
-        let suspicion =
-            self.suspicion.take_if(|suspicion| has_receded || now - suspicion.since >= PATIENCE)?;
+        // A delay can come between the first flow that recedes and the front's standing still.
+        let has_receded = now - receded_at < SECOND || receded_at >= self.moved_at;
+        let suspicion = self.suspicion.take_if(|suspicion| {
+            has_receded || now - suspicion.since >= PATIENCE + if suspicion.records == 0 { GRACE } else { 0 }
+        })?;
         self.standing = 0;
         let is_sparse = suspicion.records < if is_backlog { 3 } else { 10 } || self.stamp.0 % SECOND == 0;
-        let could_hide = is_sparse || disorder.is_none_or(|disorder| disorder > STEADY && !is_backlog);
+        let could_hide = is_sparse
+            || disorder.is_none_or(|disorder| disorder > STEADY && !(is_backlog && suspicion.is_in_backlog));
         let is_busy =
             suspicion.records * DISORDER_PER_RECORD > disorder.unwrap_or(0).max(self.usual_standing.low());
         // Flows that leave in order, and close together, would have receded. In a backlog the others are a surplus.

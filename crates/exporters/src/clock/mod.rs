@@ -170,6 +170,13 @@ impl Clock {
         self.runs_back(header, arrival) || fall > SECOND + STEADY
     }
 
+    /// A jump hides whether the front would have returned, so a step back that is suspected is taken for one.
+    pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
+        if let Some(through) = self.front.as_mut().and_then(Front::give_up) {
+            self.step_back_through(through, now);
+        }
+    }
+
     /// No delay makes the headers run back while the sequence runs on.
     fn runs_back(&self, header: Stamp, arrival: Arrival) -> bool {
         let ran_back = match arrival.order {
@@ -192,6 +199,11 @@ impl Clock {
         arrival: Arrival,
     ) -> bool {
         let (now, runs_back) = (arrival.at, self.runs_back(header, arrival));
+        // A backlog that comes out of order shows a step back by an older datagram with a later header.
+        if arrival.order == Order::Late && self.age(header) < -STEADY && now - self.pause.to < SECOND {
+            let through = self.placement.offset.moment_of(header) + self.grain();
+            self.step_back(through.min(now), SECOND, Span { from: self.pause.from, to: now });
+        }
         if arrival.order == Order::Late || (header < self.dial.newest && !runs_back) {
             return true;
         }

@@ -129,6 +129,7 @@ impl Stream {
         let arrival =
             Arrival { at: arrived, order: proved, pause: self.pace.median_pause(), lag: self.lag(cx.router) };
         if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
+            self.timeline.prepare_for_jump(arrived);
             self.release(cx);
         }
         // Missing datagrams explain a pause only if they are lost, so those that may have overtaken others wait for them.

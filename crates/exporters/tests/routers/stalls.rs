@@ -371,3 +371,17 @@ fn a_burst_that_begins_just_after_a_pause_of_a_tenth_of_a_second_loses_no_eviden
         rig.assert_undisturbed(5..12);
     }
 }
+
+#[test]
+fn a_short_pause_in_every_second_does_not_keep_a_stall_from_ending() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.period = 5);
+    rig.run_to(10_000).router().sampling = false;
+    rig.router().sending = false;
+    for second in (14_000..40_000).step_by(1_000) {
+        for (at, is_on) in [(second + 55, true), (second + 945, false)] {
+            let router = rig.run_to(at).router();
+            (router.sampling, router.sending) = (is_on, is_on);
+        }
+    }
+    rig.assert_undisturbed(18..34);
+}
