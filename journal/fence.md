@@ -119,8 +119,43 @@ On real processes, the checker's fifteen scenarios of steps, delays and stalls p
 failed at e57a423, where a small step on a 970 ms timer made a window partial ten seconds later. That is mended.
 
 The simulator then found what the mixes had not. Its sFlow routers pause for 110 ms around some windows' edges, each pause
-began a stall, and 5 bursts in 4,000 seeds lost their first samples. A pause must now be 130 ms longer than usual. Simulator
-seeds 1000001428 and 1000001132 still show a steady sFlow router as stalled or delayed, and were not diagnosed.
+began a stall, and 5 bursts in 4,000 seeds lost their first samples. A pause must now be 130 ms longer than usual.
+
+## Tracing the false blocks
+
+Most of the 27 false blocks at 0.75 times that the two ranges above gave on the later code were of two kinds. Ten still
+fail. The rules went in together, so what each gained alone was not measured.
+
+- **An sFlow backlog in a stream that becomes thin.** When other traffic pauses, a throttled agent pays off next to nothing, so a
+  stall of 93 ms became a delay of 297 ms. Thinness soon after a short pause now begins a stall, and a thin stall is
+  watched for longer. The usual rate was also too high after reordering, because a turn's later datagrams counted without its time.
+- **A hidden step back that meets a second fault.** The suspicion was dropped at a jump, or a delay took away its proof. A jump now
+  fences it, and a delay no longer clears it. An overtaken datagram with a later header raises the fence too.
+
+Simulator seeds 1000001428 and 1000001132 had one cause. After a long silence, a pause of 108 ms in every second began the
+watch for the stall's end afresh, so it never ended. Short pauses are now left out of the pace. Both seeds pass, and so do 1005001457,
+1006000156 and 1006001548, which failed with the same message.
+
+No rule was drawn from the seeds below. The goal of no failure is still missed.
+
+| failures in 20,000 from 5,000,000 | before | after |
+| --- | --- | --- |
+| 0.75 times is blocked in a disturbance | 15 | 6 |
+| 0.9 times is blocked behind a steady router | 3 | 3 |
+| twice the limit for two seconds is missed | 9 | 9 |
+| it is not detected within a second, or a burst of 1.5 times is missed | 0 | 0 |
+| a lasting flood is late | 6 | 7 |
+| a steady router is held, doubted or partial | 0 | 0 |
+| a window is wrong, or partial for too long | 19 | 18 |
+
+| what still fails | when | seeds |
+| --- | --- | --- |
+| 0.75 times is blocked | A step back comes near a delay, a stall or another step, mostly on a timer of about a second. | 5003510, 5004693, 5013172, 5015166, 4013883 |
+| the same | A throttled sFlow agent sends in bursts, mostly beside a change of delay. | 5005377, 5016205, 3012521 |
+| 0.9 times is blocked | An IPFIX clock on a 970 ms timer steps back by under 100 ms. In the one seed traced, the offset was still slewing. | 5000295, 5014620, 5015379 |
+| a flood of two seconds is missed | A delay or a throttled backlog of IPFIX flows in no order makes the front stand still, and is fenced as a step. | 3001790, 3002240, 3016302 |
+| a lasting flood is late, by up to 8 s | It begins in or soon after an sFlow backlog. The longer watch added the last seed, which is 5 s late. | 5012805, 5016110, 5010923 |
+| a lasting flood is not blocked in the run's last 30 s | NetFlow v9 on a one-second timer steps twice in 150 ms, as its path becomes slower. It was not traced. | 5006760 |
 
 ## Where two promises conflict
 
