@@ -22,7 +22,7 @@ const PLAIN_RISE: f64 = 0.1;
 const PLAIN_EVIDENCE: f64 = 13.0;
 
 /// At a low worth no class of a mixed flood has that much, and to prove each remainder anew would take many seconds. So
-/// a flood is mixed if so many protocols seem to have risen,
+/// a flood is mixed if, beside the class in question, so many protocols seem to have risen,
 const MIXED: usize = 3;
 /// each with this evidence and by this factor,
 const SEEMS_RISEN: (f64, f64) = (4.0, 2.0);
@@ -85,8 +85,9 @@ pub(super) fn to_match(
     let with_risen = |has_risen: &dyn Fn(&Rise) -> bool| {
         risen.iter().filter(|rise| has_risen(rise)).fold(matched, |taken, rise| taken | rise.classes)
     };
-    let is_mix = is_mixed(with_risen(&|rise| rise.is_at_least(SEEMS_RISEN)));
+    let seem_risen = with_risen(&|rise| rise.is_at_least(SEEMS_RISEN));
     let plain = with_risen(&|rise| {
+        let is_mix = is_mixed(seem_risen.without(rise.classes));
         rise.is_at_least((PLAIN_EVIDENCE, 2.0))
             || (is_mix && rise.is_at_least(RISEN_IN_A_MIX) && rise.last_load - rise.before >= LASTING_RISE)
     });
