@@ -1,19 +1,23 @@
 # Fuzzing
 
-`fuzz/run SECONDS [CAPTURE.pcap...]` runs four cargo-fuzz targets, a core each, with overflow checks on.
+`fuzz/run SECONDS [CAPTURE.pcap...]` runs six cargo-fuzz targets, a core each, with overflow checks on.
 
 | target | input | goes through |
 | --- | --- | --- |
 | `flows` | up to 40 datagrams from 8 sources, with pauses | decoder, exporters, sketcher, saving and reloading the decoder |
-| `blocks` | sketch blocks | merging, detection, compaction, every question of a summary |
-| `messages` | wire frames, which are also what a spool holds | decoding; for deltas, replicas' exchanges and queries, a replica |
-| `stored` | summaries, minutes, plans, saved decoder state | decoding, then use |
+| `sketches` | the counting lane's sketches, and the blocks of an old spool | merging, and every question of a summary |
+| `alarms` | alarms with any values, from two collectors | a detector whose crossings become rules, and its readings |
+| `watches` | watches with any values, among records | a forwarder, which must send no packet in two sums |
+| `messages` | wire frames, which are also what a spool holds | decoding; for alarms, deltas, replicas' exchanges and queries, a replica |
+| `stored` | summaries, minutes, plans, saved decoder state, a roster of routers | decoding, then use |
 
-Each target uses what it decodes, because a value that parses and later overflows is the likelier fault. A
-block's total and a minute's checksum are computed by the target, since a fuzzer would not guess them. `flows`
+Each target uses what it decodes, because a value that parses and later overflows is the likelier fault. Checksums
+are left out or computed by the target, since a fuzzer would not guess them. `flows`
 is seeded with the first eight datagrams of each public capture.
 
-## Results
+## Before 0.4.0
+
+`blocks` was the target of the sketches of that time.
 
 The first run lasted 27 minutes, on a machine that other work kept four to six times oversubscribed.
 
@@ -40,7 +44,28 @@ minutes more, which makes an hour for each.
 At commit 28b8270, after two-way flows and the resequencer, `flows` and `messages` ran for 30 minutes each from fresh seeds:
 7,000,178 and 12,014,723 executions, and no finding.
 
+## 0.4.0
+
+A first trial of eight seconds found one fault. A stored plan whose prefix had host bits sorted after the rows inside it, and the address index
+overflowed. Only a damaged file can hold one. The bits are now cleared.
+
+Then each target ran for 30 minutes on 5a87b2b, on a core of its own. They were built with libFuzzer's flags given by hand, not through `fuzz/run`.
+
+| target | executions | edges covered | findings |
+| --- | --- | --- | --- |
+| `alarms` | 4,957,218 | 4,851 | six inputs, all against a wrong assertion of the target's |
+| `watches` | 8,362,787 | 2,682 | none |
+| `flows` | 3,218,967 | 7,835 | three stops for memory, which are no leak |
+| `messages` | 3,808,172 | 14,772 | none |
+| `sketches` | 7,064,163 | 3,216 | none |
+| `stored` | 36,758,221 | 6,762 | none |
+
+- The assertion was that every crossing names classes. One that only holds a rule names none, by design. Now a crossing must name classes or have a rule, and the six pass.
+- `flows` grew to 900 MB in 20 s under glibc's allocator, and stayed at 48 MB under jemalloc, which the program uses. Each of the three inputs alone takes 29 MB.
+
+The detector and the routers' clocks changed meanwhile. So four targets went on from that corpus for eight minutes on 5a1fd74: `alarms` for 1,551,534
+executions, `watches` 1,975,856, `flows` 615,399 and `messages` 832,978. There was one more stop of `flows` for memory, and nothing else.
+
 ## Not covered
 
-redb's own files, the Raft log's entries, the enforcer's saved filters and the capture reader. `blocks` is slow,
-at about 400 executions a second, and so has had the least.
+redb's own files, the Raft log's entries, the enforcer's saved filters, the records of attacks and the capture reader.

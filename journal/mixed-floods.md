@@ -40,8 +40,11 @@ TCP at 0.75 of a limit worth 20 was spared in all 1,000 runs of that test.
 - A ratio of 10 for the remainder looked safe at one in 30,000 floods. The third seed of a new test reached it. The ratio is the best of many spans and ends.
 - Looking again seemed free. But each look gave a steady protocol new short spans to be lucky in, which is the second row above.
 - The second that crosses need not be the flood's. It can be an innocent host's lucky second from before, and its protocol was taken for a rise.
+- The protocol in question counted towards the three. So a flood of two and a lucky innocent third was mixed (seed 7003272). It no longer counts; that came after the table and the last 10,000 seeds.
 
 ## What is left
+
+Where a restarted collector lost part of the time before a flood, every protocol seems to have risen, and an innocent one can be taken (seed 2006000618).
 
 With no known past, as just after a collector's restart or a stall, nothing shows which protocols have risen. The rule then takes the heaviest, and widens as each remainder
 is proved. At a worth of 20 that can take ten seconds (seed 6002252). Taking them all at once would block a server's own traffic whenever a collector restarts.

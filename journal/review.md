@@ -113,3 +113,42 @@ Left as it was:
 - The fake UDP socket is still in `collector`, since it implements that crate's own trait.
 - Circles of files inside crates, and the prefix tables, were not counted again.
 
+### Lines of source
+
+These are the lines of Rust under each crate's `src/`, less blank lines and unit tests. Comments count. The total grew, since the version also gained features.
+
+| crate | 7cafafa | e1a620b |
+| --- | --- | --- |
+| `aggregator` | 4,076 | 3,757 |
+| `alarm` |  | 3,517 |
+| `api` | 3,251 | 5,913 |
+| `archive` | 1,529 | 1,691 |
+| `attacks` |  | 1,203 |
+| `bench` | 1,896 | 2,262 |
+| `collector` | 2,657 | 2,664 |
+| `config` | 1,744 | 2,217 |
+| `consensus` | 1,630 | 1,771 |
+| `controller` | 801 | 1,599 |
+| `dashboard` | 42 | 42 |
+| `detect` | 2,684 |  |
+| `enforcer` | 2,005 | 2,355 |
+| `exporters` | 5,250 | 5,391 |
+| `fakes` |  | 607 |
+| `floodwall` | 2,680 | 3,598 |
+| `flow` | 2,248 | 2,829 |
+| `hooks` | 470 | 693 |
+| `keys` |  | 168 |
+| `model` | 1,198 | 1,735 |
+| `node` | 4,057 | 2,752 |
+| `policy` |  | 116 |
+| `ports` |  | 36 |
+| `process` |  | 509 |
+| `query` |  | 688 |
+| `rules` | 2,586 | 3,725 |
+| `simulator` | 2,486 | 2,841 |
+| `sketch` | 2,043 | 2,282 |
+| `testkit` | 327 | 373 |
+| `traffic` | 2,195 | 2,869 |
+| `udp` | 200 | 200 |
+| `wire` | 764 | 1,099 |
+| all | 48,819 | 61,502 |

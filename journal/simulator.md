@@ -119,7 +119,7 @@ controller that restarts during a reload no longer waits for that plan before it
 ## Checks as strict as the rewritten contract
 
 The checks of 0.3.0 excused too much, and stated a contract that has since changed. The seeds named above this section, and under
-"Still open", replay only on the commits given there, because a seed now draws other traffic: floods sampled at random, at worths from 20 up
+"Open at 0.3.0", replay only on the commits given there, because a seed now draws other traffic: floods sampled at random, at worths from 20 up
 and at mixed rates, of five protocols at once, and on hosts with traffic of their own.
 
 | before | now |
@@ -151,9 +151,37 @@ seeds, a third from each range, and then about 1,700 more on the new counting la
 
 Delay and loss between all nodes still count as being out of reach, so no deadline is checked during such a spell.
 
-## Still open
+## 30,000 new seeds for 0.4.0
 
-**No range of 10,000 has passed whole.** The last had one failure, and the 10,000 harder seeds beside it one. Neither was a false,
+**No run of 10,000 has passed whole.** Each has 6,000 ordinary seeds, 2,400 storms (S) and 1,600 aimed at collectors (R), all counted from the number in its heading.
+No seed blocked an innocent target. Seeds 0 to 199 pass. The first run's commit failed on 24 and 186 of them.
+
+| kind | 5000000, on 17fda0b | 6000000, on bb2f010 before a rebase | 7000000, on 5a1fd74 | cause |
+| --- | --- | --- | --- | --- |
+| a flood, mostly of five protocols, is stopped late | 53 | 9 | 1 | See [mixed floods](mixed-floods.md). The last is 30 ms late (7003296). |
+| **a filter takes an innocent protocol** | 2 | 1 | 1 | The same. 2006000618 is open, and 7003272 was fixed afterwards. |
+| a burst is missed, or detection takes over a second | 5 | 3 | 0 | A steady sFlow agent's pause of 110 ms opened a stall, and its next samples were doubted. Fixed. |
+| a window is partial for true time | 9 | 0 | 0 | A collector that started in congestion needed four seconds of calm pings. It now hurries them once three are alike. That mends 1569 and S1609 too, but not S5002138. |
+| a window is partial for a socket drop | 2 | 2 | 0 | The simulator's socket was read only at ticks, and the real one also when a quarter full. Fixed there. |
+| an orphan stays | 3 | 1 | 0 | A wrong check. The leader could not commit, for want of witnesses. The check now needs them. |
+| **a complete window lacks a router** | 0 | 1 | 0 | 2006000284. A collector lost its disk during an sFlow stall. A router first heard in a collector's first five seconds now marks the windows that are still open. A longer stall can still close them empty. |
+| **an edge loses the filter of a live flood** | 5 | 6 | 16 | **Open.** See below. |
+| a rule has not ended when the run does | 3 | 3 | 5 | Open. In the two that were traced, a stall made the simulated edge report four seconds' drops at once. That raised the flood's peak, and so the allowance for one lost datagram. |
+| an open window does not list a silent router | 4 | 5 | 3 | Open (R7000154). Two were fixed by naming a collector that has missed heartbeats. In two others the collector had just lost its disk. |
+| an undisturbed window is partial, as delayed or for a sequence gap | 2 | 5 | 0 | Not diagnosed. S6000156 and 6005983 still failed on 2dcb377. |
+| the latest window is stale | 0 | 1 | 1 | Open. In R6000403 the only collector had restarted on a disk that takes 1.3 s an operation. |
+| a complete window becomes partial | 0 | 1 | 0 | Not diagnosed. S6001885 had dual export, and all three replicas had restarted. |
+| all | 88 | 38 | 27 | |
+
+**The lost filter.** A filter goes to an edge while no leader can commit it. Some seconds after one can, the filter is removed, because that leader has no evidence: the edge hides
+the flood. The flood then shows, and is proved again. In the 13 seeds looked at, the gap was 20 ms to 2.3 s, and once 47 s (R7001379). In two that were traced the only controller that knew of the
+filter had crashed ([decisions](decisions.md)). That does not explain 6002030 and 6002196, where it is removed twice, nor S6001804, which has only partitions. Why the last run has more is not known. Five of nine of its seeds fail on the second run's commit too.
+
+Of the seeds from the section above, 41, 1069, 1275, 2068, 2133, S1024, S1244, S2490, R1632 and R2021 passed on 17fda0b, and 1666 passes with the new choice of protocols. S1428 still fails, and is not diagnosed: a steady sFlow router is taken for stalled.
+
+## Open at 0.3.0
+
+The last range of 10,000 had one failure, and the 10,000 harder seeds beside it one. Neither was a false,
 late or missed block, or a rule that ended early. These replay on 3800d7b:
 
 | seed | what happens | why it stands |
