@@ -4,6 +4,116 @@
 code. Runs on separate machines say so. All others were on one 32-vCPU virtual machine that other work kept busy,
 at a load average of 20 to 220. The newest runs come first.
 
+## For 0.4.0
+
+**On 5a1fd74 all 109 scenarios and all 26 reported cases passed. No soak passed:** in the last two, under 1% of the floods of five protocols got a first filter
+that did not stop them, and the half-hour one also missed some deadlines.
+
+The checker was brought to the rewritten contract, and gained random sampling, the untidy mix and eleven scenarios. All runs were of
+release builds, and scenarios ran on otherwise idle 8-core virtual machines, up to four at a time, unless a row says otherwise.
+
+### Soaks
+
+Each had 11.7 M records a second of [the untidy mix](../checker/README.md#on-several-machines) from 400 routers, with 60 collectors, eight
+shards, 400 enforcers, 50 dashboards and about 1,000 floods at once. The machines had 8 cores each, in three sites with 80 ms round trips and
+0.1% loss. Run 16 had 12 machines. Later ones had 15, so that no controller shared one with aggregators.
+
+| run | commit, seed | seconds | faults from outside, and seeded | result |
+| --- | --- | --- | --- | --- |
+| 16 | 4659db9, 9602 | 425 | 4, 37 | **Failed**, as `Wrong`: BA, BB and BC. 15 floods were missed, and p99 was 23 s. |
+| 17 | 203448d, 9605 | 365 | 2, 42 | **Failed**, as `Wrong`: BB for 6 floods, and BH. Its counts are void: see below. |
+| 18 | 3ede8fa, 9606 | 335 | 4, 34 | **Failed**, as `Wrong`: BB for 7 floods. Also BG. |
+| 19 | 5f4524b, 9608 | 1,815 | 11, 288 | **Failed**, as `Wrong`: BB for 17 of 2,150 such floods. Also BG, BH and BM. |
+| 20 | 5a1fd74, 9610 | 335 | 4, 39 | **Failed**, as `Wrong`: BB for 2 of 300. It missed no deadline. |
+
+Run 17 showed 2,203 answers with complete counts out of their bound. The machines' clocks, which are the truth, turned out to be up to
+62 ms apart, where the checker needs 10. From run 18 on they were kept within 3 ms, and no such answer came again.
+
+Runs 18 to 20 had no missed flood, false block, wrong count, lost rule or minute, or crash. The faults from outside were power cuts, partitions,
+and slow and full disks, chosen by hand, and came before the seeded ones.
+
+Each cell has the median, the 99th percentile and the longest time to the first filter, in ms. Where a fault came more than once, it is the slowest.
+In run 19, eleven of BB's floods were stopped within 0.83 s all the same, and six after 1.9 to 3.6 s.
+
+| stretch | run 18 | run 19 | run 20 |
+| --- | --- | --- | --- |
+| the whole run | 553, 1,132, 1,747 | 557, 934, 4,039 | 550, 1,106, 1,664 |
+| no fault | 546, 634, 703 | 549, 653, 2,255 | 538, 638, 683 |
+| a machine's power cut | 565, 703, 831 | 580, 706, 847 | 559, 716, 746 |
+| a site cut off for 15 s, which hides a third of each flood | 757, 1,593, 1,747 | 758, 1,538, 1,959 | 735, 1,540, 1,664 |
+| a full disk | 543, 657, 696 | 550, 684, 751 | 546, 710, 716 |
+| 20 operations a second on every disk | | 549, 650, 677 | |
+| seeded faults | 554, 676, 1,102 | 557, 757, 4,039 | 550, 653, 698 |
+| floods, and complete windows | 2,402; 291 of 323 | 17,212; 1,628 of 1,803 | 2,402; 269 of 323 |
+| cores of collectors and of aggregators | 8.4, 8.2 | 8.5, 9.2 | 7.3, 6.5 |
+| rules that outlived their floods by over 66 s, excused or not | 178 | 1,738 | 131 |
+
+### What they found
+
+| | where | what happened | state |
+| --- | --- | --- | --- |
+| BA | run 16 | Aggregators went from 0.3 to 0.9 of a core and stayed there. The first guess was that a power cut had set off an overload that fed itself. It was wrong: the hot victim had ended just then, and the everyday traffic had gone from 60% to 100%. | gone by 203448d, where they used 0.4 |
+| BB | runs 16 to 18, `fleet` | The first filter for a flood of five protocols had one or two of them, and stopped it up to 1.8 s after its onset. Most such floods began as collectors came back. | **open**, and rarer. Run 20 had two, which most listings showed already widened. |
+| BC | run 16, `shard-outage` | A new leader settled before it had heard of a flood. A filter lapsed for 0.65 s, and one lost a protocol, probably in the same way. | fixed in 25ffcd6 |
+| BD | `chance` | **A false block.** A host had been back at 0.9 times its limit for 270 s. Its rule ended, and a chance crossing started another at once. | fixed in 94ec751 and 17fda0b. The run before that fix passed too, so the two passes since are weak evidence. |
+| BE | `storm-v4`, `storm-v6` | Beside 50,000 victims, floods at 20 times took 3 to 11 s or got no rule, one host's rule became a /24, and the API was out. | fixed by 5f4524b |
+| BF | `suggest` | It learned a flood that was under a rule, so that a reload of its file ended the block. | fixed in ec511e9 |
+| BG | runs 18 and 19 | sFlow agents' first datagrams came 650 ms late, and the delay drained in 3 s. Windows stayed partial for 16 s more. | changed in ff46eb2. Run 20 had none, but its routers were under 200 ms late. |
+| BH | runs 17 and 19 | Rules went up to 147 s after their floods, when one collector of 60 was paused or a machine with four lost power. | **open**: no fix is known. Run 20 had none that a controller's fault does not excuse. |
+| BI | `overload` | With all replicas at half their processor time, floods of two seconds were missed and others were up to 6 s late. It had passed on 4659db9. | passed from 12468eb on |
+| BJ | `bursty-steps` | A step back behind a timer of 970 ms kept windows partial for over 10 s. | fixed in d970c66 |
+| BK | `surges` | A collector dropped datagrams at 2.7 M records a second. | passed from 203448d on |
+| BL | `tight-recovery` | Two requests for a minute were a 503. | passed from 5f4524b on |
+| BM | run 19 | After a round of faults, all three replicas of one shard used a whole core for 20 s. Three floods took over 3 s, and four were detected late. Over the whole run 30 requests got a 503 or no answer, and one replica took 11.3 s to serve. | **open**: run 20 had none, but was a fifth as long |
+
+In `chance`, 238 of the 290 rules were still in force at the end of the first run. Traffic at 0.9 times a limit, or at 0.75 times one of low
+worth, passes the limit in some second of most minutes, and each such second restarts the quiet count. The contract's definition of a quiet second allows that.
+
+### Every run of the scenarios
+
+| commit, seed | what | passed | failed |
+| --- | --- | --- | --- |
+| before f26e79f, 9601 | the suite, with a binary older than the checker's set-up | 3 of 97 | The others could not start. |
+| 4659db9, 9603 | the suite, and `chance` | 95 of 107 | BB, BC, BD, BE twice, BF, BJ, BK, and four checks that stated the old contract |
+| 4659db9 | the 26 reported cases | 26 | |
+| 4659db9, 9604 | `upgrade`, on the busy machine | 1 of 1 | |
+| 203448d, 9603 | the eleven that had failed, without `chance` | 6 of 11 | BB, BE twice, BF, and a new check that asked too much |
+| 3ede8fa, 9607 | the suite; `chance` and the storms with seed 9603 | 102 of 107 | BB, BE twice, BI, BL |
+| 5f4524b, as before | those five, `fleet` with both seeds, `chance`, `upgrade` and `returning-floods` | 8 of 9 | BI |
+| 12468eb, 9607 | `overload` | 1 of 1 | |
+| **5a1fd74**, 9609 | the suite, `chance`, `upgrade` and `ten-minutes` | **109 of 109** | |
+| 5a1fd74 | the 26 reported cases | 26 | |
+| 6115c43, 1 and 9611 | CI's five, and the 17 on routers' clocks, delays and stalls, with a development build on the busy machine | 22 of 22 | |
+
+Only the last row has 70988bf, which changed the handling of stalls and steps. `long-hold` and the one-machine `soak` were not run.
+
+### The checker's own changes
+
+| change | why |
+| --- | --- |
+| Innocent traffic in a router's disturbance is at 0.75 times, and was at 0.8 to 0.89. A burst of one second is at 1.5 times, and was at 1.25, which is now a lasting flood. A stall or a step may add to a deadline. | The new table of what is blocked. Changed before any run. |
+| A window that is not complete may hold its neighbours' records for 5 s after a collector starts. Every stretch of partial windows must add up to no more than was sent. | The new text allows AA, and asks for the stretch. |
+| No filter may lapse before its commit, lose a protocol or exceed the budget. | Stricter. The first two found BC. |
+| A window from before all three replicas were down together may be a 503, as it could already be a 404. | Changed after `two-of-three` and `power-cut` failed. Such a window cannot be answered rightly. |
+| IPFIX routers that pause for 100 to 500 ms must have complete windows, exact to their pause and 50 ms, and say so in their health. They had to be exact to 50 ms or partial. | Changed after `lagging-timers` and `unpinned-timers` failed. The new text says so. The first version also bounded the stated precision after only 7 s, which nothing promises. It now does so at the end. |
+
+### The product's replaced tests
+
+Each was read against the old test and the new contract.
+
+| tests | verdict |
+| --- | --- |
+| `mixes.rs`: one test for each line of the first table | As strict or stricter, and the two excuses of 0.3.0 are gone. **Three parts were weaker than the contract.** Complete windows could be misplaced by a gradual delay of 3 s, which is now 1 s and only for disordered IPFIX. F1 is not asked at a worth of 150 when a steady router wobbles, and a step beside another fault has 25 s in place of 5. Those two stay, as misses. |
+| The other router tests: 0.75 times in disturbances, timers, long flows, sequence rules | Accepted. Two had lost the assertion that they reach their case, and were renamed for what they hold. |
+| The simulator's checks | P2 is much stricter. **Any filter counted as stopping a flood of five protocols**, which hid BB; that excuse is gone. Orphans are owed only while a commit can be witnessed, as the text says. |
+| The benchmark's judge | Accepted. A block now counts only once it stops its flood. |
+| Detection | Accepted, and the search of all spans is as strict as the old oracle. Two that had gone with no successor, on a dead collector and on old samples, were restored. |
+| The shard's tests | As strict, but for three that had gone or lost their point. The test of mending a long cut was restored, failed, and led to a fix. One more was restored, and one renamed. The tests of proving floods on starved replicas went with the backlog, so only `overload` holds that now. |
+| Rules, controllers and edges | As strict or stricter. Filters that had to lapse after 9 s must now stay. |
+| The collector, queries and sketches | Accepted: those that went tested mechanisms that went. Nothing now tests that fifty readers cost one summary. |
+
+Changes to the tests of the decoder, the configuration, plans and the dashboard were judged from their descriptions, and not line by line.
+
 ## For 0.3.0
 
 **On the final commit, 3800d7b, all 100 scenarios passed, and the half-hour soak failed on one partial window.** No soak of over four
