@@ -84,8 +84,10 @@ worth, passes the limit in some second of most minutes, and each such second res
 | **5a1fd74**, 9609 | the suite, `chance`, `upgrade` and `ten-minutes` | **109 of 109** | |
 | 5a1fd74 | the 26 reported cases | 26 | |
 | 6115c43, 1 and 9611 | CI's five, and the 17 on routers' clocks, delays and stalls, with a development build on the busy machine | 22 of 22 | |
+| cd3447a, 9612 | seven on protocols and targets, in the same way | 7 of 7 | |
 
-Only the last row has 70988bf, which changed the handling of stalls and steps. `long-hold` and the one-machine `soak` were not run.
+Only the last two rows have 70988bf, which changed the handling of stalls and steps. Only the last has b6beb07, which changed when a flood
+counts as mixed, and none of its scenarios has a flood of five protocols. `long-hold` and the one-machine `soak` were not run.
 
 ### The checker's own changes
 
