@@ -46,6 +46,7 @@ the sketch. The files follow the data's path.
 - [Unknown is not zero](screens.md)
 - [A lasting record of each attack](attack-records.md)
 - [A month in a second](a-month.md)
+- [Performance of 0.3.0](performance-0.3.0.md)
 - [The baseline](baseline.md)
 - [Black-box checks](black-box-checks.md)
 - [Fuzzing](fuzzing.md)

@@ -62,3 +62,27 @@ arrives in parts, from exporters that are seconds apart, fills the bucket only w
 eight times, so a small network watches everything above a tenth of its limit. A busier shard counts each double while any exporter is steadily over
 600 ms late, which finds a burst that comes in halves. One second's burst can still be missed there if under half of it is in the first part to arrive,
 and the rest is not provable by itself. The contract asks for that burst too, and only the whole lane gives it. Lasting floods are not affected.
+
+## Whole against thinned
+
+`experiments/whole-alarm-lane.patch` makes every replica watch everything. Blocked floods still go as totals. This is one run each, in turn, of
+`--preset carrier --scale 0.25 --seconds 20 --seed 81` on 32 cores. Every answer was right in both.
+
+| | whole | thinned |
+| --- | --- | --- |
+| time to block, p50 / p99 / longest (ms) | 527 / 677 / 832 | 514 / 624 / 660 |
+| lag behind the ideal detector, p99 | 162 | 39 |
+| alarm bytes, signs and sums a record | 6.9, 0, 0.61 | 2.0, 0.20, 0.02 |
+| three aggregators' cores; the largest one's memory | 3.2; 1,037 MiB | 1.1; 190 MiB |
+| M records a CPU-second, whole cluster | 0.47 | 0.79 |
+
+The thinned lane stays. The comparison is unfair to the whole one, whose sums go through logs that were designed for few targets. A whole lane on
+dense rings was not built, and the tidy load suggests that it should be: there 0.3.0, which is such a lane, takes 0.7 of this version's CPU.
+
+## What is left
+
+- **The tidy load is slower than in 0.3.0.** It sends 0.40 signs a record at about 150 ns in each replica, and 3.5 counting bytes.
+- **Starved replicas block late.** At half of their CPU, skipping stale signs passes the black-box scenario, where the replicas need 0.17 of a core. In the benchmark blocks still took up to
+  8.6 s. That run was not profiled. Windows are added up on other threads, which took 48% of a healthy replica and share its ration, so look there first.
+- **A replica's profile** at a quarter of the carrier: taking in signs and sums 15%, adding up sketches over 18% with another 6% in its hash table, the kernel 19%, judging 3%.
+  Each counter of that sum is 400 bytes, freshly zeroed.
