@@ -38,3 +38,5 @@ One run of a release build, with nine nodes on a 32-core machine whose load aver
 | `suggest --write`; `preview` | 2.3; 1.1 |
 | `reload`; `plan go-live`; `customer set` | 16 to 17, nearly all of it the wait for the plan's first second |
 | `attacks`, `attacks report`, `export --summary`, `token add`, `token revoke`, `audit` | 0.2 to 0.3 each |
+
+Slack and PagerDuty were timed afterwards, in one run with 200,000 customer rows. Both stand-ins had their message 0.58 s after the onset of a flood at twice its limit.
