@@ -135,9 +135,16 @@ impl Record {
                 EdgeView { name, state: EdgeState::Removed, installed_at: None, trouble: None, dropped, peak }
             });
             story.edges = edges.filter(|_| story.rule.still_dropped.is_empty()).collect();
-            let drops = self.curve.iter().filter_map(|point| Some((point.epoch, point.dropped?)));
-            story.drops = drops.filter(|(_, dropped)| self.step == 1 && *dropped != Volume::ZERO).collect();
+        } else {
+            // A rule that is still being withdrawn has its edges' states, but no longer their drops.
+            for EdgeDrops { name, dropped, peak } in self.edges {
+                if let Some(edge) = story.edges.iter_mut().find(|edge| edge.name == name) {
+                    (edge.dropped, edge.peak) = (Some(dropped), Some(peak));
+                }
+            }
         }
+        let drops = self.curve.iter().filter_map(|point| Some((point.epoch, point.dropped?)));
+        story.drops = drops.filter(|(_, dropped)| self.step == 1 && *dropped != Volume::ZERO).collect();
         Story { totals: Some(self.attack.totals), ..story }
     }
 }
