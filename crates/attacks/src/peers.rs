@@ -104,6 +104,7 @@ impl Attacks {
         controllers.retain(|name| !unheard.contains(name));
         let curves = self.ask_each(controllers, Question::Get(id.into(), steps.clone())).await?;
         unheard.extend(curves.unheard);
+        unheard.sort();
         let same = curves.value.into_iter().filter(|record| record.head.began_at == found.head.began_at);
         let mut record = same.fold(found.clone(), Record::merge);
         if steps.step == 1 {

@@ -112,6 +112,13 @@ export class Cluster {
     this.#processes.set(name, spawn(BINARY, ["run", this.#dir, name], { env, stdio: "ignore" }));
   }
 
+  /** Returns once the node has stopped: on a busy machine it runs on after the signal. @param {string} name */
+  async pause(name) {
+    this.signal(name, "SIGSTOP");
+    const status = `/proc/${this.#processes.get(name)?.pid}/status`;
+    await eventually(`${name} is paused`, async () => /^State:\s+T/m.test(readFileSync(status, "utf8")));
+  }
+
   /** @param {string} name */
   async kill(name) {
     const child = this.#processes.get(name);

@@ -78,7 +78,7 @@ test("an ended attack keeps its true peak, its drops and its curve, through the 
   const others = ["controller-1", "controller-2"];
   const alone = await eventually("the wiped controller has fetched the record", async () => {
     await sleep(5000);
-    others.forEach((name) => cluster.signal(name, "SIGSTOP"));
+    await Promise.all(others.map((name) => cluster.pause(name)));
     const alone = await cluster
       .get(SERVER, `attacks/${id}`)
       .finally(() => others.forEach((name) => cluster.signal(name, "SIGCONT")));
