@@ -52,7 +52,7 @@ Huge pages gave the cluster 7% at half the load and 1% at the whole, for a third
   target's bucket, the watches starved the machine further, and the lumps kept the watches alive. Backlogs now have buckets by the second of sending, and a watch
   lasts 1.5 s unless the target's own seconds are warm.
 - **That the allocator was noise.** glibc's `_int_malloc` was 8 to 19% of a starved aggregator. Unstarved, jemalloc changed the cluster from 4.59 cores to 4.42.
-- **That a subnet is judged after its hosts.** A backlog brings a host's whole flood at once, and the subnet could be first on the agenda. Three of 3,000
+- **That a subnet is judged after its hosts.** A backlog brings a host's whole flood at once, and the subnet could be first on the agenda. Three of 4,800
   simulator seeds got an over-wide rule. A wide target now proves each heavy host for itself before it counts that traffic.
 
 ## The price of thinning
