@@ -19,7 +19,7 @@ use ipnet::IpNet;
 
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, Streams, Unclosed};
-use crate::watch::Watch;
+use crate::watch::{LOOK_BACK, Watch};
 use crate::window::{Lack, Window};
 use crate::windows::Windows;
 
@@ -29,8 +29,6 @@ const READ_SETTLED: Duration = Duration::from_millis(1500);
 const READ_OPEN: Duration = Duration::from_millis(2400);
 /// The least time between two readings of one second.
 const READ_AGAIN: Duration = Duration::from_secs(1);
-/// How many seconds before its first reading a new rule's flood is looked for.
-const LOOK_BACK: Epoch = 4;
 /// How long the shares of a flood that has no rule are kept after its last proof, which starts none after ten seconds.
 const UNRULED_FOR: Duration = Duration::from_secs(15);
 /// The most seconds read in one poll, so that a backlog of them does not hold up detection.
@@ -62,9 +60,13 @@ impl Sources<'_> {
         window.lacks.iter().any(|lack| self.is_unconfirmed(lack))
     }
 
-    /// Whether all that a reading lacks is from collectors whose shares this replica has had the chance to see.
-    fn can_bound(&self, lacks: &[Lack]) -> bool {
-        lacks.iter().all(|lack| lost_from(lack).is_none() && !self.is_unconfirmed(lack))
+    /// The collectors that may have sent what this replica lacks of a second.
+    fn losses(&self, lacks: &[Lack]) -> Vec<CollectorId> {
+        let lost = |lack: &Lack| match lack {
+            Lack::Unclosed(collector, _) if self.is_unconfirmed(lack) => Some(*collector),
+            _ => lost_from(lack),
+        };
+        lacks.iter().filter_map(lost).collect()
     }
 
     /// What a second's reading lacks: all that its window does, and the collectors whose alarms were lost. A window is
@@ -251,7 +253,7 @@ impl Readings {
             let read = Read {
                 version: window.version,
                 awaited_siblings: sources.awaits_siblings(window),
-                was_bounded: sheet.was_bounded || sheet.can_bound,
+                was_bounded: sheet.losses.is_empty(),
                 at: sources.now,
             };
             self.read.insert(epoch, read);
@@ -293,7 +295,7 @@ impl Readings {
             window,
             sources,
             was_bounded,
-            can_bound: sources.can_bound(&lacks),
+            losses: if was_bounded { Vec::new() } else { sources.losses(&lacks) },
             lacks,
             readings: Vec::new(),
             named: Vec::new(),
@@ -308,7 +310,8 @@ struct Sheet<'a> {
     lacks: Vec<Lack>,
     sources: &'a Sources<'a>,
     was_bounded: bool,
-    can_bound: bool,
+    /// Empty if the second has had a bound.
+    losses: Vec<CollectorId>,
     readings: Vec<Reading>,
     /// The lacks that the readings name, by their places in `lacks`.
     named: Vec<usize>,
@@ -321,10 +324,7 @@ impl Sheet<'_> {
         watch.raise_peaks(&seen.collectors);
         watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
         watch.note_absences(epoch, &self.lacks);
-        if !self.can_bound && watch.first_read.is_some_and(|first| epoch.abs_diff(first) <= LOOK_BACK as u64)
-        {
-            watch.doubt_peaks();
-        }
+        self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
         self.readings.push(Reading { target, seen: seen.classes, allowance, missing_part, missing, detail });
@@ -336,11 +336,11 @@ impl Sheet<'_> {
         let mut sum = Some(Volume::ZERO);
         let mut missing = Vec::new();
         let mut late = Some(watch.late());
-        let values_losses = self.was_bounded || watch.has_seen_peaks();
+        let is_valued = |collector: &CollectorId| self.was_bounded || watch.has_seen_peak(*collector, epoch);
         // A collector's gaps are listed together, and cannot be worth more than all of it.
         let mut left = (None, Volume::ZERO);
         for (place, lack) in self.lacks.iter().enumerate() {
-            let worth = match (lack, lost_from(lack).filter(|_| values_losses)) {
+            let worth = match (lack, lost_from(lack).filter(is_valued)) {
                 (Lack::Unclosed(_, Unclosed::Waiting), _) => late.take().unwrap_or(Some(Volume::ZERO)),
                 (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
                 _ if sources.is_unconfirmed(lack) => None,

@@ -17,6 +17,8 @@ use ipnet::IpNet;
 use crate::streams::{CollectorId, Streams, Unclosed};
 use crate::window::{Lack, Window};
 
+/// How many seconds around its first reading a new rule's flood is looked for.
+pub(crate) const LOOK_BACK: Epoch = 4;
 /// How many settled seconds the estimate of late traffic looks back on.
 const LATE_SAMPLES: usize = 5;
 /// The longest that each list in a reading's detail gets.
@@ -29,8 +31,10 @@ const ASKS: u8 = 3;
 pub(crate) struct Watch {
     /// False if neither this replica nor any that it has learned from saw the flood start.
     witnessed: bool,
-    /// This replica lacked deltas as the flood began, so a peak may be too low.
-    missed_start: bool,
+    /// The collectors whose deltas this replica lacked as the flood began, and the last second of that loss.
+    missed_until: BTreeMap<CollectorId, Epoch>,
+    /// No sibling has sent its shares since the last of those seconds was read.
+    awaits_shares: bool,
     shares: BTreeMap<CollectorId, Share>,
     /// The collectors that were away at the first reading, and the first second in which each was back.
     away_until: BTreeMap<CollectorId, Epoch>,
@@ -100,7 +104,8 @@ impl Watch {
     pub(crate) fn new(witnessed: bool) -> Self {
         Self {
             witnessed,
-            missed_start: false,
+            missed_until: BTreeMap::new(),
+            awaits_shares: false,
             shares: BTreeMap::new(),
             away_until: BTreeMap::new(),
             first_readings: BTreeMap::new(),
@@ -176,13 +181,21 @@ impl Watch {
         }
     }
 
-    pub(crate) fn doubt_peaks(&mut self) {
-        self.missed_start = true;
+    /// Notes that a second lacks some of a collector's deltas. If that loss reaches back to the flood's start, it may
+    /// hold the collector's peak, which the siblings may have seen.
+    pub(crate) fn note_loss(&mut self, collector: CollectorId, epoch: Epoch) {
+        let until = self.missed_until.get(&collector).copied();
+        let is_near = |second: Epoch| (epoch - second).abs() <= LOOK_BACK;
+        if self.first_read.into_iter().chain(until).any(is_near) {
+            self.missed_until.insert(collector, until.map_or(epoch, |until| until.max(epoch)));
+            (self.awaits_shares, self.asks_left) = (true, ASKS);
+        }
     }
 
-    /// Whether deltas that are lost now can be valued by the peaks.
-    pub(crate) fn has_seen_peaks(&self) -> bool {
-        self.witnessed && !self.missed_start
+    /// Whether deltas that a second lacks can be valued by their collector's peak.
+    pub(crate) fn has_seen_peak(&self, collector: CollectorId, epoch: Epoch) -> bool {
+        let is_past = |until: &Epoch| *until < epoch && !self.awaits_shares;
+        self.witnessed && self.missed_until.get(&collector).is_none_or(is_past)
     }
 
     /// Whether a collector's peak share is known, and is not zero merely because nobody was watching it.
@@ -314,7 +327,7 @@ impl Watch {
     /// Learns from a sibling. Peaks only rise, so learning twice or in any order is harmless.
     pub(crate) fn absorb(&mut self, theirs: FloodShares, streams: &mut Streams) {
         if theirs.witnessed {
-            (self.witnessed, self.asks_left) = (true, 0);
+            (self.witnessed, self.awaits_shares, self.asks_left) = (true, false, 0);
         }
         if self.late.is_empty() {
             self.late.extend(theirs.late);
