@@ -41,3 +41,21 @@ answer of its own. A minute is unsaved on the word of two replicas that have not
 then gives a 503.
 
 **A series kept a second that was later revised.** That cache is gone. A dashboard's feed checks a complete second's total whenever its age has doubled.
+
+## Four more
+
+**A complete window became partial (seed S6001885).** The exception above, for a collector's own word, took any gap as proof that a window had never been complete. But a gap can be
+mended by a later close, or excused by a second collector's copy, and in this seed it was no collector's word at all: the restarted replica had inferred a handover from the few deltas that were resent.
+Telling the lasting gaps from the others would need the whole stream. So now no gap is proof, and only a running collector that has yet to close the window is. The price is a 503 for a partial window
+from before a restart while a second replica is away.
+
+**`latest` was stale for 8 s beside a ready collector (R6000403).** The first guess was that the collector was still reading its spool. It was not. A node gives the controllers two seconds before it goes by its cached
+plans, and those seconds began before it opened the cache. On a disk that took 1.3 s an operation they were over before it had listened at all. It started on a plan from an old copy, which
+lacked two of the three shards. The seconds now begin once the cache is open.
+
+**Run 19's 503s.** In its record, most 503s were for a majority that was really away. The longest stretch without such a cause was ten seconds in which two replicas of one shard did not say within 2 s how a window
+stood, which costs them nothing. Their thread was saturated, and a query waited its turn behind the 512 events of the inbox and the backlog of sixty connections. Queries now have a queue of their own, which is read first,
+and short answers no longer wait behind long ones. That run cannot be replayed, so the test is of the queue, and it is not proved that this covers all thirty.
+
+**A month's table said that a minute "no longer exists".** The page guessed the newest saved minute from the start of the last half-hour step and the number of minutes saved in it, which is wrong unless they are its first.
+The series now names that minute.

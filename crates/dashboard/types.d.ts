@@ -24,6 +24,7 @@ type Usage = {
   minutes: number;
   saved_minutes: number;
   partial_minutes: number;
+  last_minute: number;
   total: Count;
   mean: Volume;
   peak: Volume;

@@ -30,6 +30,8 @@ const DRAIN: Duration = Duration::from_millis(5);
 /// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
 /// is quick, ready then means that it has everything.
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
+/// Answers up to this long do not wait behind the longer ones.
+const SHORT_ANSWER_BYTES: usize = 16 << 10;
 
 /// The aggregator's part of its health report.
 #[derive(Serialize)]
@@ -125,7 +127,14 @@ async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &Archive) {
 
 fn responder(net: &Net, to: NodeName, id: u64) -> impl FnOnce(Reply) + Send + use<> {
     let net = net.clone();
-    move |reply| _ = net.send_bulk(&to, &Frame::new(&Message::Answer(Answer { id, reply })))
+    move |reply| {
+        let frame = Frame::new(&Message::Answer(Answer { id, reply }));
+        _ = if frame.0.len() <= SHORT_ANSWER_BYTES {
+            net.send_frame(&to, &frame)
+        } else {
+            net.send_bulk(&to, &frame)
+        };
+    }
 }
 
 impl Driver {

@@ -258,11 +258,10 @@ impl Window {
         self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
     }
 
-    /// Whether a collector's own word shows that no replica can have had all of it.
+    /// Whether a running collector has yet to close it, so that no replica can have had all of it. A gap proves nothing:
+    /// a later close may have mended it, or another collector's copy made up for it.
     pub(crate) fn was_never_complete(&self) -> bool {
-        self.lacks
-            .iter()
-            .any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)) || lack.is_certain())
+        self.lacks.iter().any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)))
     }
 
     /// The lacks that are worth telling. An open window is expected to lack the closes of running collectors, but it

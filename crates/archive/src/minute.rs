@@ -7,7 +7,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, ShardId};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
-use floodwall_wire::query::{Part, Peak, Standing, Status};
+use floodwall_wire::query::{Backing, Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -127,15 +127,7 @@ impl Minute {
     pub(crate) fn part(&self, findings: Findings) -> Part {
         let (missing, routing) = (self.missing.clone(), self.routing.clone());
         let Self { status, revised, shards, .. } = *self;
-        Part {
-            status,
-            missing,
-            revised,
-            saved: false,
-            superseded: false,
-            shards,
-            routing,
-            findings: findings.into(),
-        }
+        let (backing, total) = (Backing::Unknown, findings.total);
+        Standing { status, backing, missing, revised, shards, routing, total }.into_part(findings)
     }
 }

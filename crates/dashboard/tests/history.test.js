@@ -167,6 +167,12 @@ test("a month is drawn with its 95th percentile and its attacks, zooms, and is e
   assert.match(error, /95th percentile .*\d kpps/);
 });
 
+test("a month's table shows the newest saved minute, though its last step has hardly begun", async () => {
+  const page = await signedIn("?range=30d");
+  await see(page, "acme", "table");
+  assert.equal(await page.getByText("no longer exists").count(), 0);
+});
+
 test("unpinning a minute lets the history follow the present again", async () => {
   const page = await signedIn("?range=1h");
   await see(page, /^minute /, ".aside");

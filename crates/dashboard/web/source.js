@@ -142,16 +142,9 @@ export class Source {
     return this.history() ? "No minute is saved in this range." : "Loading…";
   }
 
-  /** The newest minute that is likely to be saved. A long step does not say which of its minutes are. */
-  #lastMinute() {
-    const last = this.span().points.findLast(Boolean);
-    if (!last || this.#step === 60) return last?.epoch;
-    return Math.min(last.epoch + (last.seconds ?? 60), this.#bounds()[1]) - 60;
-  }
-
   /** @returns {Moment} */
   moment() {
-    const epoch = this.at ?? (this.isLive ? current(this.span())?.epoch : this.#lastMinute());
+    const epoch = this.at ?? (this.isLive ? current(this.span())?.epoch : this.history()?.summary?.last_minute);
     if (epoch === undefined) return { step: 1, protocols: [], error: this.isLive ? "" : this.#whyNoMinute() };
     const pushed = live.seconds.traffic.get(epoch);
     if (pushed) return { step: 1, point: pushed, protocols: live.seconds.protocols.get(epoch)?.rows ?? [] };

@@ -69,7 +69,6 @@ impl Uplink {
     /// Only a collector waits for true time however long that takes: on a wrong clock, it would call windows
     /// complete that hold another second's records. The others have filters or saved minutes to serve.
     pub async fn start(env: Env) -> Self {
-        let give_up = env.clock.instant() + PATIENCE;
         let mut uplink = Self {
             fetcher: Fetcher::open(&env).await,
             reporter: Reporter::new(&env),
@@ -81,7 +80,8 @@ impl Uplink {
             ready: VecDeque::new(),
             env,
         };
-        let mut warned = false;
+        // The time that a slow disk took over the cache was not spent listening to the controllers.
+        let (give_up, mut warned) = (uplink.env.clock.instant() + PATIENCE, false);
         while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
             if uplink.env.clock.instant() >= give_up {
                 uplink.plans = uplink.plans.or_else(|| uplink.fetcher.cached());

@@ -123,7 +123,7 @@ pub enum Backing {
     Confirmed,
 }
 
-/// How one shard's part of a window stands.
+/// How one shard's part of a window, or of an unsaved minute, stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub status: Status,

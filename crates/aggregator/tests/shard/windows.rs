@@ -440,3 +440,23 @@ async fn open_windows_and_the_long_flows_in_them_outlive_a_restart_of_each_repli
         assert_eq!((part.status, packets(&part)), (Status::Complete, BACKGROUND + 3 * 7));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_that_was_mended_does_not_make_a_complete_window_partial_after_every_replica_has_restarted() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::SequenceGap, part: 0.1 }];
+    shard.run(4.0).await;
+    let before_mending = shard.collectors[0].sent.clone();
+    shard.collectors[0].gaps.clear();
+    shard.collectors[0].add([198, 18, 9, 9].into(), Time::start_of(epoch), 1);
+    shard.run(2.0).await;
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Complete);
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(1.0).await;
+    shard.collectors[0].send_spool(&before_mending);
+    shard.run(6.0).await;
+    for replica in REPLICAS {
+        assert!(matches!(shard.ask(replica, window_of(epoch)).await, Reply::Unavailable(_)));
+    }
+}

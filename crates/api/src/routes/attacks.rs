@@ -317,3 +317,53 @@ pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Re
     ];
     Ok((headers, report::render(&record, api.controller.now())).into_response())
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_rule_that_is_being_withdrawn_shows_each_edges_state_with_the_drops_on_record() {
+        let dropped = Volume { packets: 30, bytes: 3000 };
+        let edge = |name: &str, state| EdgeView {
+            name: name.into(),
+            state,
+            installed_at: None,
+            trouble: None,
+            dropped: Some(Volume::ZERO),
+            peak: Some(Volume::ZERO),
+        };
+        let with_rule = |edges, extra: serde_json::Value| {
+            let mut all = json!({
+                "id": "r1", "target": "198.18.0.7/32", "customer": "acme", "mitigation": "filter",
+                "protocols": ["udp"], "signatures": [], "except": [], "state": "withdrawing", "lifted": false,
+                "origin": "automatic", "detected_at": 0, "acknowledged_at": 0, "ended_at": 9000, "timeline": [],
+                "exporters": [], "source_ports": [], "destination_ports": [], "source_networks": [], "edges": edges,
+            });
+            all.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
+            all
+        };
+        let story = with_rule(
+            json!([edge("busy", EdgeState::Installed), edge("idle", EdgeState::Removed)]),
+            json!({ "drops": [], "classes": [], "would_still_drop": [] }),
+        );
+        let record = with_rule(
+            json!([{ "name": "busy", "dropped": dropped, "peak": dropped }]),
+            json!({
+                "totals": { "complete": true }, "vectors": [], "step": 1, "unheard": [],
+                "curve": [{ "epoch": 4, "dropped": dropped, "complete": true }],
+            }),
+        );
+        let record: Record = serde_json::from_value(record).unwrap();
+        let story = record.complete(serde_json::from_value(story).unwrap());
+        let edges: Vec<_> = story.edges.iter().map(|edge| (edge.state, edge.dropped, edge.peak)).collect();
+        let nothing = Some(Volume::ZERO);
+        assert_eq!(
+            edges,
+            [(EdgeState::Installed, Some(dropped), Some(dropped)), (EdgeState::Removed, nothing, nothing)]
+        );
+        assert_eq!(story.drops, [(4, dropped)]);
+    }
+}

@@ -88,6 +88,8 @@ pub struct Usage {
     pub minutes: usize,
     pub saved_minutes: usize,
     pub partial_minutes: usize,
+    /// The start of the newest saved minute.
+    pub last_minute: i64,
     #[schema(value_type = schema::Count)]
     pub total: Count,
     #[schema(value_type = schema::Volume)]
@@ -220,6 +222,7 @@ fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
             packets: percentile(|one| one.packets)?,
             bytes: percentile(|one| one.bytes)?,
         },
+        last_minute: counts.last()?.0,
         minutes: minutes_in(&epochs),
         saved_minutes: minutes.len(),
         partial_minutes: minutes.values().filter(|(status, _)| *status != Status::Complete).count(),
@@ -250,7 +253,7 @@ mod tests {
         let usage = usage(&minutes, 0..60_000).unwrap();
         assert_eq!(usage.percentile_95, Volume { packets: 95, bytes: 9500 });
         assert_eq!((usage.peak.packets, usage.mean.bytes), (100, 5050));
-        assert_eq!((usage.saved_minutes, usage.minutes), (500, 1000));
+        assert_eq!((usage.saved_minutes, usage.minutes, usage.last_minute), (500, 1000, 499 * 60));
         assert_eq!(super::usage(&Minutes::new(), 0..60), None);
     }
 

@@ -125,7 +125,8 @@ impl<'a> Connection<'a> {
         if !message.allowed(peer.role, mesh.me.role) {
             return Err(End::Forbidden(peer.role));
         }
-        if let Err(TrySendError::Full(event)) = mesh.inbox.try_send(Event::Message(peer.clone(), message)) {
+        let queue = mesh.inbox.queue_for(&message);
+        if let Err(TrySendError::Full(event)) = queue.try_send(Event::Message(peer.clone(), message)) {
             // The peer is not to blame for the silence while this node is not reading.
             let write_meanwhile = poll_fn(|context| {
                 self.ticks_since_read = 0;
@@ -133,7 +134,7 @@ impl<'a> Connection<'a> {
             });
             tokio::select! {
                 biased;
-                _ = mesh.inbox.send(event) => {}
+                _ = queue.send(event) => {}
                 end = write_meanwhile => return Err(end),
             }
         }

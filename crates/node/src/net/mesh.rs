@@ -19,7 +19,7 @@ use super::connection::{Connection, End};
 use super::framing::KEEPALIVE;
 use super::metrics::Metrics;
 use super::outbox::Outbox;
-use super::{Event, Frame, Inbox, Lane, Net, Peer};
+use super::{Event, Frame, Inbox, InboxSender, Lane, Net, Peer};
 use crate::Monitor;
 
 /// The pause between attempts to connect doubles from the first of these to the second.
@@ -82,7 +82,7 @@ pub type Admitted = BTreeMap<NodeName, u32>;
 
 pub struct Mesh {
     pub(super) me: Member,
-    pub(super) inbox: mpsc::Sender<Event>,
+    pub(super) inbox: InboxSender,
     pub(super) metrics: Metrics,
     dial: Box<dyn Dial>,
     origin: Instant,
@@ -256,7 +256,7 @@ impl Mesh {
         tracing::debug!(peer = &*peer.name, "connected");
         *link.outbox.lock().unwrap() = Some(Outbox::new(message_limit(self.me.role)));
         self.metrics.peers.inc();
-        let _ = self.inbox.send(Event::Up(peer.clone())).await;
+        let _ = self.inbox.events.send(Event::Up(peer.clone())).await;
     }
 
     async fn close(&self, link: &Link, peer: Peer, end: &End) {
@@ -264,7 +264,7 @@ impl Mesh {
         *link.outbox.lock().unwrap() = None;
         self.metrics.peers.dec();
         self.metrics.disconnects.get_or_create(&[("cause", end.cause())]).inc();
-        let _ = self.inbox.send(Event::Down(peer)).await;
+        let _ = self.inbox.events.send(Event::Down(peer)).await;
     }
 
     /// Waits for a connection with `member`, made from whichever side dials. The side that accepts greets

@@ -1,7 +1,7 @@
 //! The network as a role sees it: named peers, sends that never wait, and one inbox.
 //!
 //! Between a peer's [`Event::Up`] and its [`Event::Down`], the messages of each of two lanes arrive in order
-//! and without gaps. Whatever was on its way when a connection ended is lost, so a role resends or
+//! and without gaps, except that queries overtake. Whatever was on its way when a connection ended is lost, so a role resends or
 //! resynchronizes on `Up`.
 
 mod connection;
@@ -113,28 +113,47 @@ impl Net {
 }
 
 /// The receiving side of a node's network.
-pub struct Inbox(mpsc::Receiver<Event>);
+///
+/// Queries have a queue of their own, which is read first, so that a replica with a backlog of alarms still answers.
+/// Each controller has only a few at a time.
+pub struct Inbox {
+    queries: mpsc::Receiver<Event>,
+    events: mpsc::Receiver<Event>,
+}
+
+/// The end of an inbox that the connections feed.
+struct InboxSender {
+    queries: mpsc::Sender<Event>,
+    events: mpsc::Sender<Event>,
+}
+
+impl InboxSender {
+    fn queue_for(&self, message: &Message) -> &mpsc::Sender<Event> {
+        if matches!(message, Message::Query(_)) { &self.queries } else { &self.events }
+    }
+}
 
 impl Inbox {
     /// While this many events wait, connections stop reading and their peers see a backlog.
     const CAPACITY: usize = 512;
 
-    /// An inbox, and the end that the connections feed.
-    fn channel() -> (mpsc::Sender<Event>, Self) {
-        let (sender, receiver) = mpsc::channel(Self::CAPACITY);
-        (sender, Self(receiver))
+    fn channel() -> (InboxSender, Self) {
+        let (queries, events) = (mpsc::channel(Self::CAPACITY), mpsc::channel(Self::CAPACITY));
+        (InboxSender { queries: queries.0, events: events.0 }, Self { queries: queries.1, events: events.1 })
     }
 
     /// The next event. Dropping the future loses nothing.
     pub async fn recv(&mut self) -> Event {
-        match self.0.recv().await {
-            Some(event) => event,
-            None => std::future::pending().await,
+        tokio::select! {
+            biased;
+            Some(query) = self.queries.recv() => query,
+            Some(event) = self.events.recv() => event,
+            else => std::future::pending().await,
         }
     }
 
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
-        self.0.try_recv().ok()
+        self.queries.try_recv().or_else(|_| self.events.try_recv()).ok()
     }
 }

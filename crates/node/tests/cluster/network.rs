@@ -5,6 +5,7 @@ use floodwall_model::Role;
 use floodwall_node::{Env, Event, Frame};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, ToController};
+use floodwall_wire::query::{Query, Request};
 use tokio::time::{Instant, timeout};
 
 /// A controller and an enforcer that are connected.
@@ -107,4 +108,17 @@ async fn a_node_that_restarts_unheard_replaces_its_old_connection() {
     assert!(matches!(controller.inbox.recv().await, Event::Down(_)));
     assert!(matches!(controller.inbox.recv().await, Event::Up(_)));
     assert!(controller.monitor.metrics().contains("{cause=\"replaced\"} 1"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_overtakes_what_a_busy_replica_has_yet_to_read() {
+    let controllers = ["chatty", "asking"].map(|name| member(name, Role::Controller, None));
+    let world = World::new(1, [&controllers[..], &[member("replica", Role::Aggregator, Some(0))]].concat());
+    let [chatty, asking, mut replica] = ["chatty", "asking", "replica"].map(|name| world.env(name));
+    crate::wait_ms(1000).await;
+    (0..3000).for_each(|_| assert!(chatty.net.send("replica", &payload(1))));
+    crate::wait_ms(100).await;
+    assert!(asking.net.send("replica", &Message::Query(Query { id: 1, request: Request::Latest })));
+    crate::wait_ms(100).await;
+    assert!(matches!(replica.inbox.recv().await, Event::Message(_, Message::Query(_))));
 }

@@ -50,6 +50,21 @@ async fn with_no_controller_a_node_starts_on_its_cached_plans_and_a_wiped_one_wa
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_disk_does_not_start_a_node_on_outdated_plans_while_controllers_are_in_reach() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    wait_ms(1000).await;
+    cluster.crash("edge-1");
+    CONTROLLERS.iter().for_each(|name| cluster.publish_second(name, 2, members()));
+    cluster.world.set_disk_latency("edge-1", std::time::Duration::from_millis(1300));
+    cluster.start(&["edge-1"]);
+    while cluster.plan_versions("edge-1").is_empty() {
+        wait_ms(10).await;
+    }
+    assert_eq!(cluster.plan_versions("edge-1"), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
     let mut cluster = Cluster::new(1);
     cluster.start_all();
