@@ -209,8 +209,7 @@ impl Targets {
         for net in BTreeSet::from_iter(targets) {
             let old = self.all.binary_search_by_key(&net, |old| old.net).ok().map(|at| &mut self.all[at]);
             let known = old.as_ref().map(|old| old.shard).filter(|_| self.plan == plan.version);
-            let find = || Some(plan.shard_of(plan.customers.row(plan.customers.covering(net)?)));
-            let Some(shard) = known.or_else(find) else { continue };
+            let Some(shard) = known.or_else(|| plan.shard_for(net)) else { continue };
             let seconds = old.map(|old| std::mem::take(&mut old.seconds)).unwrap_or_default();
             let number = new.all.len() as u32;
             new.all.push(Target { net, shard, seconds });

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BuiltIn, ClassLimit, Escalation, Level, Limit, Limits, Ranges};
+use crate::{Action, BuiltIn, ClassLimit, Escalation, Level, Limit, Limits, Place, Ranges};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -39,6 +39,7 @@ enum Response {
     Block,
     Alert,
     Escalate { alert_only: bool, escalation: Escalation },
+    Placed { alert_only: bool, escalation: Escalation, place: Place },
 }
 
 impl From<StoredRow> for Row {
@@ -49,7 +50,8 @@ impl From<StoredRow> for Row {
         let (alert_only, escalation) = match response {
             Response::Block => (false, flagged),
             Response::Alert => (true, flagged),
-            Response::Escalate { alert_only, escalation } => (alert_only, escalation),
+            Response::Escalate { alert_only, escalation }
+            | Response::Placed { alert_only, escalation, .. } => (alert_only, escalation),
         };
         Self { customer, prefix, limits, action, alert_only, escalation }
     }
@@ -112,14 +114,16 @@ pub fn subnet_key(address: IpAddr) -> u64 {
     }
 }
 
-/// The customer file, indexed for the longest match.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(from = "Vec<Row>")]
+/// The customer file, indexed for the longest match. Two are equal if their rows are.
+#[derive(Clone, Debug)]
 pub struct Customers {
     rows: Vec<Row>,
     owners: Ranges<RowId>,
     /// For each row, the narrowest other row that holds it.
     parents: Vec<Option<RowId>>,
+    /// The places that were chosen by load, in order of row. They are stored with their rows, so that a plan which
+    /// has none keeps the bytes and the digest that 0.3.0 gave it.
+    pub(crate) places: Vec<Place>,
 }
 
 impl Customers {
@@ -149,6 +153,10 @@ impl Customers {
             .find(|id| self.row(*id).prefix.prefix_len() <= target.prefix_len())
     }
 
+    pub(crate) fn chosen_place(&self, row: IpNet) -> Option<&Place> {
+        self.places.binary_search_by_key(&row, Place::row).ok().map(|at| &self.places[at])
+    }
+
     /// The rows whose prefixes lie inside `target` or equal it, each before those nested in it.
     pub fn inside(&self, target: IpNet) -> impl Iterator<Item = &Row> {
         let target = target.trunc();
@@ -159,7 +167,26 @@ impl Customers {
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.rows.serialize(serializer)
+        serializer.collect_seq(self.rows.iter().map(|row| {
+            let (mut stored, &Row { alert_only, escalation, .. }) = (StoredRow::from(row.clone()), row);
+            if let Some(place) = self.chosen_place(row.prefix).cloned() {
+                stored.5 = Response::Placed { alert_only, escalation, place };
+            }
+            stored
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for Customers {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let stored = Vec::<StoredRow>::deserialize(deserializer)?;
+        let place = |row: &StoredRow| match &row.5 {
+            Response::Placed { place, .. } => Some(place.clone()),
+            _ => None,
+        };
+        let mut places: Vec<_> = stored.iter().filter_map(place).collect();
+        places.sort_by_key(Place::row);
+        Ok(Self { places, ..stored.into_iter().map(Row::from).collect::<Vec<_>>().into() })
     }
 }
 
@@ -183,7 +210,7 @@ impl From<Vec<Row>> for Customers {
             let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
             parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
         }
-        Self { rows, owners, parents }
+        Self { rows, owners, parents, places: Vec::new() }
     }
 }
 

@@ -3,14 +3,14 @@
 //! The controllers replicate plans and hand them out. A plan takes effect at a window boundary a few
 //! seconds after it is agreed, so each window is counted under exactly one.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Customers, Epoch, Row, routers};
+use crate::{Customers, Epoch, Place, Row, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -131,14 +131,52 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The shard that counts a row, and so every host and subnet that the row owns.
-    ///
-    /// The shard with the highest hash of the prefix wins, so a new shard takes only its own share.
+    /// The shards that count a row.
+    pub fn place(&self, row: &Row) -> Place {
+        self.chosen_place(row).cloned().unwrap_or_else(|| Place::by_hash(row.prefix, self.shards))
+    }
+
+    fn chosen_place(&self, row: &Row) -> Option<&Place> {
+        self.customers.chosen_place(row.prefix).filter(|place| place.fits(row.prefix, self.shards))
+    }
+
+    /// Whether the row with this prefix is cut into pieces.
+    pub fn is_cut(&self, row: IpNet) -> bool {
+        self.customers.chosen_place(row).is_some_and(Place::is_cut)
+    }
+
+    /// A row's home shard.
     pub fn shard_of(&self, row: &Row) -> ShardId {
-        let prefix = row.prefix.to_string();
-        (0..self.shards)
-            .max_by_key(|shard| xxh3_64_with_seed(prefix.as_bytes(), u64::from(*shard)))
-            .unwrap_or(0)
+        self.place(row).home
+    }
+
+    /// The shard that judges a target. `None` if no row covers it.
+    pub fn shard_for(&self, target: IpNet) -> Option<ShardId> {
+        Some(self.place(self.customers.row(self.customers.covering(target)?)).shard_of(target))
+    }
+
+    /// Gives these rows new places. The others keep theirs.
+    pub fn move_rows(&mut self, places: impl IntoIterator<Item = Place>) {
+        let all = std::mem::take(&mut self.customers.places).into_iter().chain(places);
+        let by_row: BTreeMap<_, _> = all.map(|place| (place.row(), place)).collect();
+        self.customers.places = by_row.into_values().collect();
+    }
+
+    /// Keeps the places that `earlier` chose for the rows that remain. New shards take their share of them.
+    pub fn inherit_places(&mut self, earlier: &Self) {
+        let remains = |place: &&Place| {
+            self.customers.inside(place.row()).next().is_some_and(|it| it.prefix == place.row())
+        };
+        let inherit = |place: &Place| {
+            let by_hash = Place::by_hash(place.row(), self.shards);
+            match place.is_cut() {
+                _ if self.shards == earlier.shards => place.clone(),
+                true => place.dealt(place.bits(), self.shards),
+                false if by_hash.home >= earlier.shards => by_hash,
+                false => place.clone(),
+            }
+        };
+        self.customers.places = earlier.customers.places.iter().filter(remains).map(inherit).collect();
     }
 
     /// Whether every address that `earlier` counts stays on its shard under this plan.
@@ -148,7 +186,11 @@ impl Plan {
             (Some(_), None) => false,
             (Some(was), Some(is)) => {
                 let (was, is) = (earlier.customers.row(was), self.customers.row(is));
-                was.prefix == is.prefix || earlier.shard_of(was) == self.shard_of(is)
+                let chosen = |plan| Self::chosen_place(plan, is);
+                (was.prefix == is.prefix && chosen(earlier) == chosen(self)) || {
+                    let (was, is) = (earlier.place(was), self.place(is));
+                    was == is || (!was.is_cut() && !is.is_cut() && was.home == is.home)
+                }
             }
         };
         let mut rows = earlier.customers.rows().iter().chain(self.customers.rows());
@@ -220,5 +262,73 @@ impl Plans {
     pub fn forget_before(&mut self, epoch: Epoch) {
         let version = self.at(epoch).version;
         self.earlier.retain(|plan| plan.version >= version);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, Limits};
+
+    fn plan(rows: &[&str], shards: ShardId) -> Plan {
+        let row = |prefix: &&str| Row {
+            customer: "a".into(),
+            prefix: prefix.parse().unwrap(),
+            limits: Limits::NONE,
+            action: Action::Drop,
+            alert_only: true,
+            escalation: Default::default(),
+        };
+        let customers = rows.iter().map(row).collect::<Vec<_>>().into();
+        Plan { version: 1, from: 0, customers, shards, members: Vec::new(), policy: Policy::default() }
+    }
+
+    fn places(plan: &Plan) -> Vec<Place> {
+        plan.customers.rows().iter().map(|row| plan.place(row)).collect()
+    }
+
+    /// The first row is cut, and the second is off its hash's shard.
+    fn placed() -> Plan {
+        let mut plan = plan(&["10.0.0.0/16", "10.1.0.0/16", "10.2.0.0/16"], 2);
+        let [first, second, _] = &places(&plan)[..] else { unreachable!() };
+        plan.move_rows([first.dealt(4, 2), Place::whole(second.row(), 1 - second.home)]);
+        plan
+    }
+
+    #[test]
+    fn places_are_stored_with_the_plan() {
+        let read: Plan = postcard::from_bytes(&postcard::to_stdvec(&placed()).unwrap()).unwrap();
+        assert_eq!((places(&read), &read), (places(&placed()), &placed()));
+    }
+
+    #[test]
+    fn a_reload_keeps_the_places_and_so_the_routes() {
+        let mut next = plan(&["10.0.0.0/16", "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16"], 2);
+        assert!(!next.keeps_routes_of(&placed()));
+        next.inherit_places(&placed());
+        assert!(next.keeps_routes_of(&placed()));
+    }
+
+    #[test]
+    fn a_row_that_is_added_inside_a_cut_row_changes_the_routes() {
+        let mut next = plan(&["10.0.0.0/16", "10.0.0.0/17", "10.1.0.0/16", "10.2.0.0/16"], 2);
+        next.inherit_places(&placed());
+        next.move_rows([Place::whole("10.0.0.0/17".parse().unwrap(), places(&next)[0].home)]);
+        assert!(!next.keeps_routes_of(&placed()));
+    }
+
+    #[test]
+    fn new_shards_take_their_share_of_a_cut_row() {
+        let mut next = plan(&["10.0.0.0/16"], 4);
+        next.inherit_places(&placed());
+        assert_eq!(places(&next)[0].pieces().filter(|(_, shard)| *shard == 3).count(), 4);
+    }
+
+    #[test]
+    fn a_place_on_a_shard_that_does_not_exist_is_ignored() {
+        let mut plan = plan(&["10.0.0.0/16"], 2);
+        let by_hash = places(&plan);
+        plan.move_rows([by_hash[0].dealt(4, 3)]);
+        assert_eq!(places(&plan), by_hash);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
-use floodwall_model::{Plan, ShardId};
+use floodwall_model::{Place, Plan, ShardId};
 
 use crate::address::{Address, V6};
 
-/// A run of addresses that have one row, or none.
+/// A run of addresses that have one row and one shard, or no row.
 #[derive(Clone, Copy)]
 pub(crate) struct Route<A> {
     pub(crate) first: A,
@@ -39,12 +39,12 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub(crate) fn of(plan: &Plan) -> Self {
-        let shards: Vec<_> = plan.customers.rows().iter().map(|row| plan.shard_of(row)).collect();
-        let shard = |address| plan.customers.owner(address).map(|row| shards[row as usize]);
+        let places: Vec<_> = plan.customers.rows().iter().map(|row| plan.place(row)).collect();
+        let shard = |address| plan.customers.owner(address).map(|row| places[row as usize].shard_at(address));
         let (mut v4, mut v6) = (vec![u32::MAX.into()], vec![u128::MAX]);
-        for row in plan.customers.rows() {
-            let ends = if row.prefix.addr().is_ipv4() { &mut v4 } else { &mut v6 };
-            let [first, last] = [row.prefix.network(), row.prefix.broadcast()].map(|address| match address {
+        for (piece, _) in places.iter().flat_map(Place::pieces) {
+            let ends = if piece.addr().is_ipv4() { &mut v4 } else { &mut v6 };
+            let [first, last] = [piece.network(), piece.broadcast()].map(|address| match address {
                 IpAddr::V4(address) => address.to_bits().into(),
                 IpAddr::V6(address) => address.to_bits(),
             });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Class, Count, Epoch, Plan, Plans, Time};
+use floodwall_model::{Class, Count, Epoch, Place, Plan, Plans, Time};
 use floodwall_sketch::{Answer, Breakdown, By, Key, Question, Sample, Scope, Sketch, Sketcher, Summary};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -32,10 +32,47 @@ fn rows(by: By) -> Question {
     Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX })
 }
 
+fn nested_rows() -> Arc<Plan> {
+    plan(["10.0.0.0/18", "10.0.0.64/28", "10.0.1.9/32", "10.0.8.0/22", "3fff::/40", "3fff::/56"], 3)
+}
+
+fn with_every_row_cut(plan: &Plan) -> Arc<Plan> {
+    let mut cut = plan.clone();
+    cut.move_rows(plan.customers.rows().iter().map(|row| plan.place(row).dealt(6, plan.shards)));
+    Arc::new(cut)
+}
+
 #[test]
 fn every_count_keeps_the_bound_with_nested_rows_late_records_and_long_flows() {
-    let plan =
-        plan(["10.0.0.0/18", "10.0.0.64/28", "10.0.1.9/32", "10.0.8.0/22", "3fff::/40", "3fff::/56"], 3);
+    assert_bound_is_kept(nested_rows());
+}
+
+#[test]
+fn every_count_keeps_the_bound_when_rows_are_cut_into_pieces() {
+    assert_bound_is_kept(with_every_row_cut(&nested_rows()));
+}
+
+#[test]
+fn a_cut_row_is_spread_evenly_and_tops_a_short_list_although_it_tops_no_shards() {
+    let mut plan =
+        Plan::clone(&plan(["10.0.0.0/22", "10.1.0.0/24", "10.2.0.0/24", "10.3.0.0/24", "10.4.0.0/24"], 4));
+    let rows_in_order = plan.customers.rows().iter().map(|row| row.prefix);
+    let places: Vec<_> =
+        rows_in_order.zip([0, 0, 1, 2, 3]).map(|(row, home)| Place::whole(row, home).dealt(2, 4)).collect();
+    plan.move_rows(places);
+    let (mut sketcher, at) = (Sketcher::new(Plans::new(Arc::new(plan.clone()))), Time::start_of(START));
+    for nth in 0..4 {
+        sketcher.add(&sample([10, 0, nth, 1].into(), at, at, 10, 1000));
+        sketcher.add(&sample([10, 1 + nth, 0, 1].into(), at, at, 20, 2000));
+    }
+    let sketches = sketcher.take_all();
+    assert_eq!(Vec::from_iter(sketches.iter().map(|(_, sketch)| sketch.total.packets)), [30; 4]);
+    let top = Question::rows(Breakdown { by: By::Prefix, protocol: None, scope: Scope::All, limit: 1 });
+    let [(key, bounds)] = &answer(&plan, &sketches, START, &top).rows[..] else { panic!("not one row") };
+    assert_eq!((key.to_string().as_str(), bounds.upper.packets), ("10.0.0.0/22", 40));
+}
+
+fn assert_bound_is_kept(plan: Arc<Plan>) {
     let (mut rng, mut sketches) = (StdRng::seed_from_u64(1), Vec::new());
     let mut truth = BTreeMap::<(Epoch, IpAddr), Count>::new();
     for _ in 0..3 {

@@ -44,18 +44,26 @@ pub struct Prefix {
     pub blackhole: bool,
     /// The size that a flood must exceed for that. Null if every rule is a blackhole, or none.
     pub blackhole_above: Option<Rate>,
+    /// The shard that judges the address or network that was asked about, or else the row as a whole.
     pub shard: ShardId,
     #[schema(value_type = Vec<String>)]
     pub replicas: Vec<NodeName>,
+    /// Every shard that counts a part of the row.
+    pub shards: Vec<ShardId>,
 }
 
 impl Prefix {
     pub(super) fn new(row: &Row, plan: &Plan) -> Self {
+        Self::for_target(row, row.prefix, plan)
+    }
+
+    pub(super) fn for_target(row: &Row, target: IpNet, plan: &Plan) -> Self {
         let limits = named_limits(&row.limits).flat_map(|(subject, limit)| {
             let Rate { pps, bps } = limit.into();
             [(format!("{subject}_pps"), pps), (format!("{subject}_bps"), bps)]
         });
-        let shard = plan.shard_of(row);
+        let place = plan.place(row);
+        let shard = place.shard_of(target);
         Self {
             customer: row.customer.clone(),
             prefix: row.prefix,
@@ -69,6 +77,7 @@ impl Prefix {
             blackhole_above: row.escalation.blackhole.size().map(Rate::from),
             shard,
             replicas: plan.replicas(shard).map(|replica| replica.name.clone()).collect(),
+            shards: place.shards().into_iter().collect(),
         }
     }
 }
@@ -98,7 +107,7 @@ pub(super) async fn lookup(
     let plan = api.plan()?;
     let row = owner(&plan, address)?;
     let slow = sparsest_rate(&api).await.into_iter().flat_map(|rate| slow_limits(row, rate));
-    Ok(Json(Owner { row: Prefix::new(row, &plan), slow_limits: slow.collect() }))
+    Ok(Json(Owner { row: Prefix::for_target(row, address.into(), &plan), slow_limits: slow.collect() }))
 }
 
 #[derive(Deserialize, IntoParams)]

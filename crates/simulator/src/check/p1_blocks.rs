@@ -226,13 +226,11 @@ impl Case<'_> {
         let may_be_lost = flood.flow_ms > 0 && record.lost.iter().any(|at| span.overlaps(Span::at(*at)));
 
         // While a shard is being added, the row may be on the old one or the new one.
-        let customers = &script.plan.customers;
-        let row = customers.row(customers.covering(flood.target).expect("floods are aimed at customers"));
+        let shard = |plan: Plan| plan.shard_for(flood.target).expect("floods are aimed at customers");
         let mut plans = (script.plan.shards..=record.shards(span.to))
             .map(|shards| Plan { shards, ..script.plan.clone() });
         let has_majorities = record.has_controllers_in_touch(span)
-            && plans
-                .all(|plan| record.has_majority(plan.shard_of(row), |name| record.is_reachable(name, span)));
+            && plans.all(|plan| record.has_majority(shard(plan), |name| record.is_reachable(name, span)));
         match has_majorities && !may_be_lost {
             true => flood.times_limit * heard * (1.0 - losses.fold(0.0, f64::max)),
             false => 0.0,

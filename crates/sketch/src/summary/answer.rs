@@ -173,6 +173,7 @@ impl<'a> Search<'a> {
         let rows = match by {
             _ if rows.len() <= *limit => rows,
             By::Subnet => self.heaviest_and_shared(rows, *limit),
+            By::Prefix => self.heaviest_and_cut(rows, *limit),
             _ => heaviest(rows, *limit),
         };
         (rows, sum_of(parts(), classes))
@@ -187,6 +188,15 @@ impl<'a> Search<'a> {
         let (mut rows, own): (Vec<_>, _) =
             rows.into_iter().partition(|(key, _)| shared.binary_search(key).is_ok());
         rows.extend(heaviest(own, limit));
+        rows
+    }
+
+    /// A row that is cut into pieces has more traffic on other shards, so it is never left out here.
+    fn heaviest_and_cut(self, rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
+        let Some(plan) = self.plan else { return rows };
+        let is_cut = |key: &Key| matches!(key, Key::Network(prefix) if plan.is_cut(*prefix));
+        let (mut rows, whole): (Vec<_>, _) = rows.into_iter().partition(|(key, _)| is_cut(key));
+        rows.extend(heaviest(whole, limit));
         rows
     }
 
