@@ -48,17 +48,37 @@ shows 9.5 times the limit. Crossings are lower bounds, so asking for ten would s
 A settlement is part of the entry with the leader's decisions, so it cannot arrive without them. It carries the time of its proposal, because an entry
 that was stuck for a minute knows nothing of the filters that came meanwhile.
 
-Whatever a controller has given the edges, it sees committed: a late, narrower commit leaves the rest as a widening. At first a follower proposed its own
-filter after 1.5 s. That needs a read barrier and a prompt commit, and on a bad network it lost the race with the leader's settlement (seed 101, and 7 of 1,000 storms).
-Controllers now hand overdue floods to one another, so whichever leads has them before it may settle. An edge that comes back in reach starts its wait again.
+A settlement at first removed every overdue filter, and the controllers tried to make sure that the leader knew of each one by then. Followers handed overdue floods to one another, a new leader waited 3 s,
+an edge that came back in reach started its wait again, and edges reported their widenings. Each of those mended a seed. The kind remained, in 16 of 10,000: a working filter hides its flood, so once
+the controllers that knew of it have restarted, or let go of it while cut off, nobody has any evidence.
 
-In 8 of 1,000 storms a settlement narrowed a filter, because every controller that knew of the widening had restarted. Edges now report their widenings, and the leader
-commits them. Adopting whole filters from the edges would have mended both kinds with one rule, but any one of 400 edge machines could then block any customer.
-So if every controller that knew of a new filter restarts before it is committed, and its flood is hidden, the filter is removed and the flood is proved again.
+## The edge keeps the proof
 
-A working filter hides its flood, so its crossings stop. The first version dropped such a flood when its controller lost the majority. In simulator seed 117
-an edge held a filter for 21 s and then lost it to a settlement in mid-flood. Drops over the limit now count as fresh evidence for a flood that has a
-provisional filter. Drops under the limit do not: they may be the host's own traffic.
+| option | against |
+| --- | --- |
+| Adopt whatever filter an edge reports. | Any one of 400 edge machines could block any customer. The rule would have no evidence, and no limit to count quiet seconds against. |
+| Write each provisional filter to the controller's disk. | The commit is usually late because that disk is slow or full. |
+| **The filter carries its flood's proof, sealed with a key from the log.** | Chosen. It adds about 130 bytes to a provisional filter. |
+
+A settlement now removes nothing. It makes the edge present the *warrants* of its overdue filters, and a filter goes only when the leader has looked at those and dismisses it by name. That replaced all four
+mechanisms above. Edges do not present warrants before a settlement, because in a storm on slow disks 400 edges would each send 2,700 of them every second.
+
+An old proof must not block a customer at every edge for another minute, so adoption needs one of these:
+
+- The evidence is under 10 s old.
+- The flood was seen in the last 60 s, and either the filter has dropped something or a controller in touch with a majority still renews its warrant.
+- The edges together are dropping more than the limit, or this one cannot count.
+
+The first version had no renewal. `two_of_three_machines_that_return_from_a_power_cut_block_without_voting` then lost a filter that had dropped nothing, since the controller that stood behind it did not become the leader.
+
+Five of the six recorded seeds pass. In R7001379 the filter is at an edge that the flood does not cross. It has dropped nothing, every collector is dead, and it is dismissed, which lets nothing in.
+
+## A blackhole inside a cover
+
+A cover is never blackholed for its size, since that would take its innocent addresses off the air. So merging a blackholed rule into one let the largest flood back onto the links for good. Such a rule now keeps its place,
+and the cover goes around it. Diverted rules are still merged, because their cover is at least as large and steps up again within seconds.
+
+## Widening by chance
 
 Replicas can name different classes for one flood, and a union of every answer would drift wider by chance. A crossing adds classes only if what the
 present filter leaves of its traffic is over the limit, or if it was proved against at least that filter.

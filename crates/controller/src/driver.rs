@@ -12,9 +12,11 @@ use std::time::Duration;
 use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
 use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
-use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN};
+use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
+use floodwall_wire::edge::EdgeReport;
 use futures_util::FutureExt;
+use rand::Rng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -33,8 +35,6 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 /// The most events that are taken in, and the most slices of crossings that are judged, before the controller acts.
 const BATCH: usize = 256;
 const SLICES: usize = 8;
-/// How often a controller tells the others of the provisional filters that have not been committed.
-const OVERDUE_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(
     handle: Handle,
@@ -96,7 +96,8 @@ struct Driver {
     /// Set while there is news for other nodes that is not due yet.
     write_at: Option<Instant>,
     backlog: Backlog,
-    overdue_at: Instant,
+    /// What it proposes as the leader if the ledger has no key yet.
+    seal_key: SealKey,
     /// The highest version of the rule set that an edge has reported.
     edge_version: u64,
     /// The highest version of the plan that a node has reported.
@@ -106,7 +107,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(handle: Handle, downlink: Downlink) -> Self {
+    fn new(handle: Handle, mut downlink: Downlink) -> Self {
         Self {
             metrics: Metrics::new(&downlink.env.monitor),
             state: handle.0.consensus.state(),
@@ -122,7 +123,7 @@ impl Driver {
             followed: None,
             write_at: None,
             backlog: Backlog::default(),
-            overdue_at: Instant::default(),
+            seal_key: SealKey(downlink.env.rng.random()),
             edge_version: 0,
             node_plan: 0,
             in_touch_at: None,
@@ -174,7 +175,6 @@ impl Driver {
             self.metrics.leads.set(leadership.is_some().into());
             if let Some(leadership) = leadership {
                 self.metrics.elections_won.inc();
-                self.handle.decide(|decider, context| decider.handle_elected(context.instant));
                 tracing::info!(term = leadership.term(), "leading the controllers");
             }
         }
@@ -191,7 +191,6 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
-        self.share_overdue();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.node_plan = self.handle.0.roster.newest_plan();
@@ -265,7 +264,7 @@ impl Driver {
             Event::Message(peer, Message::Edge(report)) => {
                 self.edge_version =
                     self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
-                if self.followed.as_ref().is_some_and(|leader| report.pass_to.contains(leader)) {
+                if self.stands_in_for(&report) {
                     self.publisher.stand_in(handle.0.clock.instant());
                 }
                 let net = &self.downlink.env.net;
@@ -274,14 +273,16 @@ impl Driver {
                 }
                 self.backlog.push(Work::Report(peer.name, report));
             }
-            Event::Message(_, Message::Overdue(floods)) => {
-                self.decide(|decider, context| decider.handle_overdue(floods, context));
-            }
             Event::Message(_, Message::PassedEdge(enforcer, report)) => {
                 self.backlog.push(Work::Report(enforcer, report))
             }
             Event::Up(_) | Event::Message(..) => {}
         }
+    }
+
+    /// Whether another controller leads, and the report's edge cannot reach it.
+    fn stands_in_for(&self, report: &EdgeReport) -> bool {
+        self.followed.as_ref().is_some_and(|leader| report.pass_to.contains(leader))
     }
 
     /// Works off a little of the backlog.
@@ -291,7 +292,13 @@ impl Driver {
             let Some(work) = self.backlog.pop() else { break };
             self.decide(|decider, context| match work {
                 Work::Evidence(replica, evidence) => decider.handle_evidence(&replica, evidence, context),
-                Work::Report(enforcer, report) => decider.handle_edge(&enforcer, &report, context),
+                Work::Report(enforcer, report) => {
+                    let dismissals = decider.handle_edge(&enforcer, &report, context);
+                    let speaks = self.leadership.is_some() || self.stands_in_for(&report);
+                    if speaks && !dismissals.is_empty() && self.handle.0.consensus.is_current() {
+                        self.downlink.env.net.send(&enforcer, &Message::Dismissals(dismissals));
+                    }
+                }
             });
             if !self.backlog.has_crossings() {
                 break;
@@ -350,19 +357,10 @@ impl Driver {
             if self.edge_version > context.ledger.version() {
                 commands.insert(0, Command::Outrank(self.edge_version));
             }
+            if context.ledger.seal_key().is_none() {
+                commands.push(Command::SealWith(self.seal_key));
+            }
             (!commands.is_empty()).then_some(Change::Rules(commands))
         })?
-    }
-
-    fn share_overdue(&mut self) {
-        let now = self.handle.0.clock.instant();
-        if now >= self.overdue_at && self.in_touch_at.is_some() {
-            self.overdue_at = now + OVERDUE_EVERY;
-            if let Some(floods) =
-                self.decide(|decider, _| decider.poll_overdue(now)).filter(|it| !it.is_empty())
-            {
-                self.downlink.env.net.broadcast_role(Role::Controller, &Message::Overdue(floods));
-            }
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Instant, NodeName, Plan, Role, Time};
+use floodwall_model::{Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
@@ -145,6 +145,9 @@ impl Driver {
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
                 committed.into_iter().for_each(|update| self.handle_rules(&peer.name, update));
             }
+            Input::Message(_, Message::Dismissals(dismissals)) => {
+                dismissals.into_iter().for_each(|dismissal| self.wanted.handle_dismissal(dismissal));
+            }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
@@ -157,7 +160,7 @@ impl Driver {
 
     fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate) {
         let clock = &self.handle.clock;
-        if self.wanted.handle_rules(from, update, clock.now(), clock.instant()) {
+        if self.wanted.handle_rules(from, update, clock.instant()) {
             self.rules_at = clock.instant();
         }
     }
@@ -181,7 +184,7 @@ impl Driver {
     }
 
     fn report(&mut self, instant: Instant, now: Time) {
-        self.reported = (instant, now);
+        let is_new_second = std::mem::replace(&mut self.reported, (instant, now)).1.epoch() != now.epoch();
         let (env, metrics, refused) = (&self.uplink.env, &self.handle.metrics, self.wanted.refused());
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
@@ -199,9 +202,12 @@ impl Driver {
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
         let has_overdue_filters = self.wanted.has_overdue_filters(instant);
-        let widenings = self.wanted.widenings(instant);
+        let has_dropped =
+            |target| installed.entries.get(&target).is_some_and(|it| it.meter.total != Volume::ZERO);
+        // Controllers judge orphans by the drops that come with them.
+        let orphans = if is_new_second { self.wanted.orphans(has_dropped) } else { Vec::new() };
         let report =
-            EdgeReport { trouble, pass_to, has_overdue_filters, widenings, ..installed.report(now, instant) };
+            EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
     }
 

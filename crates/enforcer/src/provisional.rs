@@ -2,27 +2,25 @@
 //!
 //! A provisional filter takes the log out of the time to block. It only ever adds to what the edge holds, and no timer
 //! ends it, since a slow commit must not let a flood back in. It goes when the committed set matches as much, when its
-//! rule ends, or when a leader has committed all that it knew of well after the filter came.
+//! rule ends, or when a controller dismisses it by name. If a leader has committed all that it knew of and the filter
+//! is still waiting, it is an orphan: the edge then presents its warrants, from which the controllers can adopt it.
 //!
 //! It is refused if something that could forbid it was committed after it was judged. A rule's end forbids only that
 //! rule's target, and a pause or a new plan may forbid any. Rules end many times a second, and an edge that alone heard
 //! a dying leader's last commit must still take the other controllers' filters.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Filter, Instant};
-use floodwall_wire::edge::Widening;
+use bytes::Bytes;
+use floodwall_model::{ClassSet, Filter, Instant};
+use floodwall_wire::edge::Orphan;
+use floodwall_wire::rules::Dismissal;
 use ipnet::IpNet;
 
 use crate::wanted::ByTarget;
 
 /// A filter that has waited this long asks the leader to settle it.
-const OVERDUE_AFTER: Duration = Duration::from_secs(4);
-/// A settlement removes the filters that had waited this long when it was proposed. The leader hears of them sooner.
-const SETTLED_AFTER: Duration = Duration::from_millis(3500);
-/// The edge itself tells the leader of a widening that has waited this long.
-const REPORTED_AFTER: Duration = Duration::from_secs(1);
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most ends that are told apart.
 const ENDS: usize = 8192;
 
@@ -34,9 +32,28 @@ pub(crate) struct Awaiting {
     /// When it came, or last grew.
     pub(crate) since: Instant,
     pub(crate) is_large: bool,
+    /// Each with what it is the proof for.
+    warrants: Vec<(ClassSet, Bytes)>,
+    serial: u64,
+    is_orphan: bool,
 }
 
 impl Awaiting {
+    pub(crate) fn new(
+        filter: Filter,
+        warrant: Option<Bytes>,
+        judged: u64,
+        is_large: bool,
+        now: Instant,
+    ) -> Self {
+        let warrants = warrant.map(|warrant| (filter.classes, warrant)).into_iter().collect();
+        Self { filter, judged, since: now, is_large, warrants, serial: 0, is_orphan: false }
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        now - self.since >= OVERDUE_AFTER
+    }
+
     /// Whether the filter that is committed in `version` leaves it nothing to add. One that was judged later and has
     /// another id is for the rule that will follow.
     pub(crate) fn is_met_by(&self, committed: &Filter, version: u64) -> bool {
@@ -52,6 +69,7 @@ pub(crate) struct Provisionals {
     barrier: u64,
     /// Since then, the version in which each target's rule ended.
     ends: ByTarget<u64>,
+    serials: u64,
 }
 
 impl Provisionals {
@@ -80,34 +98,47 @@ impl Provisionals {
     pub(crate) fn insert(&mut self, mut new: Awaiting, committed: Option<&Filter>) {
         if let Some(old) = self.by_target.remove(&new.filter.target) {
             if new.filter.classes.without(old.filter.classes).is_empty() {
-                new.since = old.since;
+                (new.since, new.is_orphan) = (old.since, old.is_orphan);
             }
+            let restated = new.warrants.first().map_or(ClassSet::NONE, |(classes, _)| *classes);
+            new.warrants.extend(
+                old.warrants.into_iter().filter(|(classes, _)| !classes.without(restated).is_empty()),
+            );
             new.filter.classes = new.filter.classes | old.filter.classes;
             (new.judged, new.is_large) = (new.judged.max(old.judged), new.is_large || old.is_large);
             if committed.is_none() {
                 new.filter.rule_id = old.filter.rule_id;
             }
         }
-        self.by_target.insert(new.filter.target, new);
+        self.serials += 1;
+        self.by_target.insert(new.filter.target, Awaiting { serial: self.serials, ..new });
     }
 
-    /// Removes the filters that a settlement proposed at `proposed` has no rule for, and returns their targets.
-    pub(crate) fn settle(&mut self, proposed: Instant) -> Vec<IpNet> {
-        let settled = self.by_target.extract_if(|_, awaiting| awaiting.since + SETTLED_AFTER <= proposed);
-        settled.map(|(target, _)| target).collect()
+    /// A leader has committed all that it knew of.
+    pub(crate) fn handle_settlement(&mut self, now: Instant) {
+        self.by_target.values_mut().for_each(|awaiting| awaiting.is_orphan |= awaiting.is_overdue(now));
     }
 
-    /// The filters that have waited for some time although their targets have `committed` rules.
-    pub(crate) fn widenings(&self, committed: &ByTarget<Arc<Filter>>, now: Instant) -> Vec<Widening> {
-        let waiting = self.by_target.values().filter(|awaiting| now - awaiting.since >= REPORTED_AFTER);
-        let widening = |Awaiting { filter, judged, .. }: &Awaiting| {
-            let id = committed.get(&filter.target)?.rule_id.clone();
-            Some(Widening { target: filter.target, id, classes: filter.classes, judged: *judged })
+    /// Returns whether it removed a filter.
+    pub(crate) fn handle_dismissal(&mut self, Dismissal { target, serial }: Dismissal) -> bool {
+        self.by_target.get(&target).is_some_and(|awaiting| awaiting.serial == serial)
+            && self.by_target.remove(&target).is_some()
+    }
+
+    /// `version` is that of the committed set.
+    pub(crate) fn orphans(&self, version: u64, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
+        let orphan = |(&target, awaiting): (&IpNet, &Awaiting)| Orphan {
+            target,
+            serial: awaiting.serial,
+            version,
+            warrants: awaiting.warrants.iter().map(|(_, warrant)| warrant.clone()).collect(),
+            has_dropped: has_dropped(target),
         };
-        waiting.filter_map(widening).collect()
+        self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan).map(orphan).collect()
     }
 
+    /// Whether a filter is overdue, and no settlement has made it an orphan yet.
     pub(crate) fn has_overdue(&self, now: Instant) -> bool {
-        self.by_target.values().any(|awaiting| now - awaiting.since >= OVERDUE_AFTER)
+        self.by_target.values().any(|awaiting| !awaiting.is_orphan && awaiting.is_overdue(now))
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Role, Threshold, Time};
 use floodwall_policy::{self as policy, Forbidden, is_fresh, version};
-use floodwall_wire::edge::Widening;
-use floodwall_wire::rules::{Provisional, RuleUpdate};
+use floodwall_wire::edge::Orphan;
+use floodwall_wire::rules::{Dismissal, Provisional, RuleUpdate};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
@@ -108,20 +108,10 @@ impl Wanted {
     }
 
     /// Takes a committed set or a change to it, unless a newer one is known. Returns whether it was news.
-    pub(crate) fn handle_rules(
-        &mut self,
-        from: &NodeName,
-        update: RuleUpdate,
-        now: Time,
-        instant: Instant,
-    ) -> bool {
+    pub(crate) fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate, instant: Instant) -> bool {
         let (before, follows_on) = (self.authority, update.follows_on(self.version));
-        if update.since.is_none()
-            && self.sources.insert(from.clone())
-            && [1, self.majority].contains(&self.sources.len())
-        {
-            // The controller that sent a filter may be getting back in touch just now too, and needs time to tell the leader.
-            self.provisional.by_target.values_mut().for_each(|awaiting| awaiting.since = instant);
+        if update.since.is_none() {
+            self.sources.insert(from.clone());
         }
         if before != Authority::Current && (follows_on || before == Authority::Heard) {
             let is_majority = self.sources.len() >= self.majority;
@@ -131,31 +121,34 @@ impl Wanted {
         if !follows_on || (self.version == Some(update.version) && before != Authority::Saved) {
             return false;
         }
-        // A filter that is committed narrower than it is has yet to be reported as a widening.
-        for filter in update.put.iter().filter(|filter| !self.committed.contains_key(&filter.target)) {
-            self.provisional.by_target.entry(filter.target).and_modify(|awaiting| awaiting.since = instant);
-        }
         let settled_at = update.settled_at;
         self.apply(update);
         if std::mem::replace(&mut self.settled_at, settled_at) != settled_at {
-            let proposed = Instant(instant.0 - now.ms_since(settled_at).max(0) * 1000);
-            self.provisional.settle(proposed).into_iter().for_each(|target| self.refresh(target));
+            self.provisional.handle_settlement(instant);
         }
         self.keep_budget();
         true
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Provisional { version: judged, arrived_at, filters, large, .. } = provisional;
+        let Provisional { version: judged, arrived_at, filters, large, warrants, .. } = provisional;
         if !is_fresh(arrived_at, now) {
             return;
         }
         let unplaced = large.iter().filter(|filter| !self.filters.contains_key(&filter.target)).count();
         self.make_room(policy::places(&self.plan, true).saturating_sub(unplaced), false);
+        let mut warrants: ByTarget<_> = warrants.into_iter().collect();
         for (filters, is_large) in [(large, true), (filters, false)] {
             for filter in filters {
-                self.offer(Awaiting { filter, judged, since: instant, is_large });
+                let warrant = warrants.remove(&filter.target);
+                self.offer(Awaiting::new(filter, warrant, judged, is_large, instant));
             }
+        }
+    }
+
+    pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {
+        if self.provisional.handle_dismissal(dismissal) {
+            self.refresh(dismissal.target);
         }
     }
 
@@ -192,8 +185,8 @@ impl Wanted {
         self.provisional.by_target.len()
     }
 
-    pub(crate) fn widenings(&self, now: Instant) -> Vec<Widening> {
-        self.provisional.widenings(&self.committed, now)
+    pub(crate) fn orphans(&self, has_dropped: impl Fn(IpNet) -> bool) -> Vec<Orphan> {
+        self.provisional.orphans(self.version.unwrap_or(0), has_dropped)
     }
 
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {

@@ -12,7 +12,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use floodwall_model::{ClassSet, Plan, RuleId, Time, subnet_of};
+use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
@@ -152,7 +152,9 @@ fn group<'a>(
     Context { ledger, plan, now, .. }: Context<'a>,
 ) -> Vec<Group<'a>> {
     let rules = ledger.rules().filter(|rule| rule.is_automatic()).map(|rule| Claim::Rule(rule));
-    let mut claims: Vec<_> = rules.chain(floods.iter().map(|flood| Claim::Flood(flood))).collect();
+    let (apart, mut claims): (Vec<_>, Vec<_>) =
+        rules.partition(|claim| claim.rule().is_some_and(|rule| needs_own_rule(rule, plan)));
+    claims.extend(floods.iter().map(|flood| Claim::Flood(flood)));
     claims.sort_by_cached_key(|claim| (plan.customers.covering(claim.target()), claim.target()));
     let targets: Vec<_> = claims.iter().map(|claim| claim.target()).collect();
     let rows: Vec<_> = targets.iter().map(|target| plan.customers.covering(*target)).collect();
@@ -165,6 +167,7 @@ fn group<'a>(
 
     let has_flood = |_, left: usize| claims[left..=left + 1].iter().any(|claim| claim.flood().is_some());
     let mut chosen: Vec<_> = covers(ledger, plan, &targets, has_flood, now)
+        .filter(|(cover, _)| ledger.rule(cover.target).is_none_or(|rule| !needs_own_rule(rule, plan)))
         .map(|(cover, left)| (held_by(cover.target, left), cover))
         .filter(|(held, cover)| is_wanted(cover, &claims[held.clone()]))
         .take((ledger.rules().len() + floods.len()).saturating_sub(places))
@@ -180,8 +183,17 @@ fn group<'a>(
             groups.push(Group { cover: Some(cover), claims: claims[held].to_vec() });
         }
     }
-    groups.extend(claims[next..].iter().map(alone));
+    groups.extend(claims[next..].iter().chain(&apart).map(alone));
     groups
+}
+
+/// Whether a rule has a blackhole for the size of its flood. No cover may have one, so the rule stays inside any cover.
+fn needs_own_rule(rule: &Rule, plan: &Plan) -> bool {
+    let customers = &plan.customers;
+    rule.filter.step() == Mitigation::Blackhole
+        && customers
+            .covering(rule.target())
+            .is_some_and(|row| customers.row(row).escalation.blackhole.size().is_some())
 }
 
 /// The covers that adjacent `targets` may share, the smallest first, each with the place of its pair's first target.

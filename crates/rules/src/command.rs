@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::policy::Forbidden;
-use crate::{Progress, Unblocked};
+use crate::{Progress, SealKey, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 ///
@@ -58,6 +58,8 @@ pub enum Command {
     Escalate(Vec<StepTo>),
     /// What the edges can do beyond filtering has changed.
     Abilities(Abilities),
+    /// Sets the key that seals warrants, unless there is one.
+    SealWith(SealKey),
 }
 
 /// A rule, named by its target, id and version, and its next step.
@@ -78,7 +80,7 @@ pub struct Decisions {
     /// The version of the rule set against which they were made.
     pub judged: u64,
     pub list: Vec<Decision>,
-    /// The leader has no other rule to commit, so edges may remove the provisional filters that are overdue.
+    /// The leader has no other rule to commit, so edges should present the provisional filters that are overdue.
     pub settles: bool,
 }
 

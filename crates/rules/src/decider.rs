@@ -14,7 +14,7 @@ use floodwall_model::{Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plan
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
-use floodwall_wire::rules::{Overdue, Provisional};
+use floodwall_wire::rules::{Dismissal, Provisional};
 use ipnet::IpNet;
 
 use crate::edges::Edges;
@@ -30,6 +30,8 @@ use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 const RECOUNT: Duration = Duration::from_millis(400);
 /// How often a flood that found no place looks for a cover again.
 const RETRY_COVER: Duration = Duration::from_secs(4);
+/// A filter that is still provisional is sent again this often, with a new warrant.
+const RENEW_WARRANTS: Duration = Duration::from_secs(4);
 /// Time enough to prove a flood at twice its limit.
 const KEEP_FILTERS_FOR: Duration = Duration::from_secs(3);
 /// True time has stepped if it gains or loses this much on the monotonic clock within `STEP_WITHIN`.
@@ -53,7 +55,7 @@ pub struct Context<'a> {
 /// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second and
 /// `handle_commit` whenever the ledger changes.
 /// After any of them, the leader proposes what `poll_commands` gives. A controller that is in touch with a majority sends
-/// what `poll_provisional` gives to the enforcers, and now and then what `poll_overdue` gives to the other controllers.
+/// what `poll_provisional` gives to the enforcers, and what `handle_edge` gives to that enforcer.
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
@@ -115,7 +117,18 @@ impl Decider {
         }
     }
 
-    pub fn handle_edge(&mut self, enforcer: &NodeName, report: &EdgeReport, context: Context<'_>) {
+    /// Returns the provisional filters that the edge should remove.
+    pub fn handle_edge(
+        &mut self,
+        enforcer: &NodeName,
+        report: &EdgeReport,
+        context: Context<'_>,
+    ) -> Vec<Dismissal> {
+        self.handle_report(enforcer, report, context);
+        self.handle_orphans(&report.orphans, report.drops.as_ref(), context)
+    }
+
+    fn handle_report(&mut self, enforcer: &NodeName, report: &EdgeReport, context: Context<'_>) {
         self.edges.follow(context.plan);
         let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
         let drops = report.drops.as_ref().filter(|drops| !edge.has_reported(drops.epoch));
@@ -128,7 +141,7 @@ impl Decider {
             match seek(&mut watches, dropped.target) {
                 Some(watch) => watch.tally.handle_drops(index, drops.epoch, dropped),
                 None => {
-                    edge.dropped_ahead.insert(dropped.target);
+                    edge.dropped_ahead.insert(dropped.target, dropped.rate);
                     if let Some(flood) = self.pending.flood_mut(dropped.target) {
                         flood.handle_drops(drops.epoch, dropped.rate, context.instant);
                     }
@@ -158,26 +171,9 @@ impl Decider {
         self.pending.disown(context.instant);
     }
 
-    /// Takes over another controller's floods, as `poll_overdue` gave them.
-    pub fn handle_overdue(&mut self, floods: Vec<Overdue>, context: Context<'_>) {
-        for flood in floods {
-            let matched = context.ledger.answering(flood.evidence.target).map(|rule| rule.matched());
-            self.pending.handle_flood(
-                Flood::adopted(flood, context.instant),
-                matched.unwrap_or_default(),
-                context,
-            );
-        }
-    }
-
-    /// The floods that the other controllers should hear of. There are none while commits are prompt.
-    pub fn poll_overdue(&self, now: Instant) -> Vec<Overdue> {
-        self.pending.overdue(now)
-    }
-
     /// An enforcer has connected, and may have lost its provisional filters.
     pub fn handle_new_edge(&mut self, context: Context<'_>) {
-        self.pending.resend(context.instant);
+        self.pending.resend(Duration::ZERO, context.instant);
     }
 
     /// As `handle_commit`, unless it has already seen this version of the rule set.
@@ -228,6 +224,7 @@ impl Decider {
                 self.alert_watch(alert, context.instant);
             }
             self.recount(context);
+            self.pending.resend(RENEW_WARRANTS, context.instant);
         }
     }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time};
-use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Widening};
+use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Volume};
+use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 
 use crate::quiet::REVISABLE_SECONDS;
@@ -21,13 +21,12 @@ pub(crate) struct Edge {
     heard: Option<Instant>,
     /// The recent seconds for which it reported its drops.
     reported: BTreeSet<Epoch>,
-    /// The targets for which its last report had drops although they had no rule yet.
-    pub(crate) dropped_ahead: BTreeSet<IpNet>,
+    /// The drops in its last report for targets that had no rule yet.
+    pub(crate) dropped_ahead: BTreeMap<IpNet, Volume>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
     abilities: Option<Abilities>,
     has_overdue_filters: bool,
-    widenings: Vec<Widening>,
 }
 
 impl Edge {
@@ -37,7 +36,6 @@ impl Edge {
         self.room_for = report.room_for;
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;
-        self.widenings.clone_from(&report.widenings);
         for &(version, at) in &report.installed {
             // An enforcer that lost its disk starts again from a lower version.
             self.installed.retain(|(known, _)| *known <= version);
@@ -143,8 +141,10 @@ impl Edges {
         each.fold(Abilities::NONE, Abilities::union)
     }
 
-    pub(crate) fn widenings(&self) -> impl Iterator<Item = &Widening> {
-        self.by_name.values().flat_map(|edge| &edge.widenings)
+    /// What the edges in reach last dropped in a second for a target that has no rule.
+    pub(crate) fn dropped_ahead(&self, target: IpNet, now: Instant) -> Volume {
+        let in_reach = self.by_name.values().filter(|edge| edge.is_reachable(now));
+        in_reach.filter_map(|edge| edge.dropped_ahead.get(&target).copied()).sum()
     }
 
     /// The version that every edge has. With no edges, that is any version.

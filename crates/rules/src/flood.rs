@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Instant, RuleId, Time, Volume};
-use floodwall_wire::rules::Overdue;
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
-use crate::{Context, Floods, Ledger, is_fresh};
+use crate::warrant::Warrant;
+use crate::{Context, Floods, Ledger, Origin, Rule, is_fresh};
 
 /// A decision must enter the log within this long, so that its evidence is still fresh then.
 pub const PROPOSE_WITHIN: Duration = Duration::from_secs(1);
@@ -36,7 +37,7 @@ pub(crate) struct Flood {
     dropped: (Epoch, Volume),
     /// When this controller last considered sending its filter.
     pub(crate) tried_at: Instant,
-    /// When this controller first sent its filter to the edges, or heard that another had.
+    /// When this controller first sent its filter to the edges, or adopted it.
     pub(crate) provisional_since: Option<Instant>,
     /// The id that its provisional filter has, if that is for a new rule.
     pub(crate) provisional_id: Option<RuleId>,
@@ -59,33 +60,50 @@ impl Flood {
         }
     }
 
-    /// Another controller's flood, whose filter the edges already have.
-    pub(crate) fn adopted(overdue: Overdue, now: Instant) -> Self {
-        let Overdue { evidence, classes, id, crossed, load, arrived_at, unseen_ms } = overdue;
-        let seen_at = Instant(now.0 - i64::from(unseen_ms) * 1000);
-        let (provisional_since, provisional_id) = (Some(now), id);
+    /// A flood whose filter an edge already has.
+    pub(crate) fn adopted(warrant: Warrant, Context { now, instant, .. }: Context<'_>) -> Self {
+        let Warrant { evidence, classes, id, crossed, load, arrived_at, seen_at, .. } = warrant;
+        let unseen_ms = now.ms_since(seen_at).clamp(0, PROVISIONAL_FOR.as_millis() as i64);
         Self {
             classes,
             crossed,
             load,
             arrived_at,
-            seen_at,
-            provisional_since,
-            provisional_id,
-            ..Self::new(evidence, now)
+            seen_at: Instant(instant.0 - unseen_ms * 1000),
+            provisional_since: Some(instant),
+            provisional_id: id,
+            ..Self::new(evidence, instant)
         }
     }
 
-    pub(crate) fn overdue(&self, now: Instant) -> Overdue {
-        Overdue {
+    /// The flood behind an automatic rule whose commit may be lost.
+    pub(crate) fn behind(rule: &Rule, context: Context<'_>) -> Option<Self> {
+        let evidence = rule.evidence.clone().filter(|_| rule.origin == Origin::Automatic)?;
+        Some(Self {
+            classes: rule.filter.classes,
+            arrived_at: context.now,
+            provisional_id: Some(rule.id().clone()),
+            ..Self::new(evidence, context.instant)
+        })
+    }
+
+    /// What an edge needs to have its filter adopted.
+    pub(crate) fn warrant(
+        &self,
+        Context { ledger, now, instant, .. }: Context<'_>,
+    ) -> Option<(IpNet, Bytes)> {
+        let warrant = Warrant {
             evidence: self.evidence.clone(),
             classes: self.classes,
             id: self.provisional_id.clone(),
             crossed: self.crossed.clone(),
             load: self.load,
             arrived_at: self.arrived_at,
-            unseen_ms: u32::try_from((now - self.seen_at).as_millis()).unwrap_or(u32::MAX),
-        }
+            seen_at: now.plus_ms(-((instant - self.seen_at).as_millis() as i64)),
+            sealed_at: now,
+            judged: ledger.version(),
+        };
+        Some((self.target(), warrant.seal(ledger.seal_key()?)))
     }
 
     /// From now on, only fresh evidence keeps it alive.

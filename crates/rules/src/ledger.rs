@@ -24,8 +24,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::journal::Journal;
 use crate::prefix::enclosing;
 use crate::{
-    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, Unblocked, policy,
-    version,
+    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, SealKey, Unblocked,
+    policy, version,
 };
 
 /// How many targets' last endings are remembered. Past this the older half go.
@@ -51,13 +51,14 @@ pub struct Ledger {
     /// The generation of a target that `past` does not know: no less than that of any forgotten one.
     forgotten_generation: u64,
     journal: Journal,
+    seal_key: Option<SealKey>,
 }
 
 /// How a target's last rule ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Past {
     /// The version in which it ended.
-    generation: u64,
+    pub(crate) generation: u64,
     pub(crate) ended_at: Time,
     pub(crate) suppressed_until: Time,
     /// Its hold, if it ended on quiet.
@@ -82,6 +83,7 @@ impl Ledger {
             Command::Escalate(_) if self.paused => {}
             Command::Escalate(steps) => self.escalate(steps, at, plan),
             Command::Abilities(abilities) => self.abilities = *abilities,
+            Command::SealWith(key) => _ = self.seal_key.get_or_insert(*key),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
@@ -198,6 +200,11 @@ impl Ledger {
 
     pub fn abilities(&self) -> Abilities {
         self.abilities
+    }
+
+    /// `None` until the first leader has chosen one.
+    pub fn seal_key(&self) -> Option<&SealKey> {
+        self.seal_key.as_ref()
     }
 
     pub fn is_paused(&self) -> bool {

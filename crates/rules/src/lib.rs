@@ -22,6 +22,7 @@ mod rule;
 mod silence;
 mod verdict;
 mod view;
+mod warrant;
 
 pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
@@ -33,3 +34,4 @@ pub use ledger::{Ledger, v030};
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};
+pub use warrant::SealKey;

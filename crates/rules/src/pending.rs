@@ -2,14 +2,14 @@
 //!
 //! A controller that is in touch with a majority sends the edges a filter as soon as it has the evidence. From then on
 //! it answers for that filter: the flood stays here until the ledger matches all that the edges were given, however slow
-//! the commit. If that takes long, it hands the flood to the other controllers too, so whichever leads has it.
+//! the commit. If the controller is lost meanwhile, the filter's [warrant](crate::warrant) stands in for it.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, Filter, Instant};
-use floodwall_wire::rules::{Overdue, Provisional};
+use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::budget::{self, Allotment};
@@ -20,8 +20,6 @@ use crate::{Context, Decision, Floods, Unblocked};
 
 /// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// The other controllers are told of a filter that has been provisional for this long.
-const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most alerts in one entry of the log.
 const ALERTS_AT_ONCE: usize = 10_000;
 /// Making covers takes a pass over all rules and floods. The next waits a millisecond for each this many, up to the
@@ -88,18 +86,28 @@ impl Pending {
         self.floods.get_mut(&target)
     }
 
+    /// Whether a flood on the target waits to start or widen a rule.
+    pub(crate) fn will_block(&self, target: IpNet, context: Context<'_>) -> bool {
+        self.floods.get(&target).is_some_and(|flood| judge(flood, context).blocks())
+    }
+
     /// Has a rule's filter sent as a provisional one.
     pub(crate) fn confirm(&mut self, target: IpNet) {
         self.unconfirmed.insert(target);
     }
 
-    /// Has every provisional filter sent again.
-    pub(crate) fn resend(&mut self, now: Instant) {
-        let provisional = self.floods.values().filter(|flood| flood.provisional_since.is_some());
-        self.unsent.extend(provisional.map(|flood| (flood.target(), now)));
+    /// Has every provisional filter sent again that was last sent at least this long ago.
+    pub(crate) fn resend(&mut self, age: Duration, now: Instant) {
+        for flood in self
+            .floods
+            .values()
+            .filter(|flood| flood.provisional_since.is_some() && now - flood.tried_at >= age)
+        {
+            self.unsent.entry(flood.target()).or_insert(now);
+        }
     }
 
-    /// Lets go of each provisional filter once its evidence is old. Those that no other controller commits are removed.
+    /// Lets go of each provisional filter once its evidence is old. The edges still have its warrant.
     pub(crate) fn disown(&mut self, now: Instant) {
         self.floods.values_mut().for_each(|flood| flood.disown(now));
     }
@@ -114,11 +122,7 @@ impl Pending {
                 self.has_unannounced |= is_unsent && ledger.answering(*target).is_some();
                 false
             }
-            Verdict::Start(_)
-                if ledger.has_alert(*target, Unblocked::Budget) && !has_room(flood, 0, context) =>
-            {
-                false
-            }
+            Verdict::Start(_) if is_crowded_out(flood, context) => false,
             Verdict::Start(_) => {
                 self.places += usize::from(flood.provisional_since.is_some());
                 true
@@ -152,7 +156,10 @@ impl Pending {
             Provisional { version: ledger.version(), arrived_at: now, ..Provisional::default() };
         let rules =
             std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|target| ledger.rule(target));
-        message.filters.extend(rules.map(|rule| rule.filter.clone()));
+        for rule in rules {
+            message.filters.push(rule.filter.clone());
+            message.warrants.extend(Flood::behind(rule, context).and_then(|flood| flood.warrant(context)));
+        }
         for target in std::mem::take(&mut self.unsent).into_keys() {
             let Some(flood) = self.floods.get_mut(&target) else { continue };
             flood.tried_at = instant;
@@ -182,6 +189,7 @@ impl Pending {
                 flood.provisional_since = Some(instant);
                 message.arrived_at = message.arrived_at.min(flood.arrived_at);
             }
+            message.warrants.extend(flood.warrant(context));
             if flood.is_large() { &mut message.large } else { &mut message.filters }.push(filter);
         }
         (message.filters.len() + message.large.len() > 0).then_some(message)
@@ -219,11 +227,11 @@ impl Pending {
         );
         (Allotment { decisions, ..allotment }, is_whole)
     }
+}
 
-    pub(crate) fn overdue(&self, now: Instant) -> Vec<Overdue> {
-        let is_overdue = |flood: &&Flood| flood.provisional_since.is_some_and(|at| now - at >= OVERDUE_AFTER);
-        self.floods.values().filter(is_overdue).map(|flood| flood.overdue(now)).collect()
-    }
+/// Whether a flood needs a place in the budget, and the leader has found none for it.
+pub(crate) fn is_crowded_out(flood: &Flood, context: Context<'_>) -> bool {
+    context.ledger.has_alert(flood.target(), Unblocked::Budget) && !has_room(flood, 0, context)
 }
 
 fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {

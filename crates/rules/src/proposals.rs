@@ -1,28 +1,21 @@
 //! What a decider wants committed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::{ClassSet, Instant, Time};
+use floodwall_model::{Instant, Time};
 use floodwall_wire::delta::Detail;
 
 use crate::budget::{self, Allotment};
 use crate::quiet::Look;
-use crate::{Command, Context, Decider, Decision, Decisions, Floods, Rule, StepTo};
+use crate::{Command, Context, Decider, Decisions, Rule, StepTo};
 
 /// A rule is dated from its proposal, unless its commit came more than this much later.
 const PROMPT_COMMIT_MS: i64 = 100;
 /// For how long after it learns of a rule a controller may correct that date.
 const REDATE_FOR_MS: i64 = 10_000;
-/// A new leader leaves the followers this long to tell it of the provisional filters that only they know of.
-const FIRST_SETTLEMENT: Duration = Duration::from_secs(3);
 const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
 impl Decider {
-    pub fn handle_elected(&mut self, now: Instant) {
-        self.settle_at = now + FIRST_SETTLEMENT;
-    }
-
     /// What the leader should propose now.
     pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
         let recounted = std::mem::take(&mut self.recounted);
@@ -53,16 +46,9 @@ impl Decider {
         {
             allotment.decisions = budget::fit(room_for as usize, context);
         }
-        let mut settles = may_settle && is_whole;
+        let settles = may_settle && is_whole;
         if settles {
             self.settle_at = instant + SETTLE_EVERY;
-            let adopted = self.edges_widenings(context);
-            // The other decisions may replace these rules, so the settlement waits for a turn of its own.
-            if !adopted.is_empty() && !allotment.decisions.is_empty() {
-                settles = false;
-            } else {
-                allotment.decisions.extend(adopted);
-            }
         }
         let Allotment { decisions: list, evicted, .. } = allotment;
         let decide =
@@ -71,25 +57,6 @@ impl Decider {
             .map(Command::Decide)
             .into_iter()
             .chain((!evicted.is_empty()).then_some(Command::Evict(evicted)))
-            .collect()
-    }
-
-    /// Commits what edges already match beyond their rules, so that no settlement narrows a filter. An edge's word
-    /// starts no rule, and undoes nothing that an operator has done since.
-    fn edges_widenings(&self, Context { ledger, .. }: Context<'_>) -> Vec<Decision> {
-        let mut widened = BTreeMap::new();
-        for widening in self.edges.widenings().filter(|_| !ledger.is_paused()) {
-            if let Some(rule) = ledger.rule(widening.target).filter(|rule| *rule.id() == widening.id)
-                && (rule.version <= widening.judged || (rule.is_automatic() && !rule.is_lifted()))
-                && !widening.classes.without(rule.matched()).is_empty()
-            {
-                let (_, classes) = widened.entry(widening.target).or_insert((rule, ClassSet::NONE));
-                *classes = *classes | widening.classes;
-            }
-        }
-        widened
-            .into_values()
-            .map(|(rule, classes)| Decision::widen(rule, classes, Floods::default()))
             .collect()
     }
 

@@ -114,8 +114,8 @@ impl Listener<'_> {
             return is_known_to_have_had_it || (self.is_inherited && rule.installed_at.is_some());
         };
         // An edge may have had the filter from the moment of detection, however late the commit.
-        let was_gone_before =
-            last_report < rule.detected_at.epoch() - SLACK && !edge.dropped_ahead.contains(&rule.target());
+        let was_gone_before = last_report < rule.detected_at.epoch() - SLACK
+            && !edge.dropped_ahead.contains_key(&rule.target());
         // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard. And
         // one that learned of the rule late was cut off itself, so the silence may have been its own.
         let is_vouched_for = self.known_since <= rule.acknowledged_at.epoch() + SLACK

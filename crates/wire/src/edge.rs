@@ -1,6 +1,7 @@
 //! From an enforcer to every controller.
 
-use floodwall_model::{Abilities, ClassSet, Epoch, NodeName, RuleId, Time, Volume};
+use bytes::Bytes;
+use floodwall_model::{Abilities, Epoch, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -22,21 +23,24 @@ pub struct EdgeReport {
     pub has_overdue_filters: bool,
     /// What the edge can do beyond filtering.
     pub abilities: Abilities,
-    /// What the edge has matched for some time beyond its committed rules.
-    pub widenings: Vec<Widening>,
+    /// Listed each second, until they are committed or dismissed.
+    pub orphans: Vec<Orphan>,
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,
 }
 
-/// A provisional filter for a committed rule. The controllers that sent it may all have restarted since.
+/// A provisional filter that a leader has settled without. The controllers that sent it may all have restarted since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Widening {
+pub struct Orphan {
     pub target: IpNet,
-    pub id: RuleId,
-    pub classes: ClassSet,
-    /// The version of the rule set against which it was judged.
-    pub judged: u64,
+    /// Changes whenever a controller sends the filter again, so that a late dismissal cannot remove a newer one.
+    pub serial: u64,
+    /// The version of the edge's committed set.
+    pub version: u64,
+    pub warrants: Vec<Bytes>,
+    /// The filter has dropped something since it was installed.
+    pub has_dropped: bool,
 }
 
 /// What an edge dropped in one second. Both lists are sorted by target. A filter in neither dropped nothing.

@@ -36,7 +36,7 @@ pub enum Message {
 
     Rules(rules::RuleUpdate),
     Provisional(rules::Provisional),
-    Overdue(Vec<rules::Overdue>),
+    Dismissals(Vec<rules::Dismissal>),
 
     Edge(edge::EdgeReport),
     /// The named enforcer's report, from a controller that it can reach.
@@ -72,10 +72,10 @@ impl Message {
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
 
             Self::Rules(_) => from == Controller && to != Controller,
-            Self::Provisional(_) => (from, to) == (Controller, Enforcer),
+            Self::Provisional(_) | Self::Dismissals(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
-            Self::PassedEdge(..) | Self::Overdue(_) => (from, to) == (Controller, Controller),
+            Self::PassedEdge(..) => (from, to) == (Controller, Controller),
 
             Self::Consensus(_) | Self::Attacks(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),

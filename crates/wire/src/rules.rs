@@ -1,6 +1,7 @@
 //! From every controller to the other nodes.
 
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Filter, RuleId, Time};
+use bytes::Bytes;
+use floodwall_model::{Filter, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ pub struct RuleUpdate {
     pub since: Option<u64>,
     pub put: Vec<Filter>,
     pub remove: Vec<Removal>,
-    /// When a leader last had no rule left to commit. A provisional filter that was overdue by then has none coming.
+    /// When a leader last had no rule left to commit. A provisional filter that is overdue when this changes is an orphan.
     pub settled_at: Time,
 }
 
@@ -48,24 +49,15 @@ pub struct Provisional {
     pub filters: Vec<Filter>,
     /// Filters for large floods, which may take the last tenth of the budget.
     pub large: Vec<Filter>,
+    /// The sealed proof behind each target's filter, which the edge keeps until the commit.
+    pub warrants: Vec<(IpNet, Bytes)>,
     /// A change to the committed set, to be applied after the filters. Sent apart, it would wake each edge again.
     pub committed: Option<RuleUpdate>,
 }
 
-/// A flood whose provisional filter has waited too long for its commit. A controller tells the others, in case the
-/// leader has not heard the evidence, or the next one will not have.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Overdue {
-    pub evidence: Crossing,
-    /// What its filter matches.
-    pub classes: ClassSet,
-    /// The id of its filter, if that is for a new rule.
-    pub id: Option<RuleId>,
-    pub crossed: Vec<ClassLimit>,
-    /// The most that it has been, in multiples of its limit.
-    pub load: f64,
-    /// When the newest record behind its evidence arrived.
-    pub arrived_at: Time,
-    /// For how long nothing has shown it.
-    pub unseen_ms: u32,
+/// An [orphan](crate::edge::Orphan) that will get no rule, so its edge should remove it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dismissal {
+    pub target: IpNet,
+    pub serial: u64,
 }

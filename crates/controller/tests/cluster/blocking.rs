@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use floodwall_controller::{Error, Unavailable};
 use floodwall_fakes::{Conditions, DiskImage, member};
-use floodwall_model::{Class, ClassSet, Protocol, Role};
+use floodwall_model::{Class, ClassSet, Protocol, Role, Volume};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
 
@@ -325,4 +325,25 @@ async fn a_flood_that_is_back_while_its_rules_end_waits_for_a_slow_disk_is_never
         assert_eq!(cluster.filters().len(), 1);
     }
     assert_ne!(cluster.filters(), first);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filter_that_only_its_edge_remembers_becomes_a_rule_with_no_gap() {
+    for (seconds, packets) in [(20, 300), (100, 5000)] {
+        let mut cluster = Cluster::running(1).await;
+        CONTROLLERS.into_iter().for_each(|name| cluster.world.set_disk_full(name, true));
+        cluster.flood(host(7));
+        cluster.time_to_filter(host(7)).await;
+        let filters = cluster.filters();
+        CONTROLLERS.into_iter().for_each(|name| cluster.kill(name));
+        for second in 0..seconds + 10 {
+            for name in CONTROLLERS.into_iter().filter(|_| second == seconds) {
+                cluster.world.set_disk_full(name, false);
+                cluster.start(name).await;
+            }
+            cluster.edge.as_ref().unwrap().add_drops([(host(7), Volume { packets, bytes: 0 })]);
+            cluster.assert_filters_stay(1).await;
+        }
+        assert_eq!(cluster.rules("c0").await.unwrap(), filters);
+    }
 }

@@ -9,8 +9,8 @@ use floodwall_fakes::{World, member};
 use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
-use floodwall_wire::edge::EdgeReport;
-use floodwall_wire::rules::{Provisional, Removal, RuleUpdate};
+use floodwall_wire::edge::{EdgeReport, Orphan};
+use floodwall_wire::rules::{Dismissal, Provisional, Removal, RuleUpdate};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -186,9 +186,20 @@ impl Rig {
     }
 
     fn send(&self, provisional: Provisional) {
-        let send = |downlink: &mut Downlink| {
-            assert!(downlink.env.net.send(ENFORCER, &Message::Provisional(provisional)))
-        };
+        self.tell(Message::Provisional(provisional));
+    }
+
+    pub(crate) fn orphans(&self) -> Vec<Orphan> {
+        self.reports.lock().unwrap().iter().rfind(|report| report.drops.is_some()).unwrap().orphans.clone()
+    }
+
+    pub(crate) fn dismiss(&self, orphans: &[Orphan]) {
+        let dismissals = orphans.iter().map(|it| Dismissal { target: it.target, serial: it.serial });
+        self.tell(Message::Dismissals(dismissals.collect()));
+    }
+
+    fn tell(&self, message: Message) {
+        let send = move |downlink: &mut Downlink| assert!(downlink.env.net.send(ENFORCER, &message));
         self.controllers[1].send(Box::new(send)).unwrap();
     }
 

@@ -112,22 +112,26 @@ async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_a_leader_settles_without_it() {
+async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_it_is_dismissed_by_name() {
     let rig = holding(1, &[]).await;
     let is_overdue = || rig.reports.lock().unwrap().last().unwrap().has_overdue_filters;
-    let before_the_filters = rig.world.now();
     [A, B].into_iter().for_each(|target| rig.push(1, 0, filter(target, &[])));
-    wait_ms(2000).await;
+    wait_ms(900).await;
     let ahead = rig.handle.filters();
     assert!(ahead.len() == 2 && !is_overdue());
     wait_ms(120_000).await;
-    assert!(rig.handle.filters() == ahead && is_overdue());
+    assert!(rig.handle.filters() == ahead && is_overdue() && rig.orphans().is_empty());
 
-    rig.change(1..2, &[], &[], before_the_filters);
-    wait_ms(100).await;
-    assert_eq!(rig.handle.filters(), ahead, "a settlement that was stuck knows nothing of them");
-    rig.change(2..3, &[filter(A, &[])], &[], rig.world.now());
+    rig.change(1..3, &[filter(A, &[])], &[], rig.world.now());
     wait_ms(1500).await;
+    let orphans = rig.orphans();
+    assert_eq!(Vec::from_iter(orphans.iter().map(|orphan| orphan.target)), [net(B)]);
+    rig.push(3, 0, filter(B, &[]));
+    rig.dismiss(&orphans);
+    wait_ms(1500).await;
+    assert_eq!(rig.handle.filters(), ahead, "a late dismissal knows nothing of the newer proof");
+    rig.dismiss(&rig.orphans());
+    wait_ms(100).await;
     assert!(rig.handle.filters() == ahead[..1] && !is_overdue());
     rig.push(3, 0, filter(B, &[]));
     wait_ms(10).await;
@@ -262,7 +266,7 @@ async fn a_controller_that_was_away_is_told_when_the_versions_that_it_missed_wer
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_widening_outlasts_a_narrower_commit_and_goes_with_its_rule_or_a_settlement() {
+async fn a_provisional_widening_outlasts_a_narrower_commit_and_goes_with_its_rule_or_a_dismissal() {
     let rig = holding(1, &[A, B]).await;
     let held = || rig.handle.filters().iter().map(|held| (*held.filter).clone()).collect::<Vec<_>>();
     for (target, class) in [(A, Class::Syn), (A, Class::Icmp), (B, Class::Syn)] {
@@ -276,6 +280,8 @@ async fn a_provisional_widening_outlasts_a_narrower_commit_and_goes_with_its_rul
     wait_ms(30_000).await;
     assert_eq!(held(), [widest]);
     rig.change(RESTRICTED..RESTRICTED + 1, &[], &[], rig.world.now());
+    wait_ms(1500).await;
+    rig.dismiss(&rig.orphans());
     wait_ms(100).await;
     assert_eq!(held(), narrower);
 }
@@ -312,20 +318,4 @@ async fn provisional_filters_that_the_leader_had_no_place_for_leave_the_last_ten
     rig.change(1..2, &hosts(3, 1).collect::<Vec<_>>(), &[], Time::default());
     wait_ms(100).await;
     assert_eq!((rig.targets().len(), &*rig.targets()[8]), (9, "10.0.3.0/32"));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_edge_that_is_back_in_reach_gives_its_provisional_filters_time_to_be_committed() {
-    let rig = holding(1, &[]).await;
-    rig.push(1, 0, filter(A, &[]));
-    wait_ms(100).await;
-    rig.world.isolate(ENFORCER);
-    wait_ms(20_000).await;
-    rig.world.heal();
-    for (version, wait, targets) in [(1, 1500, &[A][..]), (2, 3500, &[])] {
-        wait_ms(wait).await;
-        rig.change(version..version + 1, &[], &[], rig.world.now());
-        until(Some(version + 1), || rig.reported().0).await;
-        assert_eq!(rig.targets(), targets);
-    }
 }

@@ -139,3 +139,15 @@ fn a_rule_claims_no_step_that_no_edge_can_take() {
     rig.hear(rig.crossing("10.0.0.8/32", Class::Udp));
     assert_eq!(rig.provisional().last().unwrap().step(), Blackhole, "it waits for no commit");
 }
+
+#[test]
+fn a_blackholed_rule_stays_inside_the_cover_that_replaces_its_neighbours() {
+    let mut rig = flooded();
+    rig.replan(|plan| plan.policy.budget = 2);
+    assert_eq!(step_after(&mut rig, 7, &seen(500)), Blackhole);
+    for target in ["10.0.0.6/32", "10.0.0.4/32"] {
+        rig.flood(target, Class::Udp);
+    }
+    assert_eq!(rig.targets(), ["10.0.0.4/30", VICTIM]);
+    assert_eq!([VICTIM, "10.0.0.4/30"].map(|target| rig.rule(target).filter.step()), [Blackhole, Filter]);
+}

@@ -2,6 +2,7 @@
 
 use floodwall_model::{Class, ClassSet, Crossing, Filter, Protocol};
 use floodwall_rules::*;
+use floodwall_wire::edge::Orphan;
 
 use crate::rig::*;
 
@@ -36,15 +37,13 @@ fn what_edges_were_given_is_committed_after_a_narrower_rule_by_whichever_control
     let mut rig = Rig::new();
     let narrower = rig.decided_elsewhere(vec![rig.crossing(VICTIM, Class::Tcp)]).unwrap();
     rig.hear(rig.crossing(VICTIM, Class::Udp));
-    rig.provisional();
+    let orphan = rig.orphan();
     rig.apply(narrower).unwrap();
-    assert_eq!(rig.overdue(), None);
+    rig.restart();
     rig.stall(2000);
-    let overdue = rig.overdue().unwrap();
-    assert_eq!(rig.propose().first(), Some(&overdue));
-    rig.apply(overdue).unwrap();
+    assert!(!rig.present("edge-0", &orphan, 0));
+    rig.lead();
     assert_eq!(protocols(&[rig.rule(VICTIM).filter.clone()]), [[Protocol::Tcp, Protocol::Udp]]);
-    assert_eq!(rig.overdue(), None);
 }
 
 #[test]
@@ -76,7 +75,6 @@ fn a_controller_that_was_cut_off_commits_a_filter_only_if_the_edges_still_drop_m
             rig.stall(1000);
             edges.iter().for_each(|edge| rig.report_provisional_drops(edge, VICTIM));
         }
-        assert_eq!(rig.overdue().is_some(), edges.len() == 2);
         rig.lead();
         assert_eq!(rig.targets().len(), edges.len() - 1);
     }
@@ -165,7 +163,9 @@ fn a_second_over_the_limit_that_may_be_chance_holds_a_rule_and_never_starts_the_
 fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_restated_the_rule() {
     for is_restated in [false, true] {
         let mut rig = Rig::flooded();
-        let (judged, udp) = (rig.ledger.version(), Protocol::Udp.classes());
+        rig.hear(rig.crossing(VICTIM, Class::Icmp));
+        let (orphan, udp) = (rig.orphan(), Protocol::Udp.classes());
+        rig.restart();
         if is_restated {
             let (by, comment) = Default::default();
             rig.apply(Command::Replace(Block {
@@ -177,10 +177,73 @@ fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_re
             }))
             .unwrap();
         }
-        rig.report_widening(Class::Icmp.into(), judged);
-        rig.stall(500);
+        rig.stall(100_000);
+        assert_eq!(rig.present("edge-0", &orphan, 0), is_restated);
         rig.lead();
-        assert_eq!(rig.ledger.update(None).settled_at, rig.now);
         assert_eq!(rig.rule(VICTIM).filter.classes, if is_restated { udp } else { udp | Class::Icmp.into() });
+    }
+}
+
+/// A filter that only an edge knows of, after this long.
+fn orphaned(seconds: i64) -> (Rig, Orphan) {
+    let mut rig = Rig::new();
+    rig.hear(rig.crossing(VICTIM, Class::Udp));
+    let orphan = rig.orphan();
+    rig.restart();
+    rig.stall(seconds * 1000);
+    (rig, orphan)
+}
+
+#[test]
+fn an_orphan_is_adopted_unless_its_flood_has_left_no_sign() {
+    for (seconds, has_dropped, dropping, is_adopted) in [
+        (5, false, 0, true),
+        (15, false, 0, false),
+        (55, true, 0, true),
+        (65, true, LIMIT, false),
+        (86_400, true, LIMIT + 1, true),
+    ] {
+        let (mut rig, orphan) = orphaned(seconds);
+        assert_eq!(
+            rig.present("edge-0", &Orphan { has_dropped, ..orphan }, dropping),
+            !is_adopted,
+            "{seconds} s"
+        );
+        rig.lead();
+        assert_eq!(rig.targets().len(), usize::from(is_adopted), "{seconds} s");
+    }
+}
+
+#[test]
+fn an_old_orphan_is_judged_by_the_drops_of_all_edges() {
+    let (mut rig, orphan) = orphaned(100);
+    rig.report_provisional_drops("edge-1", VICTIM);
+    assert!(!rig.present("edge-0", &orphan, 1));
+}
+
+#[test]
+fn an_orphan_is_dismissed_if_its_warrant_is_altered_or_its_rule_is_not_allowed_any_more() {
+    type Meanwhile = fn(&mut Rig, &mut Orphan);
+    let cases: [Meanwhile; 6] = [
+        |_, orphan| orphan.warrants.clear(),
+        |_, orphan| orphan.target = net("10.0.0.8/32"),
+        |_, orphan| {
+            let mut bytes = orphan.warrants[0].to_vec();
+            bytes[4] += 1;
+            (orphan.warrants, orphan.target) = (vec![bytes.into()], net("10.0.0.8/32"));
+        },
+        |rig, _| drop(rig.apply(Command::Pause(true))),
+        |rig, _| rig.replan(|plan| plan.policy.never_block = vec![net(VICTIM)]),
+        |rig, _| {
+            let rule = rig.apply(block(VICTIM)).unwrap().unwrap();
+            rig.apply(withdraw(&rule, 0)).unwrap();
+        },
+    ];
+    for (case, meanwhile) in cases.into_iter().enumerate() {
+        let (mut rig, mut orphan) = orphaned(5);
+        meanwhile(&mut rig, &mut orphan);
+        assert!(rig.present("edge-0", &orphan, 2 * LIMIT), "case {case}");
+        rig.lead();
+        assert_eq!(rig.ledger.rules().len() + rig.ledger.alerts().len(), 0, "case {case}");
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_model::*;
 use floodwall_rules::*;
 use floodwall_wire::delta::Detail;
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport, Widening};
+use floodwall_wire::edge::{Dropped, Drops, EdgeReport, Orphan};
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
 
@@ -153,6 +153,7 @@ impl Rig {
         let plans = Plans::new(Arc::new(plan.clone()));
         let mut rig =
             Self { ledger, decider, plan, plans, now: Time(1_800_000_000_000), instant: Instant(1), late };
+        rig.apply(Command::SealWith(SealKey([7; 32]))).unwrap();
         rig.pass(5, &Second::quiet());
         rig
     }
@@ -214,23 +215,35 @@ impl Rig {
         self.decider.poll_commands(context!(self))
     }
 
-    /// What a leader that has heard no evidence wants committed, once this controller has told it what is overdue.
-    pub(crate) fn overdue(&self) -> Option<Command> {
-        let mut leader = Decider::default();
-        leader.handle_overdue(self.decider.poll_overdue(self.instant), context!(self));
-        leader.poll_commands(context!(self)).pop()
+    /// The provisional filter that is due, as an edge would present it after it has dropped something.
+    pub(crate) fn orphan(&mut self) -> Orphan {
+        let (target, warrant) = self.decider.poll_provisional(context!(self)).unwrap().warrants.remove(0);
+        Orphan {
+            target,
+            serial: 1,
+            version: self.ledger.version(),
+            warrants: vec![warrant],
+            has_dropped: true,
+        }
+    }
+
+    /// Every controller forgets all but the ledger.
+    pub(crate) fn restart(&mut self) {
+        self.decider = Decider::default();
+    }
+
+    /// An edge that has just dropped this much for an orphan presents it. Returns whether it is dismissed.
+    pub(crate) fn present(&mut self, edge: &str, orphan: &Orphan, dropped: u64) -> bool {
+        let filters =
+            vec![Dropped { target: orphan.target, rate: packets(dropped), added: packets(dropped) }];
+        let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
+        let orphans = vec![Orphan { version: self.ledger.version(), ..orphan.clone() }];
+        let report = EdgeReport { drops, orphans, ..EdgeReport::default() };
+        !self.decider.handle_edge(&edge.into(), &report, context!(self)).is_empty()
     }
 
     pub(crate) fn lose_touch(&mut self) {
         self.decider.handle_out_of_touch(context!(self));
-    }
-
-    /// An edge says that it has overdue filters, among them this one for the victim's rule.
-    pub(crate) fn report_widening(&mut self, classes: ClassSet, judged: u64) {
-        let widenings =
-            vec![Widening { target: net(VICTIM), id: self.rule(VICTIM).id().clone(), classes, judged }];
-        let report = EdgeReport { has_overdue_filters: true, widenings, ..EdgeReport::default() };
-        self.decider.handle_edge(&"edge-0".into(), &report, context!(self));
     }
 
     /// What another controller, which has heard only this, would want committed.
