@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::Value;
-use ureq::Agent;
-use ureq::http::Request;
+use ureq::http::{Request, Response};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::{Agent, AsSendBody, Body};
 
 #[derive(Clone)]
 pub(crate) struct Api {
     agent: Agent,
     token: String,
+    timeout: Duration,
 }
 
 impl Api {
@@ -29,10 +30,18 @@ impl Api {
             .root_certs(RootCerts::new_with_certs(authorities))
             .unversioned_rustls_crypto_provider(provider);
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).tls_config(tls.build());
-        Self {
-            agent: config.timeout_global(Some(Duration::from_secs(4))).build().into(),
-            token: token.into(),
-        }
+        Self { agent: config.build().into(), token: token.into(), timeout: Duration::from_secs(4) }
+    }
+
+    /// The same client, for requests that may take this long.
+    pub(crate) fn waiting(self, seconds: f64) -> Self {
+        Self { timeout: Duration::from_secs_f64(seconds), ..self }
+    }
+
+    fn run(&self, request: Request<impl AsSendBody>) -> Result<Response<Body>> {
+        Ok(self
+            .agent
+            .run(self.agent.configure_request(request).timeout_global(Some(self.timeout)).build())?)
     }
 
     /// The lines of an answer that goes on, for `seconds` at most.
@@ -49,9 +58,9 @@ impl Api {
         let request = request.header("Authorization", format!("Bearer {}", self.token));
         let mut response = match body {
             Some(body) => {
-                self.agent.run(request.header("Content-Type", "application/json").body(body.to_string())?)?
+                self.run(request.header("Content-Type", "application/json").body(body.to_string())?)?
             }
-            None => self.agent.run(request.body(())?)?,
+            None => self.run(request.body(())?)?,
         };
         Ok((response.status().as_u16(), response.body_mut().with_config().limit(1 << 28).read_to_string()?))
     }

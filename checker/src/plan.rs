@@ -124,6 +124,13 @@ pub(crate) struct Sample {
     pub look: Look,
 }
 
+impl Sample {
+    /// A UDP packet that counts for no row.
+    pub(crate) fn plain(to: IpAddr) -> Self {
+        Self { to, protocol: UDP, size: 400, row: None, egress: false, look: Look::Plain }
+    }
+}
+
 /// What sets a packet apart from others of its protocol.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Look {
@@ -216,6 +223,8 @@ pub(crate) struct Block {
     pub enough: Option<usize>,
     /// Whether chance decides when its seconds are quiet, so that no time is set for its end.
     pub lingers: bool,
+    /// Whether it passes no router of the site that a run on several machines spares.
+    pub avoids_site: bool,
     /// When an operator ends it.
     pub ended: Option<f64>,
 }
@@ -309,7 +318,7 @@ impl Plan {
         }
         let mut rates = vec![0.0; self.customers.rows.len()];
         for (six, rate) in [(false, rate * 0.9), (true, rate * 0.1)] {
-            let length = (rate as usize * 137 / 100).clamp(1000, 3_000_001);
+            let length = (rate as usize * 137 / 100).clamp(1000, (customers * 384).max(3_000_000) | 1);
             let mut table = Vec::with_capacity(length);
             for _ in 0..length {
                 let mut skewed = |count: usize| (self.random.random::<f64>().powi(3) * count as f64) as usize;
@@ -356,14 +365,7 @@ impl Plan {
                     IpAddr::V4(base) => Ipv4Addr::from(u32::from(base) + offset as u32).into(),
                     IpAddr::V6(base) => Ipv6Addr::from(u128::from(base) + offset).into(),
                 };
-                Sample {
-                    to,
-                    protocol,
-                    size: 400,
-                    row: self.customers.owner(to).map(|row| row as u32),
-                    egress: false,
-                    look: Look::Plain,
-                }
+                Sample { protocol, row: self.customers.owner(to).map(|row| row as u32), ..Sample::plain(to) }
             })
             .collect();
         self.stream(table, rate, during)
@@ -406,6 +408,7 @@ impl Plan {
             except,
             enough: None,
             lingers: false,
+            avoids_site: false,
             ended: None,
         });
         self.blocks.last_mut().expect("just added")

@@ -46,6 +46,7 @@ pub(crate) struct Played {
 #[derive(Default, Serialize)]
 pub(crate) struct Sent {
     pub records: u64,
+    pub each_second: Vec<u64>,
     /// When a datagram was left out on purpose.
     pub lost: Vec<f64>,
     /// For each second, how far the routers fell behind the plan at worst.
@@ -57,6 +58,8 @@ pub(crate) struct Sent {
 impl Sent {
     pub(crate) fn add(&mut self, played: Played) {
         self.records += played.records;
+        self.each_second.resize(self.each_second.len().max(played.second + 1), 0);
+        self.each_second[played.second] += played.records;
         self.lost.extend(played.lost);
         self.lateness.resize(self.lateness.len().max(played.second + 1), 0.0);
         self.lateness[played.second] = self.lateness[played.second].max(played.lateness);

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::plan::{Format, Plan, SCALE, Stream};
+use crate::plan::{Format, Plan, SCALE, Sample, Stream};
 
 pub(crate) const RATES: [u32; 4] = [500, 1000, 2048, 4096];
 /// For each rate, the ticks that a long flow lasts.
@@ -100,13 +100,26 @@ impl Plan {
         rates: &[u32],
         pace: Pace,
     ) {
-        let mut random = StdRng::from_rng(&mut self.random);
-        self.traffic(to, protocols[0], 0.0, during);
-        let mut whole = self.streams.pop().expect("just added");
-        whole.table = whole.table.repeat(protocols.len());
-        for (sample, &protocol) in whole.table.iter_mut().zip(protocols.iter().cycle()) {
+        self.traffic(to, protocols[0], 0.0, during.clone());
+        let mut table = self.streams.pop().expect("just added").table.repeat(protocols.len());
+        for (sample, &protocol) in table.iter_mut().zip(protocols.iter().cycle()) {
             sample.protocol = protocol;
         }
+        self.wire_table(table, thousands, during, rates, pace);
+    }
+
+    /// The same for the samples of `table`, in turn.
+    pub(crate) fn wire_table(
+        &mut self,
+        table: Vec<Sample>,
+        thousands: f64,
+        during: Range<f64>,
+        rates: &[u32],
+        pace: Pace,
+    ) {
+        let mut random = StdRng::from_rng(&mut self.random);
+        self.stream(table, 0.0, during);
+        let mut whole = self.streams.pop().expect("just added");
         whole.inner = pace != Pace::Random;
         for &rate in rates {
             let mut stream = Stream { routers: self.sampling_at(rate, &whole.routers), ..whole.clone() };

@@ -164,7 +164,8 @@ impl Watcher {
             {
                 keep(difference(&mut last, &text, asked..self.clock.now()));
             }
-            self.clock.sleep_until(asked + gap);
+            // A storm's listings are megabytes each.
+            self.clock.sleep_until(asked + gap.max(last.len().min(25_000) as f64 / 10_000.0));
         }
     }
 }

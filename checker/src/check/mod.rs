@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::counts::Auditor;
+pub(crate) use self::periods::troubled;
 pub(crate) use self::rules::{Blocked, percentiles};
 use crate::plan::Plan;
 use crate::record::Record;

@@ -46,7 +46,7 @@ fn place(answer: &Answer) -> String {
 }
 
 /// Whether the node that was asked, or the cluster, had an excuse to give no answer or an old one.
-pub(super) fn troubled(record: &Record, node: &str, during: &Range<f64>) -> bool {
+pub(crate) fn troubled(record: &Record, node: &str, during: &Range<f64>) -> bool {
     let lately = during.start - 10.0..during.end;
     record.outages.iter().any(|outage| overlap(outage, &lately))
         || record.faults.iter().any(|fault| fault.node == node && overlap(&fault.during, &lately))

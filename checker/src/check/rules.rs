@@ -35,6 +35,7 @@ pub(crate) struct Blocked {
     pub stated: f64,
     /// Until a listing that had it came back.
     pub seen: f64,
+    pub avoids_site: bool,
 }
 
 /// The median, the 99th percentile and the largest.
@@ -252,7 +253,7 @@ impl Judge<'_> {
         for controller in self.views.iter().filter(|view| !view.is_edge) {
             self.stated(controller);
         }
-        let mut slowest = Blocked { onset, stated: 0.0, seen: 0.0 };
+        let mut slowest = Blocked { onset, stated: 0.0, seen: 0.0, avoids_site: self.block.avoids_site };
         for edge in self.views.iter().filter(|view| view.is_edge) {
             let seen = edge.first_seen().unwrap_or(f64::INFINITY);
             let lacking = edge.polls(due..seen.min(self.needed_until()), false);

@@ -37,6 +37,8 @@ pub(super) enum Event {
         node: String,
         at: f64,
     },
+    /// A node that was started, or freed of a fault, took this long to serve.
+    Returned(Range<f64>),
     /// A node's CPU seconds in a stretch of time, and its resident memory at the end.
     Usage {
         node: String,

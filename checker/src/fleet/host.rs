@@ -10,9 +10,9 @@ use std::thread::Scope;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 
-use super::Setup;
 use super::events::{Event, Writer};
 use super::workload::{self, CATCHING_UP, Planned};
+use super::{Setup, stages};
 use crate::api::Api;
 use crate::check::Kind;
 use crate::cluster::{Cluster, Disk, Node, flow_addresses, load_filter, output, resolve};
@@ -74,7 +74,8 @@ pub(super) fn play(options: &Options) -> Result<()> {
     let is_mine = |node: &Node| node.place.host == options.host;
     let nodes: Vec<&Node> = setup.nodes.iter().filter(|node| is_mine(node)).collect();
     ensure!(!nodes.is_empty(), "the inventory has no node on {}", options.host);
-    let (plan, faults, record) = (setup.plan(), workload::faults(&setup), &Writer::append(&options.out)?);
+    let (plan, record) = (setup.plan(), &Writer::append(&options.out)?);
+    let faults: Vec<_> = workload::faults(&setup).into_iter().chain(stages::restarts(&setup)).collect();
     let (collectors, addresses): (Vec<_>, _) =
         (setup.role("collector").collect(), flow_addresses(&setup.nodes)?);
     let routers: Vec<usize> = (0..plan.routers.len())
@@ -263,6 +264,7 @@ impl<'a> Host<'a> {
                 failed = asked;
                 clock.sleep_until(asked + 0.25);
             }
+            record.write(&Event::Returned(began..clock.now()));
             if failed > began + CATCHING_UP {
                 let kind = if failed < until { Kind::Late } else { Kind::Wrong };
                 let evidence =

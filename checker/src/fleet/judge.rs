@@ -9,15 +9,13 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::events::{self, Event};
-use super::workload::{CATCHING_UP, Planned};
+use super::goals::{Goals, Usage, busiest, hits};
+use super::workload::Planned;
 use super::{Setup, workload};
-use crate::check::{self, Blocked, Kind, Report, percentiles};
-use crate::record::{Clock, Fault, Harm, Listings, Period, Record, Status, overlap};
+use crate::check::{self, Kind, Report, percentiles};
+use crate::record::{Answer, Clock, Fault, Harm, Listings, Period, Record, Status};
 use crate::scenarios::soak::Trouble;
 
-/// The goals for time to block across sites: the 99th percentile with no fault, and the longest through one.
-const HEALTHY_GOAL: f64 = 0.9;
-const FAILURE_GOAL: f64 = 2.0;
 /// Windows of the routers' first and the run's last seconds are left out of the shares.
 const EDGE_OF_RUN: i64 = 6;
 
@@ -43,26 +41,22 @@ struct Failure {
 }
 
 #[derive(Default)]
-struct Usage {
-    cpu: f64,
-    seconds: f64,
-    /// When it was measured, and its resident MiB then.
-    memory: Vec<(f64, f64)>,
-    /// The cores that it used in each stretch of the hot victim's minute.
-    hot_cores: Vec<f64>,
-}
-
-#[derive(Default)]
 struct Gathered {
     record: Record,
     report: Report,
     origin: Option<i64>,
     listings: BTreeMap<String, Listings>,
-    usage: BTreeMap<String, Usage>,
+    usage: BTreeMap<String, Vec<Usage>>,
+    returns: Vec<Range<f64>>,
     finished: BTreeSet<Option<String>>,
 }
 
-pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) -> Result<Report> {
+pub(crate) fn judge(
+    dir: &Path,
+    records: &[PathBuf],
+    timeline: Option<&Path>,
+    carrier_ns: Option<f64>,
+) -> Result<Report> {
     let (setup, mut gathered) = (Setup::read(dir)?, Gathered::default());
     for node in setup.role("controller").chain(setup.edges()) {
         gathered.listings.insert(node.name.clone(), Listings::of(&node.name));
@@ -70,7 +64,7 @@ pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) ->
     for path in records {
         events::read(path, |event| gathered.take(&setup, event))?;
     }
-    let Gathered { mut record, mut report, origin, listings, usage, finished } = gathered;
+    let Gathered { mut record, mut report, origin, listings, usage, returns, finished } = gathered;
     record.origin = origin.context("the records are empty")?;
     (record.filters, record.rules) = listings.into_values().partition(|of| of.node.starts_with("enforcer"));
     record.answers.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
@@ -78,7 +72,8 @@ pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) ->
         Some(path) => toml::from_str(&fs::read_to_string(path)?).context("in the timeline")?,
         None => Timeline::default(),
     };
-    let failures = add_failures(&setup, timeline, &mut record)?;
+    let mut failures = add_failures(&setup, timeline, &mut record)?;
+    failures.extend(setup.stages.events());
 
     let mut plan = setup.plan();
     let hosts: BTreeSet<_> = setup.nodes.iter().map(|node| Some(node.place.host.clone())).collect();
@@ -95,14 +90,36 @@ pub(crate) fn judge(dir: &Path, records: &[PathBuf], timeline: Option<&Path>) ->
     }
     let blocked = check::all(&plan, &record, &mut report);
     let seeded = workload::faults(&setup);
-    report.figure(format!("{} seeded faults, {} from outside", seeded.len(), failures.len()));
-    let phases = Phases { record: &record, blocked: &blocked, seconds: plan.seconds as i64 };
-    let healthy = phases.report(&failures, &seeded, &mut report);
+    report.figure(format!("{} seeded faults, {} from outside or staged", seeded.len(), failures.len()));
+    let is_complete =
+        |answer: &Answer| answer.body.as_ref().is_ok_and(|body| body.status == Status::Complete);
+    let complete =
+        record.answers.iter().filter(|answer| is_complete(answer)).filter_map(|answer| match answer.period {
+            Period::Window(second) => Some(second),
+            _ => None,
+        });
+    let (complete, blocked) = (&complete.collect(), &blocked);
+    let faults = failures.iter().map(|(_, during)| during).chain(seeded.iter().map(|fault| &fault.during));
+    let (faults, failures) = (faults.cloned().collect(), &failures);
+    let goals = Goals {
+        setup: &setup,
+        record: &record,
+        blocked,
+        failures,
+        faults,
+        complete,
+        usage: &usage,
+        returns: &returns,
+    };
+    let phases = Phases { goals: &goals, seconds: plan.seconds as i64 };
+    let healthy = phases.report(&seeded, &mut report);
     if let Some(during) = workload::hot_minute(setup.load) {
         let beside = phases.phase("beside the hot victim", |at| during.contains(&at), &mut report);
-        report_hot_victim(&setup, &usage, beside.zip(healthy), &mut report);
+        let shards = goals.shards(|stretch| during.contains(&stretch.start.midpoint(stretch.end)));
+        report_hot_victim(&shards, beside.zip(healthy), &mut report);
     }
     report_usage(&setup, &usage, plan.seconds, &mut report);
+    goals.report(carrier_ns, &mut report);
     Ok(report)
 }
 
@@ -124,15 +141,9 @@ impl Gathered {
             }
             Event::Mended { node, at } => self.mend(&node, at),
             Event::Usage { node, during, cpu, mib } => {
-                let usage = self.usage.entry(node).or_default();
-                usage.cpu += cpu;
-                usage.seconds += during.end - during.start;
-                usage.memory.push((during.end, mib));
-                let middle = during.start.midpoint(during.end);
-                if workload::hot_minute(setup.load).is_some_and(|hot| hot.contains(&middle)) {
-                    usage.hot_cores.push(cpu / (during.end - during.start));
-                }
+                self.usage.entry(node).or_default().push(Usage { during, cpu, mib });
             }
+            Event::Returned(during) => self.returns.push(during),
             Event::Answer(answer) => self.record.answers.push(answer),
             Event::Listing { node, change } => {
                 self.listings.get_mut(&node).with_context(|| format!("{node} is not watched"))?.apply(change);
@@ -174,34 +185,18 @@ fn add_failures(setup: &Setup, timeline: Timeline, record: &mut Record) -> Resul
 
 /// Time to block and the share of complete windows, for each stretch of the run.
 struct Phases<'a> {
-    record: &'a Record,
-    blocked: &'a [Blocked],
+    goals: &'a Goals<'a>,
     seconds: i64,
 }
 
 impl Phases<'_> {
     /// Returns the times with no fault.
-    fn report(
-        &self,
-        failures: &[(String, Range<f64>)],
-        seeded: &[Planned],
-        report: &mut Report,
-    ) -> Option<[f64; 3]> {
-        // A flood that began just before a fault, or while nodes caught up after it, went through it.
-        let hits = |fault: &Range<f64>, at: f64| overlap(&(at - CATCHING_UP..at + FAILURE_GOAL), fault);
-        let faults =
-            || failures.iter().map(|(_, during)| during).chain(seeded.iter().map(|fault| &fault.during));
+    fn report(&self, seeded: &[Planned], report: &mut Report) -> Option<[f64; 3]> {
         self.phase("the whole run", |_| true, report);
-        let healthy = self.phase("no fault", |at| !faults().any(|fault| hits(fault, at)), report);
-        if let Some([_, p99, _]) = healthy.filter(|times| times[1] > HEALTHY_GOAL) {
-            report.add(Kind::Late, "with no fault, time to block has a p99 of 900 ms", format!("{p99:.3} s"));
-        }
-        for (name, during) in failures {
-            let times = self.phase(name, |at| hits(during, at), report);
-            if let Some([.., longest]) = times.filter(|times| times[2] > FAILURE_GOAL) {
-                let evidence = format!("{name}: {longest:.3} s");
-                report.add(Kind::Late, "through one failure, time to block is 2 s at most", evidence);
-            }
+        let healthy =
+            self.phase("no fault", |at| !self.goals.faults.iter().any(|fault| hits(fault, at)), report);
+        for (name, during) in self.goals.failures {
+            self.phase(name, |at| hits(during, at), report);
         }
         self.phase("seeded faults", |at| seeded.iter().any(|fault| hits(&fault.during, at)), report);
         for role in ["collector", "aggregator", "controller"] {
@@ -214,14 +209,9 @@ impl Phases<'_> {
     }
 
     fn phase(&self, name: &str, covers: impl Fn(f64) -> bool, report: &mut Report) -> Option<[f64; 3]> {
-        let mut complete = BTreeSet::new();
-        for answer in &self.record.answers {
-            if let (Period::Window(second), Ok(body)) = (answer.period, &answer.body) {
-                complete.extend(Some(second).filter(|_| body.status == Status::Complete));
-            }
-        }
+        let Goals { complete, blocked, .. } = self.goals;
         let windows = || (EDGE_OF_RUN..self.seconds - EDGE_OF_RUN).filter(|&second| covers(second as f64));
-        let floods = || self.blocked.iter().filter(|flood| covers(flood.onset));
+        let floods = || blocked.iter().filter(|flood| covers(flood.onset));
         let times = percentiles(floods().map(|flood| flood.stated))?;
         let [median, p99, longest] = times.map(|time| time * 1000.0);
         report.line(format!(
@@ -235,19 +225,8 @@ impl Phases<'_> {
 }
 
 /// F3. `times` are those to block beside the victim, and with no fault.
-fn report_hot_victim(
-    setup: &Setup,
-    usage: &BTreeMap<String, Usage>,
-    times: Option<([f64; 3], [f64; 3])>,
-    report: &mut Report,
-) {
-    let mut shards = vec![0.0; setup.load.shards.into()];
-    for node in &setup.nodes {
-        if let Some((shard, usage)) = node.shard.zip(usage.get(&node.name)) {
-            shards[shard] += usage.hot_cores.iter().sum::<f64>() / usage.hot_cores.len() as f64;
-        }
-    }
-    let ratio = shards.iter().copied().fold(0.0, f64::max) * shards.len() as f64 / shards.iter().sum::<f64>();
+fn report_hot_victim(shards: &[f64], times: Option<([f64; 3], [f64; 3])>, report: &mut Report) {
+    let ratio = busiest(shards);
     let text = format!(
         "beside the hot victim, shards used {shards:.2?} cores: the busiest {ratio:.2} times the mean"
     );
@@ -261,14 +240,16 @@ fn report_hot_victim(
     }
 }
 
-fn report_usage(setup: &Setup, usage: &BTreeMap<String, Usage>, seconds: f64, report: &mut Report) {
-    let cores = |usage: &Usage| usage.cpu / usage.seconds;
+fn report_usage(setup: &Setup, usage: &BTreeMap<String, Vec<Usage>>, seconds: f64, report: &mut Report) {
+    let cores = |usage: &Vec<Usage>| {
+        usage.iter().map(|it| it.cpu).sum::<f64>()
+            / usage.iter().map(|it| it.during.end - it.during.start).sum::<f64>()
+    };
     for role in ["collector", "aggregator", "controller", "enforcer"] {
         let used = || setup.role(role).filter_map(|node| usage.get(&node.name));
         let largest = |sixth: f64| {
-            let memory = used().flat_map(|usage| &usage.memory);
-            let within = memory.filter(|(at, _)| (at * 6.0 / seconds).floor() == sixth);
-            within.map(|(_, mib)| *mib).fold(0.0, f64::max)
+            let within = used().flatten().filter(|usage| (usage.during.end * 6.0 / seconds).floor() == sixth);
+            within.map(|usage| usage.mib).fold(0.0, f64::max)
         };
         report.line(format!(
             "{role}s: {:.1} cores, the busiest {:.2}; the largest in each sixth of the run {:.0?} MiB",

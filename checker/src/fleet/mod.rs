@@ -6,9 +6,11 @@
 //! `judge` reads those. The machines' own clocks must agree within 10 ms: they are the truth.
 
 mod events;
+mod goals;
 mod host;
 mod judge;
 mod observer;
+mod stages;
 mod workload;
 
 use std::collections::BTreeSet;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use ureq::tls::Certificate;
 
 pub(crate) use self::judge::judge;
+pub(crate) use self::stages::Stages;
 use crate::api::Api;
 use crate::cluster::{self, Node, output};
 use crate::scenarios::soak::Load;
@@ -41,6 +44,8 @@ pub(crate) enum Step {
         faults_from: u32,
         #[command(flatten)]
         load: Load,
+        #[command(flatten)]
+        stages: Stages,
     },
     /// Run one host's nodes, routers and faults. After a power cut, run it again with the same arguments.
     Play(host::Options),
@@ -62,6 +67,9 @@ pub(crate) enum Step {
         /// The harm that was done from outside.
         #[arg(long)]
         timeline: Option<PathBuf>,
+        /// The nanoseconds a record that the judge printed for the carrier's load on like machines.
+        #[arg(long)]
+        carrier_ns: Option<f64>,
         /// How many pieces of evidence to print for each broken promise.
         #[arg(long, default_value_t = crate::SHOWN)]
         shown: usize,
@@ -71,13 +79,13 @@ pub(crate) enum Step {
 impl Step {
     pub(crate) fn run(&self) -> Result<bool> {
         match self {
-            Self::Prepare { floodwall, dir, inventory, seed, faults_from, load } => {
-                prepare(floodwall, dir, inventory, *seed, *faults_from, *load)?;
+            Self::Prepare { floodwall, dir, inventory, seed, faults_from, load, stages } => {
+                prepare(floodwall, dir, inventory, *seed, *faults_from, *load, stages.clone())?;
             }
             Self::Play(options) => host::play(options)?,
             Self::Observe { dir, start, out } => observer::observe(&Setup::read(dir)?, *start, out)?,
-            Self::Judge { dir, records, timeline, shown } => {
-                let report = judge(dir, records, timeline.as_deref())?;
+            Self::Judge { dir, records, timeline, carrier_ns, shown } => {
+                let report = judge(dir, records, timeline.as_deref(), *carrier_ns)?;
                 println!("{}", report.text(*shown));
                 return Ok(report.passes(true));
             }
@@ -92,6 +100,7 @@ struct Setup {
     seed: u64,
     faults_from: u32,
     load: Load,
+    stages: Stages,
     nodes: Vec<Node>,
     token: String,
     authority: String,
@@ -113,6 +122,10 @@ impl Setup {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    fn is_spared(&self, node: &Node) -> bool {
+        self.stages.spared_site.as_ref() == Some(&node.place.site)
+    }
+
     /// The enforcers that are listened to, and harmed: the first of each host.
     fn edges(&self) -> Vec<&Node> {
         let mut hosts = BTreeSet::new();
@@ -127,11 +140,15 @@ pub(crate) fn prepare(
     seed: u64,
     faults_from: u32,
     load: Load,
+    stages: Stages,
 ) -> Result<()> {
     fs::create_dir_all(dir)?;
     let (cluster, customers) = (dir.join("cluster"), dir.join("customers.csv"));
     // The customers do not depend on the number of collectors, which only `init` works out.
-    fs::write(&customers, workload::plan(seed, load, 1).customers.csv())?;
+    let plan = workload::plan(seed, load, &stages, &[false]);
+    let addresses: foldhash::HashSet<_> = plan.streams.iter().flat_map(|s| &s.table).map(|s| s.to).collect();
+    println!("{} rows, and traffic to {} addresses", plan.customers.rows.len(), addresses.len());
+    fs::write(&customers, stages::first_customers(&plan))?;
     let mut init = Command::new(floodwall);
     init.arg("init").arg(&cluster).arg("--customers").arg(customers).arg("--inventory").arg(inventory);
     output(init.arg(format!("--shards={}", load.shards)))?;
@@ -142,6 +159,7 @@ pub(crate) fn prepare(
         seed,
         faults_from,
         load,
+        stages,
         nodes: cluster::nodes(floodwall, &cluster)?,
         token: output(Command::new(floodwall).arg("token").arg(&cluster))?.trim().into(),
         authority: fs::read_to_string(cluster.join("secrets/authority.crt"))?,
@@ -149,6 +167,10 @@ pub(crate) fn prepare(
     ensure!(
         setup.role("collector").count() >= 4,
         "one collector of under four would hide too much of a flood"
+    );
+    ensure!(
+        setup.stages.spared_site.is_none() || setup.role("collector").any(|node| setup.is_spared(node)),
+        "the spared site has no collector"
     );
     Ok(fs::write(dir.join("setup.json"), serde_json::to_vec(&setup)?)?)
 }

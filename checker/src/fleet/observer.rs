@@ -9,15 +9,15 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::Result;
 
-use super::Setup;
 use super::events::{Event, Writer};
+use super::{Setup, stages};
 use crate::check::{Auditor, Kind};
 use crate::cluster::Node;
 use crate::record::{Answer, Clock};
 use crate::watch::{Watcher, targets};
 
 const DASHBOARDS: usize = 50;
-const AUDITORS: usize = 6;
+const AUDITORS: usize = 7;
 /// How many answers may wait for an auditor before the clients do.
 const WAITING: usize = 512;
 /// Each controller is asked for one in so many of the breakdowns in detail.
@@ -53,6 +53,15 @@ pub(super) fn observe(setup: &Setup, start: i64, out: &Path) -> Result<()> {
                         record.finding(Kind::Wrong, promise, evidence);
                     }
                     record.write(&Event::Answer(answer));
+                }
+            });
+        }
+        if let Some(at) = setup.stages.reload {
+            let plan = &plan;
+            scope.spawn(move || {
+                clock.sleep_until(at.into());
+                if let Err(error) = stages::reload(setup, plan) {
+                    record.finding(Kind::Wrong, "a reload is taken", format!("{error:#}"));
                 }
             });
         }

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::Setup;
+use super::{Setup, Stages, stages};
 use crate::cluster::Node;
 use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT, net};
 use crate::plan::{Format, ICMP, Plan, SCALE, Stream, TCP, UDP, VICTIM_ROWS, protocol_name};
@@ -17,7 +17,9 @@ use crate::untidy::{Pace, RATES};
 
 /// Rules outlive their floods, the more so under failovers. Covers are for the `budget` and storm scenarios to check.
 pub(super) const BUDGET: usize = 30_000;
-const LIMITS: [f64; 3] = [HOST_LIMIT, SUBNET_LIMIT, PREFIX_LIMIT];
+pub(super) const LIMITS: [f64; 3] = [HOST_LIMIT, SUBNET_LIMIT, PREFIX_LIMIT];
+/// A flood's traffic, in limits.
+pub(super) const FLOOD_LOAD: f64 = 2.05;
 /// How wrong a node's clock may be throughout.
 const SKEW_MS: i64 = 300;
 /// The only controller whose clock is ever wrong. With a second, true time itself would be.
@@ -40,16 +42,22 @@ fn last_flood(load: Load) -> f64 {
 
 impl Setup {
     pub(super) fn plan(&self) -> Plan {
-        plan(self.seed, self.load, self.role("collector").count())
+        let spared: Vec<bool> = self.role("collector").map(|node| self.is_spared(node)).collect();
+        plan(self.seed, self.load, &self.stages, &spared)
+    }
+
+    pub(super) fn last_flood(&self) -> f64 {
+        last_flood(self.load)
     }
 }
 
-pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
+/// `spared` says of each collector whether half of the floods avoid it.
+pub(super) fn plan(seed: u64, load: Load, stages: &Stages, spared: &[bool]) -> Plan {
     let end = last_flood(load);
-    let mut plan = Plan::silent(seed, end + CALM, load.routers.into(), collectors);
+    let mut plan = Plan::silent(seed, end + CALM, load.routers.into(), spared.len());
     plan.budget = BUDGET;
     plan.untidy_routers(&[Format::Ipfix, Format::V9, Format::Sflow]);
-    everyday(&mut plan, load);
+    everyday(&mut plan, load, stages.wide_row);
     for router in &mut plan.routers {
         router.clock_error_ms = plan.random.random_range(-2000..2000);
         router.duplicate = 0.01;
@@ -63,7 +71,7 @@ pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
         hot_victim(&mut plan, load.rate.into(), during);
     }
     innocents(&mut plan, load.floods / 2);
-    floods(&mut plan, load);
+    floods(&mut plan, load, stages.wide_row, spared);
     for (nth, from) in (WIDE_FROM..load.seconds).step_by(WIDE_EVERY).enumerate() {
         for row in [format!("11.{nth}.0.0/16"), format!("3fff:{nth:x}::/32")].map(|text| net(&text)) {
             plan.customers.add("victim-rows", row, Some(LIMITS));
@@ -71,13 +79,23 @@ pub(super) fn plan(seed: u64, load: Load, collectors: usize) -> Plan {
             flood(&mut plan, row, &[UDP], PREFIX_LIMIT, onset..end.min(f64::from(from + 30)));
         }
     }
+    if let Some(from) = stages.storm {
+        stages::storm(&mut plan, from.into(), stages.storm_victims);
+    }
+    if let Some(at) = stages.reload {
+        stages::new_row(&mut plan, at.into());
+    }
     plan
 }
 
-fn everyday(plan: &mut Plan, load: Load) {
-    plan.background(load.rate.into(), load.customers.into());
+fn everyday(plan: &mut Plan, load: Load, has_wide_row: bool) {
+    let wide = if has_wide_row { f64::from(load.rate) / 3.0 } else { 0.0 };
+    plan.background(f64::from(load.rate) - wide, load.customers.into());
     // The last stream gives each router a datagram in every tick. It is nobody's, so its weight does not matter.
     let ticking = plan.streams.pop().map(|stream| Stream { scale: 4096, ..stream });
+    if has_wide_row {
+        stages::wide_row(plan, wide);
+    }
     let weights: Vec<usize> =
         plan.routers.iter().map(|_| plan.random.random_range(1..=ROUTER_SPREAD)).collect();
     for stream in &mut plan.streams {
@@ -101,7 +119,7 @@ fn innocents(plan: &mut Plan, count: u32) {
     }
 }
 
-fn floods(plan: &mut Plan, load: Load) {
+fn floods(plan: &mut Plan, load: Load, has_wide_row: bool, spared: &[bool]) {
     let (count, end) = (load.floods * load.seconds / 60, last_flood(load));
     let host_limit = |plan: &Plan, host: IpNet| {
         let row = plan.customers.owner(host.addr()).and_then(|row| plan.customers.rows[row].limits);
@@ -113,13 +131,21 @@ fn floods(plan: &mut Plan, load: Load) {
         let target = match (index % 10, index / 10) {
             (0, nth) => net(&format!("100.{}.{}.0/24", 64 + nth / 256, nth % 256)),
             (1, _) => net(&format!("2001:db9:{:x}::{:x}", index % 65_536, 1 + index / 65_536)),
+            (2, nth) if has_wide_row => stages::wide_victim(nth),
             _ => plan.victim(),
         };
         let limit = if index % 10 == 0 { SUBNET_LIMIT } else { host_limit(plan, target) };
         let own = (from.floor() - 10.0).max(0.0)..until + 5.0;
         plan.wire(target, &[TCP], limit * 0.1, own, &RATES[1..2], Pace::EvenInner);
         let mix = [UDP, TCP, if target.addr().is_ipv4() { ICMP } else { 58 }, 47, 50];
+        let first = plan.streams.len();
         flood(plan, target, if index % 8 == 3 { &mix } else { &mix[..1] }, limit, from..until);
+        if spared.contains(&true) && plan.random.random_bool(0.5) {
+            for stream in &mut plan.streams[first..] {
+                stream.routers.retain(|&router| !spared[plan.routers[router].collectors[0]]);
+            }
+            plan.blocks.last_mut().expect("the flood has one").avoids_site = true;
+        }
         if index % 10 == 0 {
             let innocent = plan.victim();
             let rate = host_limit(plan, innocent) * 0.85;
@@ -153,8 +179,8 @@ fn hot_victim(plan: &mut Plan, rate: f64, during: Range<f64>) {
 /// It is sampled at random while it is being proved. Then it keeps clear of the boundaries, so that totals stay exact.
 fn flood(plan: &mut Plan, target: IpNet, protocols: &[u8], limit: f64, during: Range<f64>) {
     let proved = during.start.ceil() + 1.0;
-    plan.wire(target, protocols, limit * 2.05, during.start..proved, &RATES, Pace::Random);
-    plan.wire(target, protocols, limit * 2.05, proved..during.end, &RATES, Pace::EvenInner);
+    plan.wire(target, protocols, limit * FLOOD_LOAD, during.start..proved, &RATES, Pace::Random);
+    plan.wire(target, protocols, limit * FLOOD_LOAD, proved..during.end, &RATES, Pace::EvenInner);
     let block = plan.block(target, during);
     (block.prompt, block.protocols) = (true, protocols.iter().copied().map(protocol_name).collect());
     // Three of five leave 0.82 times the limit, and the target's own traffic.

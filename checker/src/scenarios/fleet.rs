@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 
 use crate::check::Report;
 use crate::cluster::ip;
-use crate::fleet::{judge, prepare};
+use crate::fleet::{Stages, judge, prepare};
 use crate::record::Clock;
 use crate::run::Setting;
 
@@ -20,6 +20,19 @@ const OUTAGE: (f64, f64) = (15.0, 20.0);
 const FAULTS_FROM: u32 = 35;
 
 pub(super) fn fleet(setting: &Setting) -> Result<Report> {
+    on_six_hosts(setting, FAULTS_FROM, Stages::default())
+}
+
+/// Every stage in turn, in place of the seeded faults.
+pub(super) fn staged_fleet(setting: &Setting) -> Result<Report> {
+    let (restart_collectors, reload, storm) = (Some(40), Some(60), Some(100));
+    let spared_site = Some(SITES[0].into());
+    let stages =
+        Stages { wide_row: true, spared_site, restart_collectors, reload, storm, storm_victims: 500 };
+    on_six_hosts(setting, u32::MAX, stages)
+}
+
+fn on_six_hosts(setting: &Setting, faults_from: u32, stages: Stages) -> Result<Report> {
     let (folder, dir) = (&setting.folder, setting.folder.join("fleet"));
     let hosts: Vec<String> = (1..=6).map(|host| format!("198.51.100.{host}")).collect();
     ip("link set lo up")?;
@@ -34,7 +47,15 @@ pub(super) fn fleet(setting: &Setting) -> Result<Report> {
         );
     }
     fs::write(folder.join("hosts.toml"), inventory)?;
-    prepare(&setting.binary, &dir, &folder.join("hosts.toml"), setting.seed, FAULTS_FROM, setting.soak.load)?;
+    prepare(
+        &setting.binary,
+        &dir,
+        &folder.join("hosts.toml"),
+        setting.seed,
+        faults_from,
+        setting.soak.load,
+        stages,
+    )?;
 
     let clock = Clock { origin: Clock::starting_soon().origin + 10 };
     let step = |name: &str, out: &str| -> Result<Command> {
@@ -63,5 +84,10 @@ pub(super) fn fleet(setting: &Setting) -> Result<Report> {
         format!("name = 'a host dies'\non = ['{host}']\nharm = 'Down'\nfrom = {from}\nuntil = {until}");
     fs::write(&timeline, format!("[[failure]]\n{failure}\n"))?;
     let outs = hosts.iter().map(String::as_str).chain(["observer"]);
-    judge(&dir, &outs.map(|out| folder.join(out).join("record.jsonl")).collect::<Vec<_>>(), Some(&timeline))
+    judge(
+        &dir,
+        &outs.map(|out| folder.join(out).join("record.jsonl")).collect::<Vec<_>>(),
+        Some(&timeline),
+        None,
+    )
 }

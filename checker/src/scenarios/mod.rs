@@ -35,6 +35,7 @@ type Scenario = fn(&Setting) -> Result<Report>;
 /// The longest come first, so that a parallel run ends early.
 pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("fleet", fleet::fleet),
+    ("staged-fleet", fleet::staged_fleet),
     ("full-disks", shards::full_disks),
     ("saved-minutes", shards::saved_minutes),
     ("returning-floods", strain::returning_floods),
