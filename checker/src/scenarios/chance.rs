@@ -50,3 +50,23 @@ pub(super) fn chance(setting: &Setting) -> Result<Report> {
     }
     Run::start(setting, plan)?.finish()
 }
+
+/// `check`, `explain` and `status` say how long a flood takes at a limit that is worth 5 samples, and it takes no longer.
+pub(super) fn low_worth(setting: &Setting) -> Result<Report> {
+    let (mut plan, victim) = (Plan::usual(setting.seed, 26.0), net("100.64.0.1"));
+    plan.routers.iter_mut().for_each(|router| router.sampling = 1000);
+    plan.customers.add("small", net("100.64.0.0/24"), Some([5.0, SUBNET_LIMIT, PREFIX_LIMIT]));
+    let seconds = seconds_to_prove(2.0, 5.0);
+    plan.flood(victim, 10.0, 14.0..26.0).due = Some(14.0 + seconds + 1.0);
+    let mut run = Run::start(setting, plan)?;
+    for (verb, argument) in [("check", None), ("explain", Some("100.64.0.1")), ("status", None)] {
+        let output = run.at(10.0).cluster.command(verb).args(argument).output()?;
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+        run.expect(
+            text.contains(&format!("{seconds:.1} s")),
+            "a limit of low worth is named with its time",
+            text,
+        );
+    }
+    run.finish()
+}

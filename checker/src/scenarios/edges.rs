@@ -114,7 +114,7 @@ fn discards((key, paths): &(String, String), target: IpNet) -> bool {
 }
 
 /// A GoBGP daemon on an address of this namespace, with one neighbour.
-struct Speaker {
+pub(super) struct Speaker {
     process: Child,
     api_port: u16,
 }
@@ -146,13 +146,13 @@ impl Speaker {
     }
 
     /// Its routes of a family, each with the text of its paths.
-    fn routes(&self, family: &str) -> Vec<(String, String)> {
+    pub(super) fn routes(&self, family: &str) -> Vec<(String, String)> {
         let table: Value =
             serde_json::from_str(&self.ask(&format!("global rib -a {family} -j"))).unwrap_or_default();
         table.as_object().into_iter().flatten().map(|(key, paths)| (key.clone(), paths.to_string())).collect()
     }
 
-    fn discards(&self, target: IpNet) -> bool {
+    pub(super) fn discards(&self, target: IpNet) -> bool {
         let family = if target.addr().is_ipv4() { "ipv4-flowspec" } else { "ipv6-flowspec" };
         self.routes(family).iter().any(|route| discards(route, target))
     }
@@ -165,8 +165,8 @@ impl Drop for Speaker {
 }
 
 /// Starts a run whose first edge speaks BGP. Returns its daemon and the router too.
-fn start_with_bgp(setting: &Setting, mut plan: Plan) -> Result<(Run, Speaker, Speaker)> {
-    plan.settings.push(BGP);
+pub(super) fn start_with_bgp(setting: &Setting, mut plan: Plan) -> Result<(Run, Speaker, Speaker)> {
+    plan.settings.insert(0, BGP);
     ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
         .into_iter()
         .try_for_each(ip)?;

@@ -6,6 +6,7 @@ mod commands;
 mod controllers;
 mod detection;
 mod edges;
+mod escalation;
 mod files;
 mod fleet;
 mod history;
@@ -17,6 +18,7 @@ mod members;
 mod overload;
 mod plans;
 mod policy;
+mod records;
 mod routers;
 mod sampling;
 mod shards;
@@ -24,6 +26,7 @@ pub(crate) mod soak;
 mod strain;
 mod timing;
 mod upgrade;
+mod wide_row;
 
 use anyhow::{Context, Result};
 
@@ -37,6 +40,11 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("fleet", fleet::fleet),
     ("staged-fleet", fleet::staged_fleet),
     ("full-disks", shards::full_disks),
+    ("attack-records", records::attack_records),
+    ("escalation", escalation::escalation),
+    ("restore", records::restore),
+    ("wide-row", wide_row::wide_row),
+    ("tokens-and-audit", records::tokens_and_audit),
     ("saved-minutes", shards::saved_minutes),
     ("returning-floods", strain::returning_floods),
     ("stuck-commits", strain::stuck_commits),
@@ -45,6 +53,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("storm-v6", strain::storm_v6),
     ("second-rule", plans::second_rule),
     ("go-live", plans::go_live),
+    ("first-week", plans::first_week),
     ("stale-files", plans::stale_files),
     ("unchosen-limits", plans::unchosen_limits),
     ("bgp-edge", edges::bgp),
@@ -129,6 +138,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("late-bursts", detection::late_bursts),
     ("stalled-exporter", detection::stalled_exporter),
     ("thresholds", detection::thresholds),
+    ("low-worth", chance::low_worth),
     ("rising-floods", detection::rising_floods),
     ("carpets", detection::carpets),
     ("nesting", detection::nesting),

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::policy::expect_alert;
 use crate::check::Report;
@@ -110,5 +110,42 @@ pub(super) fn unchosen_limits(setting: &Setting) -> Result<Report> {
     plan.flood(net("100.64.0.1"), HOST_LIMIT * 2.05, 7.0..20.0).prompt = true;
     let mut run = Run::start(setting, plan)?;
     expect_alert(run.at(11.0), unchosen);
+    run.finish()
+}
+
+/// The manual's first week: a flood only alerts, `preview` lists it alone, a stale folder is pulled, and blocking begins.
+pub(super) fn first_week(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 50.0);
+    plan.settings.push(("alert_only = false", "alert_only = true"));
+    let [victim, innocent] = [plan.victim(), plan.victim()];
+    plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..50.0);
+    let block = plan.flood(victim, HOST_LIMIT * 2.05, 6.0..50.0);
+    (block.not_before, block.due) = (34.0, Some(45.0));
+    let mut run = Run::start(setting, plan)?;
+    let preview: Value = serde_json::from_str(&run.at(14.0).operate("preview --from 1m --json")?)?;
+    let findings = preview["now"]["findings"].as_array().into_iter().flatten();
+    let holds = findings.map(|finding| &finding["target"]).eq([&json!(victim)]);
+    run.expect(holds, "a preview lists what would be blocked now, and nothing else", &preview);
+    let version = run.get("controller-0", "/api/v1/plans").1["version"].clone();
+    let codes = [1, 2].map(|nth| {
+        let rows = json!({ "based_on": version, "rows": [{ "prefix": format!("100.64.{nth}.0/24") }] });
+        run.call(
+            &format!("controller-{nth}"),
+            "PUT",
+            &format!("/api/v1/customers/by-controller-{nth}"),
+            Some(rows),
+        )
+        .0
+    });
+    run.expect(
+        codes == [200, 409],
+        "of two changes based on one plan, the second is refused",
+        format!("{codes:?}"),
+    );
+    run.at(23.0).operate("plan pull")?;
+    run.operate("reload")?;
+    run.at(34.0).operate("plan go-live")?;
+    let (_, found) = run.at(46.0).get("controller-0", "/api/v1/lookup/100.64.1.1");
+    run.expect(found["customer"] == "by-controller-1", "a pulled folder keeps others' changes", found);
     run.finish()
 }
