@@ -29,7 +29,7 @@ const RELOAD_SECONDS: f64 = 20.0;
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Stages")]
 pub(crate) struct Stages {
-    /// Give one /11 a third of the everyday records, and a tenth of the floods.
+    /// Give one /11 a third of the everyday records, and an eighth of the floods.
     #[arg(long)]
     pub wide_row: bool,
     /// The site that will be cut off. Half of the floods avoid its routers, so the other sites see them whole.
@@ -81,11 +81,11 @@ pub(super) fn wide_row(plan: &mut Plan, rate: f64) {
     plan.stream(table, rate, 0.0..plan.seconds).inner = true;
 }
 
-/// A host of the wide row. No two in a row are near each other.
-pub(super) fn wide_victim(nth: u32) -> IpNet {
-    IpNet::from(std::net::IpAddr::from(Ipv4Addr::from_bits(
-        (20 << 24) + nth.wrapping_mul(0x51_7f31) % (1 << 21),
-    )))
+/// A host in an even /24 of the wide row, or an odd /24. No two in turn are near each other.
+pub(super) fn wide_victim(nth: u32, is_subnet: bool) -> IpNet {
+    let subnet = nth * 1237 % 4096 * 2 + u32::from(is_subnet);
+    let (host, length) = if is_subnet { (0, 24) } else { (1 + nth / 4096, 32) };
+    net(&format!("20.{}.{}.{host}/{length}", subnet / 256, subnet % 256))
 }
 
 /// Hosts at twice their limits, each in a /24 of its own.

@@ -121,20 +121,21 @@ fn innocents(plan: &mut Plan, count: u32) {
 
 fn floods(plan: &mut Plan, load: Load, has_wide_row: bool, spared: &[bool]) {
     let (count, end) = (load.floods * load.seconds / 60, last_flood(load));
-    let host_limit = |plan: &Plan, host: IpNet| {
-        let row = plan.customers.owner(host.addr()).and_then(|row| plan.customers.rows[row].limits);
-        row.expect("each victim's row has limits")[0]
+    let limit_of = |plan: &Plan, target: IpNet| {
+        let row = plan.customers.owner(target.addr()).and_then(|row| plan.customers.rows[row].limits);
+        row.expect("each victim's row has limits")[usize::from(target.prefix_len() == 24)]
     };
     for index in 0..count {
         let from = plan.phase((8.0 + (end - 12.0) * f64::from(index) / f64::from(count)).floor());
         let until = end.min(from.floor() + f64::from(plan.random.random_range(FLOOD_SECONDS)));
         let target = match (index % 10, index / 10) {
+            (0, nth) if has_wide_row && nth % 4 == 0 => stages::wide_victim(nth, true),
             (0, nth) => net(&format!("100.{}.{}.0/24", 64 + nth / 256, nth % 256)),
             (1, _) => net(&format!("2001:db9:{:x}::{:x}", index % 65_536, 1 + index / 65_536)),
-            (2, nth) if has_wide_row => stages::wide_victim(nth),
+            (2, nth) if has_wide_row => stages::wide_victim(nth, false),
             _ => plan.victim(),
         };
-        let limit = if index % 10 == 0 { SUBNET_LIMIT } else { host_limit(plan, target) };
+        let limit = limit_of(plan, target);
         let own = (from.floor() - 10.0).max(0.0)..until + 5.0;
         plan.wire(target, &[TCP], limit * 0.1, own, &RATES[1..2], Pace::EvenInner);
         let mix = [UDP, TCP, if target.addr().is_ipv4() { ICMP } else { 58 }, 47, 50];
@@ -148,7 +149,7 @@ fn floods(plan: &mut Plan, load: Load, has_wide_row: bool, spared: &[bool]) {
         }
         if index % 10 == 0 {
             let innocent = plan.victim();
-            let rate = host_limit(plan, innocent) * 0.85;
+            let rate = limit_of(plan, innocent) * 0.85;
             plan.wire(innocent, &[UDP], rate, from.floor()..until, &RATES[1..2], Pace::EvenInner);
         }
     }
