@@ -243,3 +243,21 @@ It now values each silence once. The example `costs`, with 1,000 quiet rules and
 | 40 s | 310 ms, 435 ms | 26 ms, 19 ms |
 
 A count is due every 400 ms and goes before all input, so one of 435 ms leaves no time to catch up.
+
+## Rules that ended late in the half-hour soak
+
+In that run 334 of 17,212 rules went late with no fault of a controller to excuse it. The observer's record has each rule's end, and the three
+controllers' reasons for holding had been polled. The late ends came in bursts of 56 to 96, each 63 s after one collector was cut off or one machine lost power.
+Just then about a seventh of the quiet rules were held because "deltas are missing", from a collector that carried a sixtieth of their floods.
+
+| kind | cause | now |
+| --- | --- | --- |
+| A seventh of all counts restart at a collector's fault | A replica that lacked *any* collector's deltas within four seconds of a flood's start could bound *no* later loss, for the rule's life. With a collector's fault every 40 s, that was every seventh rule, at all three replicas. | The doubt is about that collector alone. It ends when that loss has ended and the siblings have sent their shares, since nobody can then know more. |
+| One lost datagram holds a rule (seed 5003899) | A stalled edge reported four seconds' drops at once. That became the flood's peak, and so the allowance was four times too large. | The enforcer marks what its earlier pace explains of a report after a silence. The report is as loud as before, and only the peak leaves that part out. |
+| One shard's rules are held for 10 to 15 s | All three replicas were behind, so their windows lacked every collector. | Unchanged. Those seconds turn quiet once they are read again, so only the rules that are due meanwhile go late. |
+
+The first fix for the stall was in the controller, from the gap between an edge's seconds with drops. Its test passed and the seed still failed, because
+all controllers had restarted during that stall. Only the enforcer has the whole history. Taking the backlog off the rate itself would have needed no new field,
+but a pulse over the limit after a minute of silence could then pass for a quiet second.
+
+A cut site still holds about half of the rules. A third of the collectors is then missing, and the sum of their peaks is over the limit of a flood at twice the limit. The contract asks for that allowance.

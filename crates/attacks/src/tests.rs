@@ -32,7 +32,8 @@ fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
 }
 
 fn drops(epoch: Epoch, count: u64) -> Drops {
-    let dropped = Dropped { target: target(), rate: packets(count), added: packets(count) };
+    let dropped =
+        Dropped { target: target(), rate: packets(count), backlog: packets(0), added: packets(count) };
     Drops { epoch, filters: vec![dropped], uncounted: Vec::new() }
 }
 

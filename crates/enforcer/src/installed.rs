@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport, INSTALLATIONS};
+use floodwall_wire::edge::{Drops, EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
@@ -131,9 +131,7 @@ impl Installed {
             let filters = self.entries.values().map(|entry| &*entry.filter);
             let uncounted =
                 filters.filter(|filter| lacks_posts && is_hidden(filter)).map(|it| it.target).collect();
-            let filters = self.entries.iter_mut().filter_map(|(target, entry)| {
-                entry.meter.take().map(|(rate, added)| Dropped { target: *target, rate, added })
-            });
+            let filters = self.entries.iter_mut().filter_map(|(target, entry)| entry.meter.take(*target));
             Drops { epoch, filters: filters.collect(), uncounted }
         });
         self.is_shortfall_new = false;

@@ -5,11 +5,16 @@
 //! is halved. So each report is spread back to the one before it, over a second at most, and the rate is the
 //! most in any one-second span. A span counts for no more than its last report's own pace, or the tail of a
 //! flood would make the following second loud too.
+//!
+//! A report after a silence is either a pulse or the backlog of a stall. It is loud either way, but what the earlier
+//! pace explains of it is marked, so that it does not pass for the flood's peak.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_model::{Instant, Volume};
+use floodwall_wire::edge::Dropped;
+use ipnet::IpNet;
 
 const SECOND_US: i64 = 1_000_000;
 /// Reports this close together are one.
@@ -21,6 +26,9 @@ pub(crate) struct Meter {
     /// The reports that reach into the last second: 21 at most.
     reports: VecDeque<Report>,
     rate: Volume,
+    /// The same without backlogs, and the highest that it has been.
+    sure_rate: Volume,
+    pace: Volume,
     added: Volume,
     pub(crate) total: Volume,
 }
@@ -31,6 +39,8 @@ struct Report {
     to: Instant,
     /// It broke a silence, so how long it covers shows only from the pace of the next.
     is_first: bool,
+    /// The microseconds between the report before it and `from`.
+    idle: i64,
     dropped: Volume,
 }
 
@@ -53,26 +63,34 @@ impl Meter {
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
             last => {
+                let idle = last.as_ref().map_or(0, |last| (second_ago.0 - last.to.0).max(0));
                 let last = last.filter(|last| now - last.to < SILENCE);
                 let from = last.as_ref().map_or(second_ago, |last| last.to.max(second_ago));
                 let is_first = last.is_none();
                 if let Some(first) = last.filter(|last| last.is_first) {
                     first.from = Instant(first.to.0 - (now.0 - from.0));
                 }
-                self.reports.push_back(Report { from, to: now, is_first, dropped });
+                self.reports.push_back(Report { from, to: now, is_first, idle, dropped });
                 self.reports.retain(|report| report.to > second_ago);
             }
         }
         let Some(last) = self.reports.back() else { return };
         let start = last.to.0 - SECOND_US;
         let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
-        self.rate = self.rate.zip(span.zip(last.during(SECOND_US), u64::min), u64::max);
+        let rate = span.zip(last.during(SECOND_US), u64::min);
+        let idle = self.reports.iter().map(|report| report.idle).sum::<i64>() as f64 / SECOND_US as f64;
+        let sure = rate.zip(self.pace, |rate, pace| {
+            rate.saturating_sub((pace as f64 * idle) as u64).max(rate.min(pace))
+        });
+        (self.rate, self.sure_rate) = (self.rate.zip(rate, u64::max), self.sure_rate.zip(sure, u64::max));
     }
 
     /// The highest rate and the amount dropped since the last call, if anything was dropped.
-    pub(crate) fn take(&mut self) -> Option<(Volume, Volume)> {
-        let taken = (std::mem::take(&mut self.rate), std::mem::take(&mut self.added));
-        (taken.1 != Volume::ZERO).then_some(taken)
+    pub(crate) fn take(&mut self, target: IpNet) -> Option<Dropped> {
+        let [rate, sure, added] = [&mut self.rate, &mut self.sure_rate, &mut self.added].map(std::mem::take);
+        self.pace = self.pace.zip(sure, u64::max);
+        let backlog = rate.zip(sure, u64::saturating_sub);
+        (added != Volume::ZERO).then_some(Dropped { target, rate, backlog, added })
     }
 }
 
@@ -80,11 +98,25 @@ impl Meter {
 mod tests {
     use super::*;
 
-    fn peak(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> u64 {
+    fn measure(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> Dropped {
         for (ms, packets) in reports {
             meter.add(Volume { packets, bytes: 0 }, Instant(ms * 1000));
         }
-        meter.take().map_or(0, |(rate, _)| rate.packets)
+        meter.take(IpNet::default()).unwrap()
+    }
+
+    fn peak(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> u64 {
+        measure(meter, reports).rate.packets
+    }
+
+    #[test]
+    fn what_piled_up_in_a_stall_is_loud_and_marked_as_a_backlog() {
+        for (report, backlog) in [(4000, 3000), (9000, 3000), (1000, 0)] {
+            let mut meter = Meter::default();
+            assert_eq!(peak(&mut meter, (0..=20).map(|tenth| (tenth * 100, 100))), 1000);
+            let dropped = measure(&mut meter, [(6000, report - 1), (6010, 1), (6100, 100)]);
+            assert_eq!((dropped.rate.packets, dropped.backlog.packets), (report, backlog));
+        }
     }
 
     #[test]

@@ -106,7 +106,12 @@ fn decide(rules: usize, packets: u64, lag: usize) {
             continue;
         }
         let rate = Volume { packets: if tenth < 50 { 1000 } else { packets }, bytes: 0 };
-        let filters = ledger.filters().map(|filter| Dropped { target: filter.target, rate, added: rate });
+        let filters = ledger.filters().map(|filter| Dropped {
+            target: filter.target,
+            rate,
+            backlog: Volume::ZERO,
+            added: rate,
+        });
         let drops = Drops {
             epoch: now.epoch() - 1,
             filters: filters.filter(|_| rate.packets > 0).collect(),

@@ -17,7 +17,7 @@
 //! are never quiet, so they run a separate, much longer hold, after which the filter is lifted to look. The rule
 //! stays in force meanwhile: the first proof puts its filter back, and only quiet seconds end it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
@@ -143,8 +143,10 @@ pub(crate) struct Tally {
     missing: (Arc<[Missing]>, Vec<u16>),
     /// The newest second in which an edge could not count its drops, and that edge.
     uncounted: Option<(Epoch, NodeName)>,
-    /// The most that all edges have dropped in a second.
+    /// The most that all edges have dropped in a second, without their backlogs.
     pub(crate) peak_drops: Volume,
+    /// The backlogs in the drops of the last few seconds that had any.
+    backlogs: BTreeMap<Epoch, Volume>,
     /// By the edge's index.
     shares: Vec<Share>,
     /// What all edges have dropped.
@@ -219,6 +221,10 @@ impl Tally {
     pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped) {
         let share = self.share_mut(edge);
         (share.peak, share.total) = (share.peak.zip(dropped.rate, u64::max), share.total + dropped.added);
+        if dropped.backlog != Volume::ZERO {
+            self.backlogs.retain(|second, _| *second > epoch - SHOWN_SECONDS);
+            *self.backlogs.entry(epoch).or_default() += dropped.backlog;
+        }
         self.dropped += dropped.added;
         if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);
@@ -226,7 +232,8 @@ impl Tally {
         }
         if let Some((_, sum)) = self.drops.iter_mut().rfind(|(second, _)| *second == epoch) {
             *sum += dropped.rate;
-            self.peak_drops = self.peak_drops.zip(*sum, u64::max);
+            let backlog = self.backlogs.get(&epoch).copied().unwrap_or_default();
+            self.peak_drops = self.peak_drops.zip(sum.zip(backlog, u64::saturating_sub), u64::max);
         }
         if let Some(second) = self.second(epoch) {
             second.drops += dropped.rate;

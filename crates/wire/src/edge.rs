@@ -57,6 +57,8 @@ pub struct Dropped {
     pub target: IpNet,
     /// The most in any one-second span that ended in this second.
     pub rate: Volume,
+    /// The part of `rate` that may belong to earlier seconds, in which the edge's counts were held up.
+    pub backlog: Volume,
     /// Everything since the last report.
     pub added: Volume,
 }

@@ -415,6 +415,17 @@ fn a_dead_collector_is_worth_its_part_of_what_the_edges_dropped_if_the_replicas_
 }
 
 #[test]
+fn drops_that_piled_up_in_a_stall_do_not_make_the_flood_look_larger() {
+    for (backlog, is_held) in [(12_000, false), (0, true)] {
+        let mut rig = Rig::flooded();
+        rig.pass(1, &Second { backlog, ..Second::quiet().dropped([Some(15_000), Some(0)]) });
+        let told = Some(Told { seen: vec![], allowance: 100, missing_part: 0.2 });
+        let without = Second { replicas: [told, None, None], ..Second::quiet() };
+        assert_eq!(rig.lasts(&without).is_none(), is_held, "{backlog}");
+    }
+}
+
+#[test]
 fn a_controller_that_restarts_after_the_drops_have_stopped_still_knows_how_large_the_flood_was() {
     let mut rig = Rig::flooded();
     rig.pass(5, &Second::quiet().dropped([Some(3000), Some(3000)]));

@@ -70,6 +70,8 @@ pub(crate) struct Second {
     /// The edges are full, with room for this many rules.
     pub(crate) room_for: Option<u32>,
     pub(crate) abilities: Abilities,
+    /// The part of each edge's drops that piled up in a stall.
+    pub(crate) backlog: u64,
 }
 
 #[derive(Clone, Default)]
@@ -93,6 +95,7 @@ impl Second {
             stuck_at: None,
             room_for: None,
             abilities: Abilities::ALL,
+            backlog: 0,
         }
     }
 
@@ -234,8 +237,12 @@ impl Rig {
 
     /// An edge that has just dropped this much for an orphan presents it. Returns whether it is dismissed.
     pub(crate) fn present(&mut self, edge: &str, orphan: &Orphan, dropped: u64) -> bool {
-        let filters =
-            vec![Dropped { target: orphan.target, rate: packets(dropped), added: packets(dropped) }];
+        let filters = vec![Dropped {
+            target: orphan.target,
+            rate: packets(dropped),
+            backlog: packets(0),
+            added: packets(dropped),
+        }];
         let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
         let orphans = vec![Orphan { version: self.ledger.version(), ..orphan.clone() }];
         let report = EdgeReport { drops, orphans, ..EdgeReport::default() };
@@ -357,7 +364,12 @@ impl Rig {
 
     /// An edge says that it is dropping a target that has no rule.
     pub(crate) fn report_provisional_drops(&mut self, edge: &str, target: &str) {
-        let filters = vec![Dropped { target: net(target), rate: packets(LIMIT), added: packets(LIMIT) }];
+        let filters = vec![Dropped {
+            target: net(target),
+            rate: packets(LIMIT),
+            backlog: packets(0),
+            added: packets(LIMIT),
+        }];
         let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
         self.decider.handle_edge(
             &edge.into(),
@@ -376,8 +388,12 @@ impl Rig {
         for (index, count) in second.edges.iter().enumerate() {
             let Some(dropped) = count.map(packets) else { continue };
             let held = || self.ledger.filters().filter(|filter| !filter.classes.is_empty());
-            let filters =
-                held().map(|filter| Dropped { target: filter.target, rate: dropped, added: dropped });
+            let filters = held().map(|filter| Dropped {
+                target: filter.target,
+                rate: dropped,
+                backlog: packets(second.backlog),
+                added: dropped,
+            });
             let filters = filters.filter(|_| dropped != Volume::ZERO).collect();
             let targets = held().map(|filter| filter.target);
             let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
