@@ -4,7 +4,67 @@
 code. Runs on separate machines say so. All others were on one 32-vCPU virtual machine that other work kept busy,
 at a load average of 20 to 220. The newest runs come first.
 
-## For 0.4.0
+## For 0.4.0: the last round
+
+### The mixes, held to the interface's text
+
+Each allowance in `mixes.rs` was set against the text. On 8cfeb71 the strict version failed far more seeds than the old one, which failed about 2 in 1,000.
+
+| failures in seeds 0 to 1,000 | |
+| --- | --- |
+| innocent traffic is blocked | 0 |
+| a short flood is missed | 2 |
+| a flood is late, mostly in a new IPFIX router's first two seconds | 15 |
+| a complete window holds a misplaced record, in a disturbance | 16 |
+| a window that no disturbance overlaps stays partial | 146 |
+
+| removed | why |
+| --- | --- |
+| No burst at a worth of 150 behind a router that wobbles. | It is steady, and the promise is from 100. Worths of 145 and 150 are the hardest, and both are drawn. |
+| 25 s of partial windows, and misplacement by a step's size, after any step near another fault. | Most such steps show. |
+| Misplacement by a gradual IPFIX delay, by three times a timer's pause, by a second behind an idle router, or by 130 ms and the jitter. | The text gives 50 ms, what a coarse exporter allows, and 100 ms for a steady one. |
+| Partial windows for 2 s before and after each fault, for a second after an sFlow backlog, and around an idle IPFIX router's first flood. | They overlap no disturbance. |
+| No deadline of one second in a router's first five, and none for a lasting flood behind a steady router. | The text makes no exception. |
+| A two-second flood was not owed at all near a slower sFlow path. | It is, once it differs from a backlog. |
+
+Steps of the time of day in v5 and v9, which 0.3.0's mixes had and the later ones had lost, are back. A block before its flood no longer counts as timely, and a steady, prompt router's windows must settle in 4 s.
+
+| kept | why |
+| --- | --- |
+| Windows may be partial for 25 s after a step back that is no larger than the gap between the datagrams around it, in or just before a delay. | It sends the same bytes as a delay that stays. The step's windows are owed as complete after 5 s, and the delay's must not be complete and wrong. A delay can last any time, so the text gives no length, and partial is the safe side. |
+| Any other step has its 5 s from the end of the faults that it meets. | While a delay changes, a larger step with a longer delay sends the same bytes. |
+| A short flood beside a suddenly slower sFlow path is excused if, spread evenly from the silence, it would not be blocked. | An agent that stalls while its uptime stands still sends the same bytes, and the text says to judge a backlog so. |
+| A move of up to 100 ms, or an IPFIX pause more, a step that another fault cancels, and a delay that was there from the first datagram misplace records by their size. | The text says so of a step that does not show, and takes the quickest datagrams to arrive at once. |
+| A window may be partial if it was still waiting for its exporter when a disturbance began. | It waits for the lag and a second more. |
+
+Two checks are stricter than the text. A steady router's records must be passed on in the tick that reads them, since the time to block depends on it. And from 200 records a second innocent traffic
+must not even cross its limit, which is what the text asks when each record holds many packets. One is more lenient: a lasting flood's deadline runs from its samples' arrival, and a delay may still add its length.
+
+### Changed tests, read by somebody who did not change them
+
+| change | verdict |
+| --- | --- |
+| 8aebf5a: the first flood after a leader's death may take 85 ms at 400 edges, and had 45. | Accepted. The test runs in simulated time, and both limits are a follower's hold plus 5 ms. The hold was doubled on purpose, and the next flood still has 12 ms. |
+| 6376dbb: the dashboard's test waits until two controllers have stopped. | Accepted. No assertion changed, and the wait makes true what the test assumed. |
+| 8cc9f7f: a window may be a 503 once all three replicas have been down together. | Accepted. It excuses only a 503, and only for older windows, which are held in memory. |
+| 85bef3d and b3a4e16: IPFIX routers on timers. | Accepted. Windows must now be complete, which is stricter, and exact to a pause, which the text allows. The longest pause sets the margin for all of a scenario's routers, so `mixes.rs` is the closer check. |
+| 3902794: a provisional filter goes by a dismissal, and not by a settlement. | As strict. The test that went was of a timer that went, and its successors hold a filter for longer. |
+
+### New scenarios
+
+The manual and the interface were read for promises that no scenario held. That gave `escalation`, `tokens-and-audit`, `attack-records`, `restore`, `first-week`, `low-worth`, `wide-row` and `staged-fleet`.
+[What is still unchecked](../checker/README.md#not-checked-here) is listed with the checker. Three first drafts were wrong. `escalation` left out a required setting, `first-week` gave two customers one prefix,
+and `attack-records` did not allow counts their 0.1%.
+
+The judge of runs on several machines now holds a failure to 1.2 s at p99, and to 2 s at most, for floods of which the collectors in reach see twice the limit. Before, it held all floods to 2 s, and still does if none is seen whole.
+
+| | where | what happened on 8cfeb71 |
+| --- | --- | --- |
+| CA | seven machines in three sites, 3 M records a second on two shards, seed 11002 | A storm of 20,000 hosts overwhelmed the replicas. 359 floods were missed, others were up to 30 s late, and 14 windows were never mended. A site's cut, a restart of collectors and a reload each had a p99 of 587 to 615 ms. |
+| CB | `attack-records`, 11003 | A rule's curve had complete seconds of 936,600 and 867,900 packets, where the truth was 890,000. The first became its peak. |
+| CC | `staged-fleet`, 11001 | With a /11, the busier of two shards used 1.32 times the mean CPU. |
+
+## For 0.4.0: the round before
 
 **On 5a1fd74 all 109 scenarios and all 26 reported cases passed. No soak passed:** in the last two, under 1% of the floods of five protocols got a first filter
 that did not stop them, and the half-hour one also missed some deadlines.
