@@ -71,6 +71,8 @@ An old proof must not block a customer at every edge for another minute, so adop
 
 The first version had no renewal. `two_of_three_machines_that_return_from_a_power_cut_block_without_voting` then lost a filter that had dropped nothing, since the controller that stood behind it did not become the leader.
 
+An edge that the flood does not cross has dropped nothing, and in S8000223 its filter was dismissed 30 ms before another edge's drops had the rule adopted. The leader now hears a target's orphans for 1.5 s before it dismisses any.
+
 Five of the six recorded seeds pass. In R7001379 the filter is at an edge that the flood does not cross. It has dropped nothing, every collector is dead, and it is dismissed, which lets nothing in.
 
 ## A blackhole inside a cover

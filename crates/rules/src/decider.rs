@@ -24,6 +24,7 @@ use crate::flood::{self, Flood};
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, Source, Tally};
 use crate::silence::Listener;
+use crate::warrant::Hearing;
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
 /// How often quiet seconds are counted.
@@ -62,6 +63,7 @@ pub struct Decider {
     pub(crate) watches: BTreeMap<IpNet, Watch>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) edges: Edges,
+    pub(crate) hearings: BTreeMap<IpNet, Hearing>,
     /// The first second that this decider listened to, or the first since true time stepped.
     pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
@@ -223,6 +225,7 @@ impl Decider {
             for alert in context.ledger.alerts() {
                 self.alert_watch(alert, context.instant);
             }
+            self.hearings.retain(|_, hearing| hearing.is_open(context.instant));
             self.recount(context);
             self.pending.resend(RENEW_WARRANTS, context.instant);
         }

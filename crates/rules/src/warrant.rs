@@ -7,9 +7,10 @@
 //! A warrant is sealed with a key that only controllers have, so an edge's own word starts no rule.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{ClassLimit, ClassSet, Crossing, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Instant, RuleId, Time};
 use floodwall_wire::edge::{Drops, Orphan};
 use floodwall_wire::rules::Dismissal;
 use ring::hmac;
@@ -21,6 +22,23 @@ use crate::verdict::judge;
 use crate::{Context, Decider, is_fresh};
 
 const SEAL_BYTES: usize = 32;
+/// An orphan is dismissed only after every edge has had its turn to report. Another edge may have the flood's drops.
+const HEARING: Duration = Duration::from_millis(1500);
+/// A hearing is forgotten once no edge has presented its target for this long.
+const ADJOURNED: Duration = Duration::from_secs(3);
+
+/// When a target's orphans were first and last presented.
+#[derive(Debug)]
+pub(crate) struct Hearing {
+    began: Instant,
+    last: Instant,
+}
+
+impl Hearing {
+    pub(crate) fn is_open(&self, now: Instant) -> bool {
+        now - self.last < ADJOURNED
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealKey(pub [u8; 32]);
@@ -101,7 +119,10 @@ impl Decider {
             let is_coming = (ledger.answering(orphan.target))
                 .is_some_and(|rule| rule.version > orphan.version)
                 || self.pending.will_block(orphan.target, context);
-            if !is_coming {
+            let now = context.instant;
+            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
+            hearing.last = now;
+            if !is_coming && now - hearing.began >= HEARING {
                 dismissals.push(Dismissal { target: orphan.target, serial: orphan.serial });
             }
         }

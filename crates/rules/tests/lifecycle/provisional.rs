@@ -41,7 +41,7 @@ fn what_edges_were_given_is_committed_after_a_narrower_rule_by_whichever_control
     rig.apply(narrower).unwrap();
     rig.restart();
     rig.stall(2000);
-    assert!(!rig.present("edge-0", &orphan, 0));
+    assert!(!is_dismissed(&mut rig, &orphan, 0));
     rig.lead();
     assert_eq!(protocols(&[rig.rule(VICTIM).filter.clone()]), [[Protocol::Tcp, Protocol::Udp]]);
 }
@@ -178,10 +178,17 @@ fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_re
             .unwrap();
         }
         rig.stall(100_000);
-        assert_eq!(rig.present("edge-0", &orphan, 0), is_restated);
+        assert_eq!(is_dismissed(&mut rig, &orphan, 0), is_restated);
         rig.lead();
         assert_eq!(rig.rule(VICTIM).filter.classes, if is_restated { udp } else { udp | Class::Icmp.into() });
     }
+}
+
+/// An edge presents an orphan for two seconds, and drops this much for it.
+fn is_dismissed(rig: &mut Rig, orphan: &Orphan, dropped: u64) -> bool {
+    assert!(!rig.present("edge-0", orphan, dropped), "the other edges have not been heard");
+    rig.stall(2000);
+    rig.present("edge-0", orphan, dropped)
 }
 
 /// A filter that only an edge knows of, after this long.
@@ -205,7 +212,7 @@ fn an_orphan_is_adopted_unless_its_flood_has_left_no_sign() {
     ] {
         let (mut rig, orphan) = orphaned(seconds);
         assert_eq!(
-            rig.present("edge-0", &Orphan { has_dropped, ..orphan }, dropping),
+            is_dismissed(&mut rig, &Orphan { has_dropped, ..orphan }, dropping),
             !is_adopted,
             "{seconds} s"
         );
@@ -218,7 +225,7 @@ fn an_orphan_is_adopted_unless_its_flood_has_left_no_sign() {
 fn an_old_orphan_is_judged_by_the_drops_of_all_edges() {
     let (mut rig, orphan) = orphaned(100);
     rig.report_provisional_drops("edge-1", VICTIM);
-    assert!(!rig.present("edge-0", &orphan, 1));
+    assert!(!is_dismissed(&mut rig, &orphan, 1));
 }
 
 #[test]
@@ -242,7 +249,7 @@ fn an_orphan_is_dismissed_if_its_warrant_is_altered_or_its_rule_is_not_allowed_a
     for (case, meanwhile) in cases.into_iter().enumerate() {
         let (mut rig, mut orphan) = orphaned(5);
         meanwhile(&mut rig, &mut orphan);
-        assert!(rig.present("edge-0", &orphan, 2 * LIMIT), "case {case}");
+        assert!(is_dismissed(&mut rig, &orphan, 2 * LIMIT), "case {case}");
         rig.lead();
         assert_eq!(rig.ledger.rules().len() + rig.ledger.alerts().len(), 0, "case {case}");
     }
