@@ -64,7 +64,8 @@ fn main() {
 fn watch() -> Watch {
     let hosts = prefixes().map(|prefix| prefix.broadcast().into());
     let totalled = vec![(hosts[0], ClassSet::ALL)];
-    Watch { number: 1, replaces: true, start: [hosts, prefixes()].concat(), stop: Vec::new(), totalled }
+    let start = hosts.into_iter().chain(prefixes()).map(|prefix| (prefix, START)).collect();
+    Watch { number: 1, replaces: true, start, stop: Vec::new(), kept: 20, totalled }
 }
 
 /// Signs of a flood in each row, and then its sums.

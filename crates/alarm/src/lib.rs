@@ -2,8 +2,10 @@
 //!
 //! Nearly all traffic goes to targets that are far from their limits, and sending it to three replicas would be most of
 //! the cluster's work. So the lane has two grades. A collector's [`Forwarder`] sends a few random *signs* of every
-//! target's traffic, a hundred or more for each limit's worth. When they show that a target is warm, a replica's [`Detector`]
-//! asks the collectors to *watch* it. They then send exact sums of its traffic, from two seconds before the request on.
+//! target's traffic, 85 or more for each limit's worth, and keeps its records for as long as they can be part of a
+//! crossing. A replica's [`Detector`] counts the signs by the time at which their traffic passed, however late they come.
+//! When they show that a target was warm, it asks the collectors to *watch* it. They then send exact sums of its traffic,
+//! from before that time on.
 //!
 //! Only exact sums prove a flood, and each record is in at most one of them. So whatever is lost, late or not yet
 //! watched leaves the evidence under the truth. `journal/alarm-lane.md` compares this with sending everything.
@@ -28,11 +30,16 @@ fn slice_of(time: Time) -> i64 {
     time.0.div_euclid(SLICE_MS)
 }
 
-/// The number of the half second that holds a slice.
-#[inline]
-fn half_of(slice: i64) -> i64 {
-    slice.div_euclid(i64::from(SECOND / 2))
-}
+/// The slices in a quarter second, by which signs are counted.
+const QUARTER: i64 = SECOND as i64 / 4;
+
+/// How far back traffic counts. It covers the longest span that is tested, behind a flow cache's timeouts.
+const HORIZON: i32 = 120 * SECOND;
+
+/// Records and signs are kept for as long as more traffic of their time may come: for this many seconds, or for as long
+/// as exporters have lately taken. While they take less than [`FREE_BYTES`], they are kept up to the horizon.
+const LEAST_KEPT: u8 = 11;
+const FREE_BYTES: usize = 2 << 20;
 
 #[inline]
 fn bits_of(address: IpAddr) -> u128 {

@@ -1,24 +1,6 @@
 //! Turns traffic into load: the part that it is of one second at a limit.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Limit, Row};
-
-/// The fewest and the most signs that stand for one second at a limit. With fewer, every target above a quarter or a half
-/// of its limit must be watched, and that costs far more than the signs do.
-const SIGNS_PER_LIMIT: [f32; 2] = [96.0, 2048.0];
-/// Between those, a sign stands for this many packets, which is a few records. Busy targets have high limits, and the
-/// finer signs spare them a watch. For a limit in bits, packets are taken to have a thousand bytes.
-const PACKETS_PER_SIGN: f32 = 8000.0;
-
-/// The lowest of a row's limits on all classes together.
-pub(crate) fn lowest_limit(row: &Row) -> Limit {
-    row.limits.host.tighter(row.limits.subnet).tighter(row.limits.prefix)
-}
-
-/// How many signs stand for one second at the lowest of a row's limits that applies to them.
-pub(crate) fn signs_per_limit(row: &Row) -> f32 {
-    let Limit { pps, bps } = lowest_limit(row);
-    (pps.min(bps / 8000) as f32 / PACKETS_PER_SIGN).clamp(SIGNS_PER_LIMIT[0], SIGNS_PER_LIMIT[1])
-}
+use floodwall_model::{Class, ClassLimit, ClassSet, Limit};
 
 /// The load of one packet and of one byte.
 #[derive(Clone, Copy, Debug, Default)]

@@ -2,7 +2,6 @@
 //!
 //! Nothing here is spooled or resent, since evidence is useless after ten seconds.
 
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Class, ClassSet, NodeName, Time};
@@ -26,12 +25,8 @@ pub struct Alarm {
     pub read_at: Time,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
-    /// Some of its exporters steadily send their records over half a second after the flows have ended.
-    pub has_slow_exporters: bool,
-    /// Of the traffic that nobody watches.
-    pub signs: Signs,
-    /// The same for a backlog, by the half second since 1970 in which it was sent.
-    pub old_signs: BTreeMap<i64, Signs>,
+    /// Of the traffic that no rule matches and no doubt lies on.
+    pub signs: (Signs<4>, Signs<16>),
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
@@ -39,7 +34,7 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn sign_count(&self) -> usize {
-        self.old_signs.values().chain([&self.signs]).map(|signs| signs.v4.len() + signs.v6.len()).sum()
+        self.signs.0.len() + self.signs.1.len()
     }
 
     pub fn sum_count(&self) -> usize {
@@ -51,8 +46,6 @@ impl Alarm {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
     }
 }
-
-pub type Signs = Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>;
 
 /// A list for each address family.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,33 +66,82 @@ impl<V4, V6> Families<V4, V6> {
     }
 }
 
-/// A random draw from a host's traffic, which stands for a hundredth of a limit or less. It proves nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sign<A> {
-    pub host: A,
-    pub tag: Tag,
-    /// The packets and the bytes that it stands for.
-    pub weights: [Weight; 2],
+/// A random draw from a target's traffic. It proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sign<const N: usize> {
+    /// The address to which the traffic went.
+    pub host: [u8; N],
+    /// The prefix length of the target: the host, its subnet or its row.
+    pub length: u8,
+    /// The quarter second since 1970 in which the traffic passed, modulo [`QUARTERS`].
+    pub quarter: u16,
+    /// How much it stands for, in parts of [`WHOLE_LOAD`]. More than [`HIGHEST_WEIGHT`] is cut to that.
+    pub weight: u8,
 }
 
-/// A number from 1 to 2⁶⁴, in four steps for each doubling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Weight(u8);
+/// The number of quarter seconds that signs tell apart.
+pub const QUARTERS: u16 = 1 << 9;
+/// The weight of one second at a target's limit.
+pub const WHOLE_LOAD: u16 = 256;
+pub const HIGHEST_WEIGHT: u8 = 127;
 
-impl Weight {
-    const DROPPED_BITS: u32 = 21;
-    const ONE: u32 = 1f32.to_bits() >> Self::DROPPED_BITS;
+/// The signs of one address family, whose addresses have `N` bytes. They are most of the lane, so they are kept as they
+/// are sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signs<const N: usize> {
+    /// For each: the address, and two bytes with the quarter and the weight.
+    #[serde(with = "serde_bytes")]
+    hosts: Vec<u8>,
+    /// The same, and then the prefix length.
+    #[serde(with = "serde_bytes")]
+    wide: Vec<u8>,
+}
 
-    /// Rounds up or down by the low bits of `random`, so that sums of weights are right on average.
-    #[inline]
-    pub fn new(amount: f32, random: u32) -> Self {
-        let rounded = (amount.to_bits() + random % (1 << Self::DROPPED_BITS)) >> Self::DROPPED_BITS;
-        Self(rounded.saturating_sub(Self::ONE).min(u8::MAX.into()) as u8)
+impl<const N: usize> Signs<N> {
+    const HOST_LENGTH: u8 = 8 * N as u8;
+
+    pub fn len(&self) -> usize {
+        self.hosts.len() / (N + 2) + self.wide.len() / (N + 3)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// An empty list with room for a few more signs than this one has.
+    pub fn successor(&self) -> Self {
+        let [hosts, wide] = [&self.hosts, &self.wide].map(|bytes| Vec::with_capacity(bytes.len() * 5 / 4));
+        Self { hosts, wide }
     }
 
     #[inline]
-    pub fn amount(self) -> f32 {
-        f32::from_bits((u32::from(self.0) + Self::ONE) << Self::DROPPED_BITS)
+    pub fn push(&mut self, Sign { host, length, quarter, weight }: Sign<N>) {
+        let rest = (u16::from(weight.min(HIGHEST_WEIGHT)) * QUARTERS + quarter % QUARTERS).to_le_bytes();
+        let mut bytes = [length; 19];
+        bytes[..N].copy_from_slice(&host);
+        bytes[N..N + 2].copy_from_slice(&rest);
+        match length == Self::HOST_LENGTH {
+            true => self.hosts.extend_from_slice(&bytes[..N + 2]),
+            false => self.wide.extend_from_slice(&bytes[..N + 3]),
+        }
+    }
+
+    #[inline]
+    pub fn of_hosts(&self) -> impl Iterator<Item = Sign<N>> + Clone {
+        self.hosts.chunks_exact(N + 2).map(|bytes| Self::read(bytes, Self::HOST_LENGTH))
+    }
+
+    /// Those of subnets and rows.
+    #[inline]
+    pub fn of_wide_targets(&self) -> impl Iterator<Item = Sign<N>> + Clone {
+        self.wide.chunks_exact(N + 3).map(|bytes| Self::read(bytes, bytes[N + 2].min(Self::HOST_LENGTH)))
+    }
+
+    #[inline]
+    fn read(bytes: &[u8], length: u8) -> Sign<N> {
+        let (host, rest) =
+            (std::array::from_fn(|at| bytes[at]), u16::from_le_bytes([bytes[N], bytes[N + 1]]));
+        Sign { host, length, quarter: rest % QUARTERS, weight: (rest / QUARTERS) as u8 }
     }
 }
 
@@ -112,7 +154,7 @@ pub struct Run {
     pub age: i16,
     /// How many slices before that they were sent, roughly.
     pub delay: u16,
-    /// It was kept from before its hosts were watched, so signs have stood for it already.
+    /// It was kept from before its hosts were watched.
     pub is_backfill: bool,
     pub sums: Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>,
 }
@@ -190,8 +232,11 @@ pub struct Watch {
     pub number: u32,
     /// The replica wants nothing but `start`. The first on each connection says so.
     pub replaces: bool,
-    pub start: Vec<IpNet>,
+    /// Each with a time. The sums start with what arrived then, or two seconds ago if that is earlier.
+    pub start: Vec<(IpNet, Time)>,
     pub stop: Vec<IpNet>,
+    /// For how many seconds records should be kept, as other exporters' records of the same time may come that late.
+    pub kept: u8,
     /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
     /// shard's replicas in reach agree.
     pub totalled: Vec<(IpNet, ClassSet)>,
@@ -202,11 +247,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn weights_are_right_on_average_and_stop_at_their_ends() {
-        for amount in [1.0, 7.0, 6250.0, 9.4e6] {
-            let sum: f32 = (0..1024).map(|draw| Weight::new(amount, draw << 11).amount() / amount).sum();
-            assert!((sum / 1024.0 - 1.0).abs() < 0.001, "{amount}");
-        }
-        assert_eq!([0.0, f32::MAX].map(|amount| Weight::new(amount, 0)), [Weight(0), Weight(255)]);
+    fn signs_come_back_as_they_were_pushed_but_for_their_limits() {
+        let host = Sign { host: [10, 1, 2, 3], length: 32, quarter: 511, weight: 3 };
+        let mut signs = Signs::default();
+        [host, Sign { length: 24, quarter: 513, weight: 200, ..host }]
+            .into_iter()
+            .for_each(|it| signs.push(it));
+        let signs: Signs<4> = postcard::from_bytes(&postcard::to_stdvec(&signs).unwrap()).unwrap();
+        assert_eq!(signs.len(), 2);
+        assert!(signs.of_hosts().eq([host]));
+        assert!(signs.of_wide_targets().eq([Sign {
+            length: 24,
+            quarter: 1,
+            weight: HIGHEST_WEIGHT,
+            ..host
+        }]));
     }
 }

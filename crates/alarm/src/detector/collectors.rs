@@ -8,6 +8,7 @@ use floodwall_wire::alarm::{Alarm, Watch};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use super::CollectorId;
+use crate::LEAST_KEPT;
 
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
@@ -17,6 +18,9 @@ const BREAKS: (i64, usize) = (180_000, 16);
 const MOST_TARGETS: usize = 1 << 17;
 /// The least time between two requests, and the longest that the end of a watch waits for one.
 const BETWEEN_WATCHES_MS: [i64; 2] = [10, 500];
+
+/// A watch from this time gets the last two seconds, as every watch does.
+const USUAL_BACKFILL: Time = Time(i64::MAX);
 
 #[derive(Default)]
 struct Stream {
@@ -92,9 +96,11 @@ impl Collectors {
 pub(super) struct Watchlist {
     /// How many reasons there are for each.
     wanted: BTreeMap<IpNet, u8>,
-    changed: BTreeSet<IpNet>,
+    /// Those that were added or removed since the last request, with the time from which their sums are wanted.
+    changed: BTreeMap<IpNet, Time>,
     totalled: BTreeMap<IpNet, ClassSet>,
     retotalled: BTreeSet<IpNet>,
+    kept: u8,
     is_urgent: bool,
     is_everything: bool,
     number: u32,
@@ -102,14 +108,24 @@ pub(super) struct Watchlist {
 }
 
 impl Watchlist {
-    /// Returns the number of the watch by which the collectors will have been asked.
-    pub(super) fn add(&mut self, prefix: IpNet) -> u32 {
+    pub(super) fn add(&mut self, prefix: IpNet) {
         let reasons = self.wanted.entry(prefix).or_default();
         *reasons += 1;
-        if *reasons == 1 && !self.is_everything {
-            self.changed.insert(prefix);
+        if *reasons == 1 {
+            self.ask(prefix, USUAL_BACKFILL);
+        }
+    }
+
+    /// Asks for the sums of a wanted prefix from some time on.
+    pub(super) fn ask(&mut self, prefix: IpNet, since: Time) {
+        if !self.is_everything {
+            self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
             self.is_urgent = true;
         }
+    }
+
+    /// The number of the watch by which the collectors will have been asked all that is wanted so far.
+    pub(super) fn number(&self) -> u32 {
         self.number + u32::from(self.is_urgent)
     }
 
@@ -117,8 +133,13 @@ impl Watchlist {
         if let Some(reasons) = self.wanted.remove(&prefix).filter(|reasons| *reasons > 1) {
             self.wanted.insert(prefix, reasons - 1);
         } else if !self.is_everything {
-            self.changed.insert(prefix);
+            self.changed.insert(prefix, USUAL_BACKFILL);
         }
+    }
+
+    /// Sets for how many seconds the collectors should keep their records.
+    pub(super) fn keep(&mut self, seconds: u8) {
+        self.is_urgent |= std::mem::replace(&mut self.kept, seconds).max(LEAST_KEPT) != seconds;
     }
 
     /// Sets the classes of a target for which totals will do.
@@ -136,7 +157,7 @@ impl Watchlist {
 
     pub(super) fn clear(&mut self) {
         self.retotalled.extend(std::mem::take(&mut self.totalled).into_keys());
-        self.changed.extend(std::mem::take(&mut self.wanted).into_keys());
+        self.changed.extend(std::mem::take(&mut self.wanted).into_keys().map(|it| (it, USUAL_BACKFILL)));
     }
 
     pub(super) fn len(&self) -> usize {
@@ -145,15 +166,16 @@ impl Watchlist {
 
     /// For a collector that has just connected.
     pub(super) fn whole(&self) -> Watch {
-        let start = match self.is_everything {
+        let start: Vec<IpNet> = match self.is_everything {
             true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
             false => self.wanted.keys().copied().collect(),
         };
         Watch {
             number: self.number,
             replaces: true,
-            start,
+            start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
             stop: Vec::new(),
+            kept: self.kept,
             totalled: self.totalled.clone().into_iter().collect(),
         }
     }
@@ -161,7 +183,8 @@ impl Watchlist {
     /// When the next request is due.
     pub(super) fn due(&self) -> Option<Time> {
         let wait_ms = BETWEEN_WATCHES_MS[usize::from(!self.is_urgent)];
-        (!self.changed.is_empty() || !self.retotalled.is_empty()).then(|| self.asked_at.plus_ms(wait_ms))
+        (self.is_urgent || !self.changed.is_empty() || !self.retotalled.is_empty())
+            .then(|| self.asked_at.plus_ms(wait_ms))
     }
 
     /// For every collector.
@@ -172,9 +195,10 @@ impl Watchlist {
             return None;
         }
         (self.number, self.asked_at, self.is_urgent) = (self.number + 1, now, false);
-        let (start, stop) = std::mem::take(&mut self.changed)
+        let (start, stop): (_, Vec<_>) = std::mem::take(&mut self.changed)
             .into_iter()
-            .partition(|prefix| self.wanted.contains_key(prefix));
+            .partition(|(prefix, _)| self.wanted.contains_key(prefix));
+        let stop = stop.into_iter().map(|(prefix, _)| prefix).collect();
         let totalled = std::mem::take(&mut self.retotalled).into_iter();
         let totalled = totalled
             .map(|target| (target, self.totalled.get(&target).copied().unwrap_or_default()))
@@ -182,7 +206,7 @@ impl Watchlist {
         Some(if switches {
             self.whole()
         } else {
-            Watch { number: self.number, replaces: false, start, stop, totalled }
+            Watch { number: self.number, replaces: false, start, stop, kept: self.kept, totalled }
         })
     }
 }

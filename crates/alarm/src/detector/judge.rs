@@ -107,7 +107,7 @@ impl Detector {
         }
 
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
-        let is_warm = all.verdict.highest >= self.warmth.warm_load();
+        let is_warm = all.verdict.highest >= super::track::WARM_LOAD;
         let Some(track) = self.tree.track(target) else { return all.work };
         if is_warm || !ignored.is_empty() {
             track.warm_until = track.warm_until.max(now.plus_ms(WARM_MS));

@@ -12,10 +12,9 @@ use prefetch_index::prefetch_index;
 use super::CollectorId;
 use super::copies::Copies;
 use super::series::{Age, Amount, Series, Share, Slice, second_of, slices_of};
+pub(super) use crate::HORIZON;
 use crate::SECOND;
 
-/// How far back traffic is kept. It covers the longest span that is tested, behind a flow cache's timeouts.
-pub(super) const HORIZON: Slice = 120 * SECOND;
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
 /// The past is kept by this many slices at first, so that a late router's half of a burst still meets the other.

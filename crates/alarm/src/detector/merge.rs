@@ -3,23 +3,25 @@
 use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
-use floodwall_model::{Level, NO_ROW, Plan, Row, RowId};
-use floodwall_wire::alarm::{Alarm, Run, Sign, Sum, Tag, Total};
+use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time, subnet_of};
+use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Sign, Signs, Sum, Tag, Total};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
 use super::log::{HORIZON, Piece};
 use super::series::{Age, Amount, Share, Slice};
-use super::track::Test;
-use super::warmth::Place;
+use super::track::{TRIAL_MS, Test};
+use super::warmth::Warm;
 use super::{CollectorId, Detector};
+use crate::{QUARTER, SECOND, slice_of};
 
-const AHEAD: Slice = (floodwall_model::FURTHEST_AHEAD_MS / floodwall_wire::alarm::SLICE_MS) as Slice;
-use crate::{half_of, slice_of};
-
-/// An alarm that is older than this when it is handled is a backlog.
-const LATE_MS: i64 = 300;
-/// Signs and sums are taken this many at a time, so that their cache misses overlap.
+/// How far ahead of the present traffic is believed.
+const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
+/// A watch starts at least this long before it is asked for, and a second before the traffic that was warm.
+const BACKFILL_MS: i64 = 1850;
+/// What a collector has kept for longer than this comes only when a watch is asked to reach further back.
+const USUAL_AGE: Slice = 5 * SECOND / 2;
+/// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
 impl Detector {
@@ -27,18 +29,8 @@ impl Detector {
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
         self.collectors.handle(collector, alarm, answered, self.now);
-        self.warmth.prepare(alarm, self.now);
-        let late = (self.now.ms_since(alarm.read_at) > LATE_MS).then(|| half_of(slice_of(alarm.read_at)));
-        let old = alarm.old_signs.iter().map(|(half, signs)| (Some(*half), signs));
-        // A flood has signs to spare, so a replica that is short of time catches up by skipping them.
-        for (half, signs) in old
-            .chain([(late, &alarm.signs)])
-            .filter(|_| late.is_none() || !self.is_behind)
-            .collect::<Vec<_>>()
-        {
-            self.add_signs(&plan, half, &signs.v4);
-            self.add_signs(&plan, half, &signs.v6);
-        }
+        self.add_signs(&plan, &alarm.signs.0);
+        self.add_signs(&plan, &alarm.signs.1);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let arrived = read - Slice::from(run.age);
@@ -56,43 +48,40 @@ impl Detector {
         alarm.totals.iter().for_each(|total| self.add_total(collector, read, *total));
     }
 
-    fn add_signs<A: Copy + Into<IpAddr>>(&mut self, plan: &Plan, half: Option<i64>, signs: &[Sign<A>]) {
-        let (mut owners, mut places) = (Vec::with_capacity(BATCH), [Place::default(); BATCH]);
-        for signs in signs.chunks(BATCH) {
-            plan.customers.owners().find(signs, |sign| sign.host.into(), &mut owners);
-            for ((sign, (row, _)), place) in signs.iter().zip(&owners).zip(&mut places) {
-                *place = self.warmth.find(*row, sign.host.into());
-            }
-            for (sign, place) in signs.iter().zip(places).filter(|(_, place)| place.row != NO_ROW) {
-                let amounts = sign.weights.map(|weight| weight.amount());
-                for level in Level::ALL {
-                    if self.pour(level, place, half, sign.tag, amounts) {
-                        self.watch_around(
-                            sign.host.into(),
-                            level,
-                            (place.row, plan.customers.row(place.row)),
-                        );
-                    }
-                }
-            }
-        }
+    fn add_signs<const N: usize>(&mut self, plan: &Plan, signs: &Signs<N>)
+    where
+        IpAddr: From<[u8; N]>,
+    {
+        let (mut warm, tree) = (std::mem::take(&mut self.warm), &self.tree);
+        let newest = (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER);
+        // A flood that is proved is no part of the wider targets' traffic.
+        let is_own = |sign: &Sign<N>| {
+            let subnet = subnet_of(sign.host.into());
+            !tree.explains(IpAddr::from(sign.host).into())
+                && (sign.length >= subnet.prefix_len() || !tree.explains(subnet))
+        };
+        self.warmth.count(signs.of_hosts(), |_| true, (newest, self.now), &mut warm);
+        self.warmth.count(signs.of_wide_targets(), is_own, (newest, self.now), &mut warm);
+        warm.drain(..).for_each(|warm| self.watch_warm(plan, warm));
+        self.warm = warm;
     }
 
-    /// Says whether some traffic makes its target warm. `half` is when it was sent, if that was not just now.
-    #[inline(always)]
-    fn pour(&mut self, level: Level, place: Place, half: Option<i64>, tag: Tag, amounts: [f32; 2]) -> bool {
-        match half {
-            None => self.warmth.pour(level, place, tag.class(), amounts, self.now),
-            Some(half) => self.warmth.pour_old(level, (place, half), tag.class(), amounts, self.now),
+    /// Sees to it that a target is watched from a second before it was warm.
+    fn watch_warm(&mut self, plan: &Plan, Warm { host, length, quarter }: Warm) {
+        let Some(id) = plan.customers.owner(host) else { return };
+        // The collector's plan may be another.
+        let targets = Level::ALL.map(|level| plan.customers.row(id).target(level, host));
+        let target = targets.into_iter().find(|target| target.prefix_len() <= length).unwrap_or(targets[2]);
+        if self.tree.track(target).is_none() {
+            self.watch(target, id);
         }
-    }
-
-    /// Watches the target at `level` that holds a host, unless it is a row that only a blocked subnet has warmed.
-    #[cold]
-    fn watch_around(&mut self, host: IpAddr, level: Level, (id, row): (RowId, &Row)) {
-        let subnet = self.tree.track(row.target(Level::Subnet, host));
-        if level != Level::Prefix || subnet.is_none_or(|subnet| subnet.matched.is_empty()) {
-            self.watch(row.target(level, host), id);
+        let Some(track) = self.tree.track(target) else { return };
+        track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS));
+        let since = Time(quarter * QUARTER * SLICE_MS - 1000);
+        if since < track.since {
+            track.since = since.min(self.now.plus_ms(-BACKFILL_MS));
+            self.watchlist.ask(target, since);
+            track.asked = (self.watchlist.number(), self.now);
         }
     }
 
@@ -121,6 +110,7 @@ impl Detector {
     ) {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
+        let is_backfill = run.is_backfill && Slice::from(run.age) < USUAL_AGE;
         for Sum { host, tag, lag, length, packets, bytes } in sums.iter().copied() {
             let amount = Amount([
                 Samples::of_packets(packets as f64, rate),
@@ -128,7 +118,7 @@ impl Detector {
             ]);
             let share = self.share(present, (arrived - Slice::from(lag), length), tag, amount);
             pieces.extend(share.map(|share| {
-                (Piece { share, host: host.into(), collector, source, lag, delay }, run.is_backfill)
+                (Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill)
             }));
         }
     }
@@ -157,7 +147,7 @@ impl Detector {
 
     #[inline]
     fn add_piece(&mut self, plan: &Plan, piece: Piece, is_backfill: bool) {
-        let (target, mut host_is_tracked) = (IpNet::from(piece.host), false);
+        let target = IpNet::from(piece.host);
         let node = self.tree.nodes.get_mut(&target);
         let is_stored = node.is_some();
         if let Some(node) = node {
@@ -169,17 +159,12 @@ impl Detector {
                 if track.explains(Test::Chosen) {
                     return;
                 }
-                host_is_tracked = true;
             }
         }
         let Some(id) = plan.customers.owner(piece.host) else { return };
         let row = plan.customers.row(id);
-        let place = self.warmth.find(id, piece.host);
         if !is_stored {
             self.tree.store(piece, row);
-        }
-        if !host_is_tracked {
-            self.warm(Level::Host, (place, row), &piece, is_backfill);
         }
         let mut narrower = target;
         for level in [Level::Subnet, Level::Prefix] {
@@ -187,27 +172,13 @@ impl Detector {
             if std::mem::replace(&mut narrower, target) == target {
                 continue;
             }
-            let Some(track) = self.tree.track(target) else {
-                self.warm(level, (place, row), &piece, is_backfill);
-                continue;
-            };
+            let Some(track) = self.tree.track(target) else { continue };
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                 self.agenda.add(target, track, due);
             }
             if track.explains(Test::Chosen) {
                 return;
             }
-        }
-    }
-
-    /// Lets a piece warm a target that is not watched itself, as its signs would have.
-    #[inline(always)]
-    fn warm(&mut self, level: Level, (place, row): (Place, &Row), piece: &Piece, is_backfill: bool) {
-        let Share { tag, sums, .. } = piece.share;
-        let is_old = piece.delay > 0 || self.now.ms_since(self.time(piece.arrived())) > LATE_MS;
-        let half = is_old.then(|| half_of(slice_of(self.time(piece.sent()))));
-        if !is_backfill && self.pour(level, place, half, tag, sums) {
-            self.watch(row.target(level, piece.host), place.row);
         }
     }
 }

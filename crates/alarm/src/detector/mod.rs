@@ -1,5 +1,6 @@
 //! A replica's half of the lane: alarms in, watches and crossings out.
 
+mod bucket;
 mod classes;
 mod collectors;
 mod copies;
@@ -40,7 +41,7 @@ pub type CollectorId = u16;
 const FOLD_MS: i64 = 2000;
 /// A ruled flood is looked out for again once it has been gone this long, when none of it is recent any more.
 const QUIET_MS: i64 = 7000;
-/// The time between two ageings of what is known of dual export.
+/// The time between two ageings of the signs and of what is known of dual export.
 const AGE_MS: i64 = 1500;
 /// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
 const WORK_PER_POLL: usize = 200_000;
@@ -84,10 +85,10 @@ pub struct Detector {
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
     read: BTreeSet<IpNet>,
-    /// Kept from one alarm to the next for its memory.
+    /// Kept from one alarm to the next for their memory.
     pieces: Vec<(log::Piece, bool)>,
+    warm: Vec<warmth::Warm>,
     has_dual_export: bool,
-    is_behind: bool,
     aged_at: Time,
 }
 
@@ -95,7 +96,7 @@ impl Detector {
     pub fn new(plans: Plans, now: Time) -> Self {
         let plan = plans.at(now.epoch()).clone();
         Self {
-            warmth: Warmth::new(&plan),
+            warmth: Warmth::default(),
             plan_before: plan.clone(),
             plan,
             plans,
@@ -108,8 +109,8 @@ impl Detector {
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
+            warm: Vec::new(),
             has_dual_export: false,
-            is_behind: false,
             aged_at: now,
         }
     }
@@ -127,14 +128,6 @@ impl Detector {
 
     pub fn set_plans(&mut self, plans: Plans) {
         self.plans = plans;
-    }
-
-    /// Says whether the replica gets less processor time than it needs.
-    pub fn set_behind(&mut self, is_behind: bool) {
-        self.is_behind = is_behind;
-        if is_behind {
-            self.warmth.spare_time();
-        }
     }
 
     pub fn handle_time(&mut self, now: Time) {
@@ -159,7 +152,6 @@ impl Detector {
     fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
-        self.warmth.set_plan(&plan);
         let (customers, mut strays) = (&plan.customers, Vec::<log::Piece>::new());
         for prefix in self.tree.prefixes() {
             let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
@@ -254,13 +246,9 @@ impl Detector {
         let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
         let node = self.tree.promote(target, row);
         if node.track.is_none() {
-            let track = Track::new(
-                level,
-                matched,
-                Scale::new(row.limit(target), &[]),
-                self.watchlist.add(target),
-                self.now,
-            );
+            self.watchlist.add(target);
+            let scale = Scale::new(row.limit(target), &[]);
+            let track = Track::new(level, matched, scale, self.watchlist.number(), self.now);
             self.agenda.add(target, node.track.insert(track), self.now);
         }
     }
@@ -324,18 +312,18 @@ impl Detector {
                 work += self.judge(target, &mut found);
             }
         }
-        self.tidy();
+        if self.now.ms_since(self.aged_at) >= AGE_MS {
+            self.aged_at = self.now;
+            self.tree.copies.age();
+            self.watchlist.keep(self.warmth.forget_old(self.now));
+        }
+        self.fold_logs();
         found
     }
 
     /// Folds the logs whose turn it is, and lets go of the targets that have cooled.
-    fn tidy(&mut self) {
+    fn fold_logs(&mut self) {
         let (now, present) = (self.now, self.slice(self.now));
-        if now.ms_since(self.aged_at) >= AGE_MS {
-            self.aged_at = now;
-            self.tree.copies.age();
-            self.warmth.end_period();
-        }
         self.foldings.extend(self.tree.new.drain(..).map(|prefix| (now.plus_ms(FOLD_MS), prefix)));
         let mut work = 0;
         while work < WORK_PER_POLL

@@ -7,17 +7,17 @@
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
+use super::bucket::{Bucket, Shape};
 use super::log::HORIZON;
 use super::proof::{Proof, Verdict};
 use super::series::{Share, Slice};
-use super::warmth::{Bucket, Shape};
 use crate::SECOND;
 use crate::scale::Scale;
 
-/// How long a new watch lasts unless the target turns out to be warm, and how long it lasts after that last showed.
-/// Warmth is judged by the records' own times, so that no backlog can keep a watch alive.
-const TRIAL_MS: i64 = 1500;
+/// How long a watch lasts after the target's signs were last warm, and after a second of its sums was at [`WARM_LOAD`].
+pub(super) const TRIAL_MS: i64 = 1500;
 pub(super) const WARM_MS: i64 = 16_000;
+pub(super) const WARM_LOAD: f64 = 0.7;
 /// A flow that has this much of a second at the limit keeps its target watched until its next record is due.
 const HEAVY_FLOW: f32 = 0.2;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
@@ -69,6 +69,8 @@ pub(super) struct Track {
 
     /// The number of the watch that asked for it, and when.
     pub(super) asked: (u32, Time),
+    /// Its sums have been asked for from this time on.
+    pub(super) since: Time,
     /// When the last of its backfill came.
     pub(super) filled_at: Time,
     pub(super) warm_until: Time,
@@ -99,6 +101,7 @@ impl Track {
             loudness: Bucket::empty(now),
             loud_at: now,
             asked: (watch, now),
+            since: Time(i64::MAX),
             filled_at: now,
             warm_until: now.plus_ms(TRIAL_MS),
             scale,

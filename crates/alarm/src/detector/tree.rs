@@ -46,6 +46,15 @@ impl Tree {
         self.nodes.get_mut(&target)?.track.as_mut()
     }
 
+    /// Whether a target's traffic is left out of wider targets'.
+    #[inline]
+    pub(super) fn explains(&self, target: IpNet) -> bool {
+        self.nodes
+            .get(&target)
+            .and_then(|node| node.track.as_ref())
+            .is_some_and(|it| it.explains(Test::Chosen))
+    }
+
     fn node(&mut self, prefix: IpNet, row: &Row) -> &mut Node {
         self.nodes.entry(prefix).or_insert_with(|| {
             self.order.insert(prefix);

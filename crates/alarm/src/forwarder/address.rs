@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use floodwall_wire::alarm::{Families, Sign, Sum};
+use floodwall_wire::alarm::{Alarm, Families, Sign, Sum};
 use ipnet::IpNet;
 
 pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
@@ -16,7 +16,8 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// A number for the prefix of this length that holds the address. Short of a host, neighbours' differ by one.
     fn prefix(self, length: u8) -> u64;
 
-    fn signs(of: &mut Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>) -> &mut Vec<Sign<Self>>;
+    /// Adds a sign of the prefix of this length that holds the address.
+    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8);
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>>;
 
@@ -39,8 +40,9 @@ impl Address for Ipv4Addr {
         u64::from(self.to_bits()) >> (32 - length)
     }
 
-    fn signs(of: &mut Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>) -> &mut Vec<Sign<Self>> {
-        &mut of.v4
+    #[inline]
+    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8) {
+        alarm.signs.0.push(Sign { host: self.octets(), length, quarter, weight });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {
@@ -61,8 +63,9 @@ impl Address for Ipv6Addr {
         bits as u64 ^ spread((bits >> 64) as u64, 64) as u64
     }
 
-    fn signs(of: &mut Families<Sign<Ipv4Addr>, Sign<Ipv6Addr>>) -> &mut Vec<Sign<Self>> {
-        &mut of.v6
+    #[inline]
+    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8) {
+        alarm.signs.1.push(Sign { host: self.octets(), length, quarter, weight });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {

@@ -1,64 +1,24 @@
-//! Parts one address family's records into exact sums, for those that are watched, and signs.
+//! Parts one address family's records into those that are watched, which go as exact sums, and those that are kept.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
-use floodwall_model::{RowId, ShardId, Time};
-use floodwall_wire::alarm::{Alarm, Run, Sign, Sum, Tag, Weight};
+use floodwall_model::Time;
+use floodwall_wire::alarm::{Sum, Tag};
 use foldhash::fast::FixedState;
-use indexmap::{IndexMap, IndexSet};
-use ipnet::IpNet;
+use indexmap::IndexMap;
 
 use super::address::Address;
-use super::recent::{Recent, Record};
-use super::routes::{Route, Routes};
+use super::outgoing::Outgoing;
+use super::recent::{Recent, Tick};
+use super::record::Record;
+use super::routes::Route;
 use super::totals::{Owner, Totals};
 use super::watched::{Filter, Watched};
-use super::{Origin, Origins};
-use crate::{half_of, slice_of};
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
 const BATCH: usize = 256;
-
-/// The alarms of one tick, as they are made.
-pub(super) struct Outgoing {
-    pub(super) routes: Routes,
-    /// Rows that have moved go to their former shards too.
-    pub(super) overlaps: bool,
-    alarms: Vec<Alarm>,
-    /// Each origin that has exact sums, and whether they are a backfill.
-    runs: IndexSet<(Origin, bool), FixedState>,
-    /// By shard and run, the place of that shard's part of the run in its alarm.
-    places: Vec<Vec<Option<u32>>>,
-    random: fastrand::Rng,
-}
-
-impl Outgoing {
-    pub(super) fn new(routes: Routes, seed: u64) -> Self {
-        let (alarms, runs, places) = Default::default();
-        Self { routes, overlaps: false, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
-    }
-
-    /// One for each shard, in order.
-    pub(super) fn take_alarms(&mut self) -> Vec<Alarm> {
-        self.runs.clear();
-        self.places.iter_mut().for_each(Vec::clear);
-        alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
-        std::mem::take(&mut self.alarms)
-    }
-}
-
-#[inline]
-fn alarm_for(alarms: &mut Vec<Alarm>, shard: ShardId) -> &mut Alarm {
-    if alarms.len() <= shard.into() {
-        alarms.resize_with(usize::from(shard) + 1, Alarm::default);
-    }
-    &mut alarms[usize::from(shard)]
-}
-
-#[inline]
-fn shards(route: &Route, overlaps: bool) -> impl Iterator<Item = ShardId> {
-    std::iter::once(route.shard).chain(route.former_shard.filter(|_| overlaps))
-}
+/// Every new watch gets at least this much of the past, in which a flood's protocols show what they carried before it.
+const USUAL_BACKFILL: Duration = Duration::from_secs(2);
 
 /// All of a [`Sum`] but its host and its amounts, with the number of its run.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -77,35 +37,24 @@ impl Key {
     }
 }
 
+struct Sums<A>(IndexMap<(A, Key), [f64; 2], FixedState>);
+
+impl<A: Address> Sums<A> {
+    #[inline]
+    fn add(&mut self, run: u32, record: &Record<A>) {
+        let sum = self.0.entry((record.host, Key::new(run, record))).or_default();
+        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
+    }
+}
+
 pub(super) struct Family<A> {
     /// Each with its sampling rate.
     staged: Vec<(Record<A>, f32)>,
     filter: Filter<A>,
-    pub(super) recent: Recent<A>,
+    recent: Recent<A>,
     sums: Sums<A>,
     pub(super) totals: Totals<A>,
-    found: Vec<(RowId, u32)>,
-}
-
-struct Sums<A> {
-    all: IndexMap<(A, Key), [f64; 2], FixedState>,
-    /// The last origin, whether that was in a backfill, and its run.
-    last_run: Option<(u32, bool, u32)>,
-}
-
-impl<A: Address> Sums<A> {
-    #[inline]
-    fn add(&mut self, record: &Record<A>, is_backfill: bool, origins: &Origins, out: &mut Outgoing) {
-        let run = match self.last_run {
-            Some((origin, was_backfill, run)) if (origin, was_backfill) == (record.origin, is_backfill) => {
-                run
-            }
-            _ => out.runs.insert_full((*origins.get(record.origin), is_backfill)).0 as u32,
-        };
-        self.last_run = Some((record.origin, is_backfill, run));
-        let sum = self.all.entry((record.host, Key::new(run, record))).or_default();
-        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
-    }
+    found: Vec<(Route, u32)>,
 }
 
 impl<A: Address> Family<A> {
@@ -116,7 +65,7 @@ impl<A: Address> Family<A> {
             recent: Recent::new(),
             totals: Totals::new(seed),
             found: Vec::new(),
-            sums: Sums { all: IndexMap::with_hasher(FixedState::with_seed(seed)), last_run: None },
+            sums: Sums(IndexMap::with_hasher(FixedState::with_seed(seed))),
         }
     }
 
@@ -127,64 +76,58 @@ impl<A: Address> Family<A> {
         self.staged.len() >= BATCH
     }
 
-    pub(super) fn sift(&mut self, origins: &Origins, out: &mut Outgoing) {
+    pub(super) fn sift(&mut self, out: &mut Outgoing) {
         let (mut watched, mut places, mut count) = ([0u8; BATCH], [0u8; BATCH], 0);
         for (place, (record, _)) in self.staged.iter().enumerate() {
             (watched[(place - count) % BATCH], places[count % BATCH]) = (place as u8, place as u8);
             count += usize::from(!self.filter.may_contain(record.host));
         }
         places[..count].iter().for_each(|place| self.recent.push(self.staged[usize::from(*place)].0));
-        for place in &watched[..self.staged.len() - count] {
+        let unwatched = count;
+        for place in &watched[..self.staged.len() - unwatched] {
             let record = &self.staged[usize::from(*place)].0;
-            match self.totals.offer(record, self.filter.may_name(record.host), origins.get(record.origin)) {
-                None => self.sums.add(record, false, origins, out),
+            match self.totals.offer(
+                record,
+                self.filter.may_name(record.host),
+                out.origin(record.origin.into()),
+            ) {
+                None => self.sums.add(record.origin.into(), record),
                 Some(Owner::Host) => {}
                 // One host of a blocked subnet may yet need a rule of its own.
                 Some(Owner::Subnet) => (places[count % BATCH], count) = (*place, count + 1),
             }
         }
 
-        let (mut drawn, mut draws) = ([(0u8, 0.0); BATCH], 0);
-        for place in &places[..count] {
+        let (mut drawn, mut draws) = ([(0u8, false, 0.0); BATCH], 0);
+        for (nth, place) in places[..count].iter().enumerate() {
             let ((record, rate), draw) = (&self.staged[usize::from(*place)], out.random.f32());
-            drawn[draws % BATCH] = (*place, draw);
-            draws +=
-                usize::from(draw < out.routes.highest_chance(record.amounts.map(|amount| amount * rate)));
+            drawn[draws % BATCH] = (*place, nth < unwatched, draw);
+            draws += usize::from(draw < out.routes.highest_chance.load(record.amounts) * rate);
         }
-        let host = |(place, _): &(u8, f32)| self.staged[usize::from(*place)].0.host.into();
-        for ((place, draw), route) in
-            drawn.iter().zip(out.routes.get_all(&drawn[..draws], host, &mut self.found))
-        {
-            let ((record, rate), Some(route)) = (&self.staged[usize::from(*place)], route) else { continue };
-            let amounts = record.amounts.map(|amount| amount * rate);
-            let chance = route.chance.load(record.tag.class(), amounts).min(1.0);
-            if *draw < chance && !record.tag.is_doubted() {
-                let random = out.random.u32(..);
-                let weights = amounts.map(|amount| Weight::new(amount / chance, random));
-                for shard in shards(route, out.overlaps) {
-                    let alarm = alarm_for(&mut out.alarms, shard);
-                    let signs = match *origins.get(record.origin) {
-                        Origin { delay: 0, .. } => &mut alarm.signs,
-                        Origin { arrived, delay, .. } => {
-                            alarm.old_signs.entry(half_of(arrived - i64::from(delay))).or_default()
-                        }
-                    };
-                    A::signs(signs).push(Sign { host: record.host, tag: record.tag, weights });
-                }
-            }
+        let record = |place: u8| &self.staged[usize::from(place)].0;
+        out.routes.all.find(&drawn[..draws], |(place, ..)| record(*place).host.into(), &mut self.found);
+        for ((place, is_unwatched, draw), (route, _)) in drawn.into_iter().zip(&self.found) {
+            out.add_signs(record(place), *route, if is_unwatched { usize::MAX } else { 1 }, draw);
         }
         self.staged.clear();
     }
 
-    /// Starts to watch `new`, and sums what has been kept of its traffic.
-    pub(super) fn backfill(&mut self, new: &BTreeSet<IpNet>, origins: &Origins, out: &mut Outgoing) {
-        new.iter().for_each(|prefix| self.filter.insert(*prefix));
-        self.recent.visit(new, |record| {
-            if self.filter.may_contain(record.host) && record.amounts != [0.0; 2] {
-                self.sums.add(record, true, origins, out);
-                record.amounts = [0.0; 2];
-            }
-        });
+    /// Starts to watch the new prefixes, and sums what has been kept of each one's traffic since its time.
+    pub(super) fn end_tick(&mut self, tick: &Tick, watched: &Watched, out: &mut Outgoing) {
+        self.recent.end_tick(tick, watched.kept());
+        let new = &watched.new;
+        new.keys().for_each(|prefix| self.filter.insert(*prefix));
+        let mut add = |record: &Record<A>, origin| self.sums.add(out.run(origin, true), record);
+        let is_usual = |then: &Tick| tick.running - then.running < USUAL_BACKFILL;
+        self.recent.take(new.keys().copied(), is_usual, |host| self.filter.may_contain(host), &mut add);
+
+        let usual_from = tick.read_at.plus_ms(-(USUAL_BACKFILL.as_millis() as i64));
+        let further = new.iter().filter(|(_, since)| **since <= usual_from);
+        if let Some(since) = further.clone().map(|(_, since)| *since).min() {
+            let prefixes = further.map(|(prefix, _)| *prefix);
+            let filter = Filter::of(prefixes.clone());
+            self.recent.take(prefixes, |then| then.read_at >= since, |host| filter.may_contain(host), add);
+        }
     }
 
     pub(super) fn refilter(&mut self, watched: &Watched) {
@@ -192,34 +135,14 @@ impl<A: Address> Family<A> {
     }
 
     pub(super) fn write_sums(&mut self, read_at: Time, out: &mut Outgoing) {
-        self.totals.poll(read_at, |total| {
-            for shard in
-                out.routes.get(total.target.addr()).into_iter().flat_map(|route| shards(route, out.overlaps))
-            {
-                alarm_for(&mut out.alarms, shard).totals.push(total);
-            }
-        });
-        self.sums.last_run = None;
-        let count = self.sums.all.len();
-        for ((host, key), amounts) in self.sums.all.drain(..) {
-            let Some(route) = out.routes.get(host.into()) else { continue };
+        self.totals.poll(read_at, |total| out.add_total(total));
+        let count = self.sums.0.len();
+        for ((host, key), amounts) in self.sums.0.drain(..) {
             let (run, sum) = key.unpack(host, amounts);
-            let (Origin { source, rate, arrived, delay }, is_backfill) = out.runs[run as usize];
-            let Ok(age) = (slice_of(read_at) - arrived).try_into() else { continue };
-            for shard in shards(route, out.overlaps) {
-                let runs = &mut alarm_for(&mut out.alarms, shard).runs;
-                out.places.resize_with(out.places.len().max(usize::from(shard) + 1), Vec::new);
-                let places = &mut out.places[usize::from(shard)];
-                places.resize(out.runs.len(), None);
-                let place = *places[run as usize].get_or_insert_with(|| {
-                    runs.push(Run { source, rate, age, delay, is_backfill, sums: Default::default() });
-                    runs.len() as u32 - 1
-                }) as usize;
-                A::sums(&mut runs[place].sums).push(sum);
-            }
+            out.add_sum(run, sum, read_at);
         }
-        if count < self.sums.all.capacity() / 16 {
-            self.sums.all.shrink_to(4 * count);
+        if count < self.sums.0.capacity() / 16 {
+            self.sums.0.shrink_to(4 * count);
         }
     }
 }

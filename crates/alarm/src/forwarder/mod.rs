@@ -2,12 +2,15 @@
 
 mod address;
 mod family;
+mod outgoing;
 mod recent;
+mod record;
 mod routes;
+mod signs;
 mod totals;
 mod watched;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
@@ -16,14 +19,14 @@ use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::{Alarm, Tag, Watch};
 use floodwall_wire::dual::Source;
 
-use self::family::{Family, Outgoing};
-use self::recent::Record;
+use self::family::Family;
+use self::outgoing::Outgoing;
+use self::recent::Tick;
+use self::record::{Origin, Record};
 use self::routes::Routes;
 use self::watched::Watched;
 use crate::slice_of;
 
-/// How long a record is kept for a backfill. A burst takes a second, and its signs may be late or need a round trip.
-const KEPT: Duration = Duration::from_secs(2);
 /// The longest between two alarms to a shard.
 const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How long the wishes of a replica that is out of reach still hold.
@@ -36,60 +39,6 @@ const OVERLAP_SECONDS: i64 = 2;
 /// Times of sending are rounded to this many slices, so that they seldom part a run.
 const DELAY_STEP: i64 = 8;
 
-/// A record is slow if it was sent more slices than this after its flow ended.
-const SLOW_LAG: i16 = 24;
-
-/// Whether over a fiftieth of the records have been slow in each of the last three seconds.
-#[derive(Default)]
-struct Slowness {
-    /// This second's records: all, and the slow ones.
-    counts: [u32; 2],
-    second: u64,
-    seconds_in_a_row: u8,
-}
-
-impl Slowness {
-    #[inline]
-    fn count(&mut self, is_slow: bool) {
-        self.counts = [self.counts[0].wrapping_add(1), self.counts[1].wrapping_add(is_slow.into())];
-    }
-
-    fn poll(&mut self, running: Duration) -> bool {
-        if std::mem::replace(&mut self.second, running.as_secs()) != running.as_secs() {
-            let [all, slow] = std::mem::take(&mut self.counts);
-            self.seconds_in_a_row = if slow > all / 50 { self.seconds_in_a_row.saturating_add(1) } else { 0 };
-        }
-        self.seconds_in_a_row >= 3
-    }
-}
-
-/// What the records of a datagram have in common.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Origin {
-    source: Source,
-    rate: u32,
-    /// The slice in which they arrived.
-    arrived: i64,
-    delay: u16,
-}
-
-/// The origins of the records that are kept, by numbers that wrap around.
-#[derive(Default)]
-struct Origins {
-    all: VecDeque<Origin>,
-    first: u32,
-}
-
-impl Origins {
-    fn get(&self, number: u32) -> &Origin {
-        &self.all[number.wrapping_sub(self.first) as usize]
-    }
-
-    fn next(&self) -> u32 {
-        self.first.wrapping_add(self.all.len() as u32)
-    }
-}
-
 /// Call [`Self::begin`] for each datagram, [`Self::add`] for each of its samples, and [`Self::poll_alarms`] at each tick.
 pub struct Forwarder {
     plans: Plans,
@@ -97,11 +46,10 @@ pub struct Forwarder {
     v4: Family<Ipv4Addr>,
     v6: Family<Ipv6Addr>,
     out: Outgoing,
-    origins: Origins,
-    /// Its rate is zero until it is in `origins`.
+    /// Its rate is zero until it has a number in this tick.
     origin: Origin,
-    /// How long it had been running at each recent tick, and the number of the first origin after that.
-    ticks: VecDeque<(Duration, u32)>,
+    origin_number: u16,
+    /// How long it has been running, less its pauses.
     running: Duration,
     ticked_at: Instant,
     /// The watches that have yet to be answered.
@@ -110,7 +58,6 @@ pub struct Forwarder {
     /// Each shard's last sequence number, and when that went.
     streams: Vec<(u32, Instant)>,
     filtered_at: Instant,
-    slowness: Slowness,
     seed: u64,
 }
 
@@ -119,21 +66,19 @@ impl Forwarder {
     pub fn new(plans: Plans, seed: u64, now: Time) -> Self {
         let plan = plans.at(now.epoch());
         Self {
-            out: Outgoing::new(Routes::new(plan.clone(), plan), seed),
+            out: Outgoing::new(Routes::new(plan.clone()), seed),
             plans,
             watched: Watched::default(),
             v4: Family::new(seed),
             v6: Family::new(seed),
-            origins: Origins::default(),
             origin: Origin::default(),
-            ticks: VecDeque::new(),
+            origin_number: 0,
             running: Duration::ZERO,
             ticked_at: Instant(i64::MIN),
             asked: BTreeMap::new(),
             lost: BTreeMap::new(),
             streams: Vec::new(),
             filtered_at: Instant(i64::MIN),
-            slowness: Slowness::default(),
             seed,
         }
     }
@@ -171,8 +116,9 @@ impl Forwarder {
             return;
         }
         if sample.rate != self.origin.rate {
-            self.origin.rate = sample.rate;
-            self.origins.all.push_back(self.origin);
+            let origin = Origin { rate: sample.rate, ..self.origin };
+            let Ok(number) = self.out.run(origin, false).try_into() else { return };
+            (self.origin, self.origin_number) = (origin, number);
         }
         // A flow's end is not part of it, or flows that follow each other would share a slice.
         let first = slice_of(sample.start.min(sample.end));
@@ -183,9 +129,8 @@ impl Forwarder {
             amounts = amounts.map(|amount| amount * f32::from(u16::MAX) / (last - first) as f32);
             u16::MAX
         });
-        self.slowness.count(lag > SLOW_LAG && self.origin.delay == 0);
         let tag = Tag::new(sample.class, sample.treatment == Treatment::Doubted, sample.protocol_unknown);
-        let (origin, rate) = (self.origins.next().wrapping_sub(1), sample.rate as f32);
+        let (origin, rate) = (self.origin_number, sample.rate as f32);
         let is_full = match sample.dst {
             IpAddr::V4(host) => self.v4.stage(Record { host, origin, amounts, lag, length, tag }, rate),
             IpAddr::V6(host) => self.v6.stage(Record { host, origin, amounts, lag, length, tag }, rate),
@@ -197,16 +142,20 @@ impl Forwarder {
 
     #[inline(never)]
     fn sift(&mut self) {
-        self.v4.sift(&self.origins, &mut self.out);
-        self.v6.sift(&self.origins, &mut self.out);
+        self.v4.sift(&mut self.out);
+        self.v6.sift(&mut self.out);
     }
 
     /// Ends a tick. Every datagram that arrived before `read_at` has been added.
     pub fn poll_alarms(&mut self, now: Instant, read_at: Time, mut send: impl FnMut(ShardId, Alarm)) {
         self.sift();
-        let new = std::mem::take(&mut self.watched.new);
-        self.v4.backfill(&new, &self.origins, &mut self.out);
-        self.v6.backfill(&new, &self.origins, &mut self.out);
+        self.origin.rate = 0;
+        // A pause does not count, since the watches that were asked for during it have yet to be read.
+        self.running += (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT);
+        let tick = Tick { running: self.running, read_at, origins: self.out.origins() };
+        self.v4.end_tick(&tick, &self.watched, &mut self.out);
+        self.v6.end_tick(&tick, &self.watched, &mut self.out);
+        self.watched.new.clear();
         for target in std::mem::take(&mut self.watched.retotalled) {
             let shard = self.out.routes.get(target.addr()).map(|route| route.shard);
             let replicas = shard.into_iter().flat_map(|shard| self.out.routes.plan.replicas(shard));
@@ -217,7 +166,6 @@ impl Forwarder {
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 
-        let has_slow_exporters = self.slowness.poll(self.running);
         let (plan, alarms) = (self.out.routes.plan.clone(), self.out.take_alarms());
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
@@ -232,30 +180,20 @@ impl Forwarder {
                 && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < plan.shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
-                send(shard, Alarm { sequence: *sequence, read_at, has_slow_exporters, ..alarm });
+                send(shard, Alarm { sequence: *sequence, read_at, ..alarm });
             }
         }
 
         let next = self.plans.at(read_at.epoch());
         if next.version != plan.version {
-            self.out.routes = Routes::new(next.clone(), &plan);
+            self.out.former = Some(std::mem::replace(&mut self.out.routes, Routes::new(next.clone())));
             self.watched.review_totals();
         }
-        self.out.overlaps = read_at.epoch() < next.from.saturating_add(OVERLAP_SECONDS);
-        self.tidy(now);
+        self.out.former.take_if(|_| read_at.epoch() >= next.from.saturating_add(OVERLAP_SECONDS));
+        self.drop_old_watches(now);
     }
 
-    fn tidy(&mut self, now: Instant) {
-        self.origin.rate = 0;
-        // A pause does not count, since the watches that were asked for during it have yet to be read.
-        self.running += (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT);
-        self.ticks.push_back((self.running, self.origins.next()));
-        while let Some((_, origin)) = self.ticks.pop_front_if(|(at, _)| self.running - *at >= KEPT) {
-            self.v4.recent.forget_before(origin);
-            self.v6.recent.forget_before(origin);
-            self.origins.all.drain(..origin.wrapping_sub(self.origins.first) as usize);
-            self.origins.first = origin;
-        }
+    fn drop_old_watches(&mut self, now: Instant) {
         for (replica, _) in self.lost.extract_if(.., |_, at| now - *at >= WATCH_AFTER_LOSS) {
             self.watched.handle(&replica, &Watch { replaces: true, ..Watch::default() });
             self.watched.handle_lost(&replica);

@@ -10,9 +10,8 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
 
-use super::Origin;
 use super::address::Address;
-use super::recent::Record;
+use super::record::{Origin, Record};
 use crate::slice_of;
 
 /// Whose total a record went to.

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
+use std::time::Duration;
 
-use floodwall_model::{ClassSet, NodeName};
+use floodwall_model::{ClassSet, NodeName, Time};
 use floodwall_wire::alarm::Watch;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use super::address::{Address, spread};
+use crate::LEAST_KEPT;
 
 /// Each of a filter's tables has two to the power of this many words.
 const TABLE_BITS: u32 = 11;
@@ -20,12 +22,14 @@ pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
     /// How many replicas want each.
     wanted: HashMap<IpNet, u32>,
-    /// Those that nobody wanted at the last tick.
-    pub(super) new: BTreeSet<IpNet>,
+    /// Those that were asked for since the last tick, and from when.
+    pub(super) new: BTreeMap<IpNet, Time>,
     /// What each replica in reach takes totals for.
     totalled: BTreeMap<NodeName, HashMap<IpNet, ClassSet>>,
     /// The targets for which that has changed since the last tick.
     pub(super) retotalled: BTreeSet<IpNet>,
+    /// For how many seconds each replica wants records kept.
+    kept: BTreeMap<NodeName, u8>,
     /// Some have gone since the filters were made.
     pub(super) has_shrunk: bool,
 }
@@ -35,13 +39,14 @@ impl Watched {
         if watch.replaces {
             self.handle_lost(replica);
         }
+        self.kept.insert(replica.clone(), watch.kept);
         let totalled = self.totalled.entry(replica.clone()).or_default();
         for (target, classes) in &watch.totalled {
             _ = if classes.is_empty() { totalled.remove(target) } else { totalled.insert(*target, *classes) };
             self.retotalled.insert(*target);
         }
         let mut own = self.by_replica.remove(replica).unwrap_or_default();
-        let start = watch.start.iter().map(IpNet::trunc);
+        let start = watch.start.iter().map(|(prefix, _)| prefix.trunc());
         let stop: Vec<IpNet> = match watch.replaces {
             true => own.difference(&start.clone().collect()).copied().collect(),
             false => watch.stop.clone(),
@@ -54,11 +59,11 @@ impl Watched {
                 self.has_shrunk = true;
             }
         }
-        for prefix in start.filter(|prefix| own.insert(*prefix)) {
+        for (prefix, (_, since)) in start.zip(&watch.start) {
             let replicas = self.wanted.entry(prefix).or_default();
-            *replicas += 1;
-            if *replicas == 1 {
-                self.new.insert(prefix);
+            *replicas += u32::from(own.insert(prefix));
+            if *replicas == 1 || !watch.replaces {
+                self.new.entry(prefix).and_modify(|asked| *asked = *since.min(asked)).or_insert(*since);
             }
         }
         if !own.is_empty() {
@@ -85,6 +90,10 @@ impl Watched {
         let each = replicas
             .filter_map(|name| Some(self.totalled.get(name)?.get(&target).copied().unwrap_or_default()));
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
+    }
+
+    pub(super) fn kept(&self) -> Duration {
+        Duration::from_secs(self.kept.values().copied().fold(LEAST_KEPT, u8::max).into())
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {

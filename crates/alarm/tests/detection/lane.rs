@@ -16,7 +16,7 @@ fn a_burst_is_proved_from_the_backfill_whatever_the_luck_of_its_signs_and_a_slow
     }
 }
 
-/// A shard with so much light traffic that watching is not cheap.
+/// A shard with a great deal of light traffic.
 fn busy_shard(during: std::ops::Range<i64>) -> Shard {
     let mut shard =
         Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])]);
@@ -26,7 +26,7 @@ fn busy_shard(during: std::ops::Range<i64>) -> Shard {
 }
 
 #[test]
-fn a_busy_shard_watches_only_warm_targets_and_lets_go_of_what_a_backlog_has_warmed() {
+fn a_busy_shard_watches_only_warm_targets_even_in_a_backlog() {
     let mut shard = busy_shard(0..12_000);
     shard.send(&victim(), Udp, 85, 0..12_000);
     shard.send(&hosts("10.1.9.9/32"), Udp, 40, 0..12_000);
@@ -35,9 +35,11 @@ fn a_busy_shard_watches_only_warm_targets_and_lets_go_of_what_a_backlog_has_warm
         *arrival = START.plus_ms(5000);
     }
     shard.play_until(5500);
-    assert!(shard.detector.watched() > 1000, "records that do not say when they were sent look like a burst");
+    assert!(shard.detector.watched() < 10, "{}", shard.detector.watched());
     assert_eq!(shard.play_until(12_000), []);
-    assert_eq!(shard.detector.whole_watch().start, [victim()[0].into()]);
+    assert!(
+        shard.detector.whole_watch().start.into_iter().map(|(prefix, _)| prefix).eq([victim()[0].into()])
+    );
 }
 
 #[test]
@@ -63,6 +65,39 @@ fn a_busy_shard_finds_every_burst_and_with_a_slow_exporter_one_that_comes_in_hal
         }
         assert_eq!(shard.play().len(), victims.count(), "{late_ms} ms");
     }
+}
+
+#[test]
+fn a_busy_shard_finds_a_burst_that_comes_in_five_parts_over_eight_seconds_however_late_the_first() {
+    for first_ms in [0, 20_000] {
+        let mut shard = busy_shard(first_ms..first_ms + 11_000);
+        let victims = hosts("10.1.0.0/16").into_iter().step_by(331);
+        for (victim, n) in victims.clone().zip(0..) {
+            for part in 0..5 {
+                shard.send_late(&[victim], Udp, 30, 5 * n..5 * n + 1000, first_ms + part * 2000);
+            }
+        }
+        assert_eq!(shard.play().len(), victims.count(), "{first_ms} ms");
+    }
+}
+
+#[test]
+fn a_busy_shard_with_an_exporter_that_is_always_fifteen_seconds_late_waits_that_long_for_half_a_burst() {
+    let mut shard = busy_shard(19_000..36_000);
+    shard.send_late(&hosts("10.64.0.0/14"), Tcp, 10, 0..22_000, 15_000);
+    shard.send(&victim(), Udp, 75, 20_000..21_000);
+    shard.send_late(&victim(), Udp, 75, 20_000..21_000, 15_000);
+    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
+}
+
+#[test]
+fn a_burst_is_found_on_top_of_a_long_flow_that_is_exported_eight_seconds_after_it() {
+    let mut shard = busy_shard(20_000..31_000);
+    shard.send(&victim(), Udp, 60, 21_000..22_000);
+    let (start, end) = (START, START.plus_ms(30_000));
+    let each = |_| (end, Sample { start, end, packets: 30, bytes: 15_000, ..sample(victim()[0], Udp, end) });
+    shard.samples.extend((0..90).map(each));
+    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }
 
 #[test]

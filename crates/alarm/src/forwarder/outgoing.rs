@@ -1,0 +1,141 @@
+//! The alarms of one tick, as they are made.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use floodwall_model::{ShardId, Time};
+use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
+use foldhash::fast::FixedState;
+use indexmap::IndexSet;
+
+use super::address::Address;
+use super::record::{Origin, Record};
+use super::routes::{Route, Routes};
+use super::signs::Traffic;
+use crate::slice_of;
+
+pub(super) struct Outgoing {
+    pub(super) routes: Routes,
+    /// Those of the plan before, while rows that have moved go to their former shards too.
+    pub(super) former: Option<Routes>,
+    alarms: Vec<Alarm>,
+    /// The origins of this tick, and after them those of its backfills.
+    runs: IndexSet<(Origin, bool), FixedState>,
+    /// By shard and run, the place of that shard's part of the run in its alarm.
+    places: Vec<Vec<Option<u32>>>,
+    pub(super) random: fastrand::Rng,
+}
+
+impl Outgoing {
+    pub(super) fn new(routes: Routes, seed: u64) -> Self {
+        let (alarms, runs, places) = Default::default();
+        Self { routes, former: None, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+    }
+
+    /// The number of an origin's run in this tick.
+    #[inline]
+    pub(super) fn run(&mut self, origin: Origin, is_backfill: bool) -> u32 {
+        self.runs.insert_full((origin, is_backfill)).0 as u32
+    }
+
+    #[inline]
+    pub(super) fn origin(&self, run: u32) -> &Origin {
+        &self.runs[run as usize].0
+    }
+
+    pub(super) fn origins(&self) -> Arc<[Origin]> {
+        self.runs.iter().map(|(origin, _)| *origin).collect()
+    }
+
+    /// The shard that had a host under the plan before, if it is another and still gets its traffic.
+    #[inline]
+    fn former_shard(&self, host: IpAddr, route: Route) -> Option<ShardId> {
+        Some(self.former.as_ref()?.get(host)?.shard).filter(|shard| *shard != route.shard)
+    }
+
+    /// Adds a record's signs for the narrowest so many of its targets. `draw` is random, from 0 to 1.
+    #[inline(always)]
+    pub(super) fn add_signs<A: Address>(
+        &mut self,
+        record: &Record<A>,
+        route: Route,
+        targets: usize,
+        draw: f32,
+    ) {
+        let Some(weights) = self.routes.weights(route) else { return };
+        let Origin { rate, arrived, .. } = *self.origin(record.origin.into());
+        let amounts = record.amounts.map(|amount| amount * rate as f32);
+        if draw >= weights.highest_chance.load(amounts) || record.tag.is_doubted() {
+            return;
+        }
+        let (last, former) = (arrived - i64::from(record.lag), self.former_shard(record.host.into(), route));
+        let slices = last - i64::from(record.length)..=last;
+        let traffic = Traffic { class: record.tag.class(), amounts, slices, arrived };
+        weights.draw((&traffic, targets), draw, &mut self.random, |length, quarter, weight| {
+            record.host.sign(alarm_for(&mut self.alarms, route.shard), length, quarter, weight);
+            if let Some(shard) = former {
+                record.host.sign(alarm_for(&mut self.alarms, shard), length, quarter, weight);
+            }
+        });
+    }
+
+    pub(super) fn add_total(&mut self, total: Total) {
+        let Some(route) = self.routes.get(total.target.addr()) else { return };
+        for shard in std::iter::once(route.shard).chain(self.former_shard(total.target.addr(), route)) {
+            alarm_for(&mut self.alarms, shard).totals.push(total);
+        }
+    }
+
+    /// Adds an exact sum, and its signs unless those went when it was new.
+    #[inline]
+    pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, read_at: Time) {
+        let Sum { host, tag, lag, length, packets, bytes } = sum;
+        let (Origin { source, rate, arrived, delay }, is_backfill) = self.runs[run as usize];
+        let Some(route) = self.routes.get(host.into()) else { return };
+        let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
+        if !is_backfill {
+            let record = Record {
+                host,
+                origin: run as u16,
+                amounts: [packets as f32, bytes as f32],
+                lag,
+                length,
+                tag,
+            };
+            let draw = self.random.f32();
+            self.add_signs(&record, route, usize::MAX, draw);
+        }
+        for shard in std::iter::once(route.shard).chain(self.former_shard(host.into(), route)) {
+            let runs = &mut alarm_for(&mut self.alarms, shard).runs;
+            self.places.resize_with(self.places.len().max(usize::from(shard) + 1), Vec::new);
+            let places = &mut self.places[usize::from(shard)];
+            places.resize(self.runs.len(), None);
+            let place = *places[run as usize].get_or_insert_with(|| {
+                runs.push(Run { source, rate, age, delay, is_backfill, sums: Default::default() });
+                runs.len() as u32 - 1
+            }) as usize;
+            A::sums(&mut runs[place].sums).push(sum);
+        }
+    }
+
+    /// One for each shard, in order.
+    pub(super) fn take_alarms(&mut self) -> Vec<Alarm> {
+        self.runs.clear();
+        self.places.iter_mut().for_each(Vec::clear);
+        alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
+        let next = |Alarm { signs, .. }: &Alarm| Alarm {
+            signs: (signs.0.successor(), signs.1.successor()),
+            ..Alarm::default()
+        };
+        let next = self.alarms.iter().take(self.routes.plan.shards.into()).map(next).collect();
+        std::mem::replace(&mut self.alarms, next)
+    }
+}
+
+#[inline]
+fn alarm_for(alarms: &mut Vec<Alarm>, shard: ShardId) -> &mut Alarm {
+    if alarms.len() <= shard.into() {
+        alarms.resize_with(usize::from(shard) + 1, Alarm::default);
+    }
+    &mut alarms[usize::from(shard)]
+}

@@ -1,0 +1,30 @@
+//! A sample as the lane keeps it.
+
+use floodwall_wire::alarm::Tag;
+use floodwall_wire::dual::Source;
+
+/// What the records of a datagram have in common.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Origin {
+    pub(super) source: Source,
+    pub(super) rate: u32,
+    /// The slice in which they arrived.
+    pub(super) arrived: i64,
+    /// How many slices before that they were sent, roughly.
+    pub(super) delay: u16,
+}
+
+/// A sample, less its [`Origin`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Record<A> {
+    pub(super) host: A,
+    /// The number of its origin among those of its tick.
+    pub(super) origin: u16,
+    /// Packets and bytes, before scaling.
+    pub(super) amounts: [f32; 2],
+    /// How many slices before its arrival its last slice is.
+    pub(super) lag: i16,
+    /// How many slices it has before its last.
+    pub(super) length: u16,
+    pub(super) tag: Tag,
+}
