@@ -17,9 +17,10 @@ mod scale;
 use std::net::IpAddr;
 
 pub use detector::{CollectorId, Detector, Seen};
-use floodwall_model::Time;
+use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;
+use ipnet::IpNet;
 
 /// The slices in a second.
 const SECOND: i32 = (1000 / SLICE_MS) as i32;
@@ -40,6 +41,20 @@ const HORIZON: i32 = 120 * SECOND;
 /// as exporters have lately taken. While they take less than [`FREE_BYTES`], they are kept up to the horizon.
 const LEAST_KEPT: u8 = 11;
 const FREE_BYTES: usize = 2 << 20;
+
+/// Whether a prefix is wider than a subnet.
+fn is_wide(prefix: IpNet) -> bool {
+    prefix.prefix_len() < subnet_of(prefix.addr()).prefix_len()
+}
+
+/// How far back every new watch reaches, for narrow prefixes and for wide ones. That time shows what a flood's protocols
+/// carried before it. A wide prefix has many more samples, so less time shows as much and more would cost too much.
+const BACKFILL_MS: [i64; 2] = [4000, 2000];
+
+/// How far back a replica can count on a new watch to reach, from its request or its answer.
+fn backfill_ms(prefix: IpNet) -> i64 {
+    BACKFILL_MS[usize::from(is_wide(prefix))] - 150
+}
 
 #[inline]
 fn bits_of(address: IpAddr) -> u128 {

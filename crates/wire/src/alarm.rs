@@ -232,7 +232,7 @@ pub struct Watch {
     pub number: u32,
     /// The replica wants nothing but `start`. The first on each connection says so.
     pub replaces: bool,
-    /// Each with a time. The sums start with what arrived then, or two seconds ago if that is earlier.
+    /// Each with a time. The sums start with what arrived then, or a few seconds ago if that is earlier.
     pub start: Vec<(IpNet, Time)>,
     pub stop: Vec<IpNet>,
     /// For how many seconds records should be kept, as other exporters' records of the same time may come that late.

@@ -65,7 +65,6 @@ impl Replica {
     /// Whether this shard reads a ruled target. The first shard reads one whose row has been removed, so
     /// that its rule can still go quiet.
     pub(super) fn reads(&self, target: IpNet) -> bool {
-        let plan = &self.reading_plan;
-        self.shard == plan.customers.covering(target).map_or(0, |id| plan.shard_of(plan.customers.row(id)))
+        self.shard == self.reading_plan.shard_for(target).unwrap_or(0)
     }
 }

@@ -19,7 +19,7 @@ const MOST_TARGETS: usize = 1 << 17;
 /// The least time between two requests, and the longest that the end of a watch waits for one.
 const BETWEEN_WATCHES_MS: [i64; 2] = [10, 500];
 
-/// A watch from this time gets the last two seconds, as every watch does.
+/// A watch from this time gets the last few seconds, as every watch does.
 const USUAL_BACKFILL: Time = Time(i64::MAX);
 
 #[derive(Default)]

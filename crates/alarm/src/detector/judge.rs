@@ -11,14 +11,12 @@ use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Share, Slice, extent};
-use super::track::{Proved, Test, Track, WARM_MS};
+use super::track::{Proved, Test, Track, WARM_LOAD, WARM_MS};
 use super::{Detector, classes};
 use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
 const USUAL_REACH: Slice = 2 * SECOND;
-/// A backfill reaches this far back from its arrival.
-const BACKFILL_MS: i64 = 1850;
 /// A piece is still recent for this long.
 const RECENT_MS: i64 = 4000;
 /// A wide target waits this long at most for all collectors to answer its watch. Until they have, its hosts look lighter
@@ -29,6 +27,8 @@ const ANSWER_MS: i64 = 1000;
 const SHARES_PER_MS: usize = 10_000;
 /// What a look costs beside its shares, in shares.
 const LOOK: usize = 300;
+/// A target whose judgement reads more shares than this is watched only while its signs are warm.
+const DEAR: usize = 100_000;
 const PAUSE_MS: [i64; 2] = [4, 250];
 /// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
 const WAITING_MS: i64 = 15;
@@ -107,7 +107,7 @@ impl Detector {
         }
 
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
-        let is_warm = all.verdict.highest >= super::track::WARM_LOAD;
+        let is_warm = all.verdict.highest >= WARM_LOAD && all.work < DEAR;
         let Some(track) = self.tree.track(target) else { return all.work };
         if is_warm || !ignored.is_empty() {
             track.warm_until = track.warm_until.max(now.plus_ms(WARM_MS));
@@ -203,7 +203,8 @@ impl Detector {
 
     /// From when the traffic before a flood is known. If a few collectors were away then, it is compared without them.
     fn comparable(&self, case: Case<'_>, all: &[Share], proof: &Proof) -> (Option<Vec<Share>>, Slice) {
-        let filled_from = case.track.filled_at.plus_ms(-BACKFILL_MS - self.steady_lag_ms(case));
+        let filled_from =
+            case.track.filled_at.plus_ms(-crate::backfill_ms(case.target) - self.steady_lag_ms(case));
         let wanted = filled_from.max(self.time(proof.flood.start - classes::BASELINE[0]));
         if self.collectors.whole_from > wanted {
             let mut shares = Vec::new();

@@ -13,14 +13,10 @@ use super::series::{Age, Amount, Share, Slice};
 use super::track::{TRIAL_MS, Test};
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
-use crate::{QUARTER, SECOND, slice_of};
+use crate::{BACKFILL_MS, QUARTER, backfill_ms, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
-/// A watch starts at least this long before it is asked for, and a second before the traffic that was warm.
-const BACKFILL_MS: i64 = 1850;
-/// What a collector has kept for longer than this comes only when a watch is asked to reach further back.
-const USUAL_AGE: Slice = 5 * SECOND / 2;
 /// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -79,7 +75,7 @@ impl Detector {
         track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS));
         let since = Time(quarter * QUARTER * SLICE_MS - 1000);
         if since < track.since {
-            track.since = since.min(self.now.plus_ms(-BACKFILL_MS));
+            track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
             self.watchlist.ask(target, since);
             track.asked = (self.watchlist.number(), self.now);
         }
@@ -110,7 +106,8 @@ impl Detector {
     ) {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
-        let is_backfill = run.is_backfill && Slice::from(run.age) < USUAL_AGE;
+        // A watch that is only asked to reach further back is no less whole for that.
+        let is_backfill = run.is_backfill && i64::from(run.age) * SLICE_MS <= BACKFILL_MS[0];
         for Sum { host, tag, lag, length, packets, bytes } in sums.iter().copied() {
             let amount = Amount([
                 Samples::of_packets(packets as f64, rate),

@@ -1,11 +1,13 @@
 //! Parts one address family's records into those that are watched, which go as exact sums, and those that are kept.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_model::Time;
 use floodwall_wire::alarm::{Sum, Tag};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use ipnet::IpNet;
 
 use super::address::Address;
 use super::outgoing::Outgoing;
@@ -14,11 +16,10 @@ use super::record::Record;
 use super::routes::Route;
 use super::totals::{Owner, Totals};
 use super::watched::{Filter, Watched};
+use crate::{BACKFILL_MS, is_wide};
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
 const BATCH: usize = 256;
-/// Every new watch gets at least this much of the past, in which a flood's protocols show what they carried before it.
-const USUAL_BACKFILL: Duration = Duration::from_secs(2);
 
 /// All of a [`Sum`] but its host and its amounts, with the number of its run.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -115,18 +116,21 @@ impl<A: Address> Family<A> {
     /// Starts to watch the new prefixes, and sums what has been kept of each one's traffic since its time.
     pub(super) fn end_tick(&mut self, tick: &Tick, watched: &Watched, out: &mut Outgoing) {
         self.recent.end_tick(tick, watched.kept());
-        let new = &watched.new;
-        new.keys().for_each(|prefix| self.filter.insert(*prefix));
-        let mut add = |record: &Record<A>, origin| self.sums.add(out.run(origin, true), record);
-        let is_usual = |then: &Tick| tick.running - then.running < USUAL_BACKFILL;
-        self.recent.take(new.keys().copied(), is_usual, |host| self.filter.may_contain(host), &mut add);
-
-        let usual_from = tick.read_at.plus_ms(-(USUAL_BACKFILL.as_millis() as i64));
-        let further = new.iter().filter(|(_, since)| **since <= usual_from);
-        if let Some(since) = further.clone().map(|(_, since)| *since).min() {
-            let prefixes = further.map(|(prefix, _)| *prefix);
-            let filter = Filter::of(prefixes.clone());
-            self.recent.take(prefixes, |then| then.read_at >= since, |host| filter.may_contain(host), add);
+        // By whether they are wide, and whether they reach further back than is usual.
+        let mut kinds = BTreeMap::<_, (Vec<IpNet>, Time)>::new();
+        for (prefix, since) in watched.new.iter().filter(|(prefix, _)| A::first_of(**prefix).is_some()) {
+            self.filter.insert(*prefix);
+            let usual_ms = BACKFILL_MS[usize::from(is_wide(*prefix))];
+            let kind = (usual_ms, *since <= tick.read_at.plus_ms(-usual_ms));
+            let (prefixes, earliest) = kinds.entry(kind).or_insert((Vec::new(), *since));
+            prefixes.push(*prefix);
+            *earliest = *since.min(earliest);
+        }
+        for ((usual_ms, _), (prefixes, since)) in kinds {
+            let usual = Duration::from_millis(usual_ms as u64);
+            let reaches = |then: &Tick| tick.running - then.running < usual || then.read_at >= since;
+            let add = |record: &Record<A>, origin| self.sums.add(out.run(origin, true), record);
+            self.recent.take(&prefixes, reaches, add);
         }
     }
 

@@ -157,12 +157,15 @@ impl Forwarder {
         self.v6.end_tick(&tick, &self.watched, &mut self.out);
         self.watched.new.clear();
         for target in std::mem::take(&mut self.watched.retotalled) {
-            let shard = self.out.routes.get(target.addr()).map(|route| route.shard);
+            let shard = self.out.routes.get(target.addr());
+            let shard = shard.map(|route| self.out.routes.shard(route, target.addr(), target.prefix_len()));
             let replicas = shard.into_iter().flat_map(|shard| self.out.routes.plan.replicas(shard));
             let classes = self.watched.totalled(target, replicas.map(|replica| &replica.name));
             self.v4.totals.set(target, classes);
             self.v6.totals.set(target, classes);
         }
+        let wide = self.watched.wide.iter().copied();
+        self.out.spanning = wide.filter(|prefix| self.out.routes.spans_pieces(*prefix)).collect();
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 

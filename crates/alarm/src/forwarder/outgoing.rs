@@ -7,6 +7,7 @@ use floodwall_model::{ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
+use ipnet::IpNet;
 
 use super::address::Address;
 use super::record::{Origin, Record};
@@ -18,6 +19,8 @@ pub(super) struct Outgoing {
     pub(super) routes: Routes,
     /// Those of the plan before, while rows that have moved go to their former shards too.
     pub(super) former: Option<Routes>,
+    /// The watched prefixes that hold several pieces of a row. Their sums go to that row's home too.
+    pub(super) spanning: Vec<IpNet>,
     alarms: Vec<Alarm>,
     /// The origins of this tick, and after them those of its backfills.
     runs: IndexSet<(Origin, bool), FixedState>,
@@ -28,8 +31,8 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub(super) fn new(routes: Routes, seed: u64) -> Self {
-        let (alarms, runs, places) = Default::default();
-        Self { routes, former: None, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+        let (spanning, alarms, runs, places) = Default::default();
+        Self { routes, former: None, spanning, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
     }
 
     /// The number of an origin's run in this tick.
@@ -47,12 +50,6 @@ impl Outgoing {
         self.runs.iter().map(|(origin, _)| *origin).collect()
     }
 
-    /// The shard that had a host under the plan before, if it is another and still gets its traffic.
-    #[inline]
-    fn former_shard(&self, host: IpAddr, route: Route) -> Option<ShardId> {
-        Some(self.former.as_ref()?.get(host)?.shard).filter(|shard| *shard != route.shard)
-    }
-
     /// Adds a record's signs for the narrowest so many of its targets. `draw` is random, from 0 to 1.
     #[inline(always)]
     pub(super) fn add_signs<A: Address>(
@@ -68,11 +65,12 @@ impl Outgoing {
         if draw >= weights.highest_chance.load(amounts) || record.tag.is_doubted() {
             return;
         }
-        let (last, former) = (arrived - i64::from(record.lag), self.former_shard(record.host.into(), route));
+        let (last, routes) = (arrived - i64::from(record.lag), (&self.routes, self.former.as_ref()));
         let slices = last - i64::from(record.length)..=last;
         let traffic = Traffic { class: record.tag.class(), amounts, slices, arrived };
         weights.draw((&traffic, targets), draw, &mut self.random, |length, quarter, weight| {
-            record.host.sign(alarm_for(&mut self.alarms, route.shard), length, quarter, weight);
+            let (shard, former) = shards(routes, route, record.host.into(), length);
+            record.host.sign(alarm_for(&mut self.alarms, shard), length, quarter, weight);
             if let Some(shard) = former {
                 record.host.sign(alarm_for(&mut self.alarms, shard), length, quarter, weight);
             }
@@ -81,7 +79,9 @@ impl Outgoing {
 
     pub(super) fn add_total(&mut self, total: Total) {
         let Some(route) = self.routes.get(total.target.addr()) else { return };
-        for shard in std::iter::once(route.shard).chain(self.former_shard(total.target.addr(), route)) {
+        let routes = (&self.routes, self.former.as_ref());
+        let (shard, former) = shards(routes, route, total.target.addr(), total.target.prefix_len());
+        for shard in std::iter::once(shard).chain(former) {
             alarm_for(&mut self.alarms, shard).totals.push(total);
         }
     }
@@ -105,7 +105,12 @@ impl Outgoing {
             let draw = self.random.f32();
             self.add_signs(&record, route, usize::MAX, draw);
         }
-        for shard in std::iter::once(route.shard).chain(self.former_shard(host.into(), route)) {
+        let (routes, host) = ((&self.routes, self.former.as_ref()), host.into());
+        let widest = self.spanning.iter().filter(|it| it.contains(&host)).map(IpNet::prefix_len).min();
+        let (own, former) = shards(routes, route, host, u8::MAX);
+        let (home, former_home) = widest.map(|length| shards(routes, route, host, length)).unzip();
+        let all = [Some(own), former, home, former_home.flatten()];
+        for shard in (0..all.len()).filter_map(|nth| all[nth].filter(|_| !all[..nth].contains(&all[nth]))) {
             let runs = &mut alarm_for(&mut self.alarms, shard).runs;
             self.places.resize_with(self.places.len().max(usize::from(shard) + 1), Vec::new);
             let places = &mut self.places[usize::from(shard)];
@@ -130,6 +135,19 @@ impl Outgoing {
         let next = self.alarms.iter().take(self.routes.plan.shards.into()).map(next).collect();
         std::mem::replace(&mut self.alarms, next)
     }
+}
+
+/// The shard that judges the prefix of this length around a host, and the one that did before, if that is another.
+#[inline]
+fn shards(
+    (routes, former): (&Routes, Option<&Routes>),
+    route: Route,
+    host: IpAddr,
+    length: u8,
+) -> (ShardId, Option<ShardId>) {
+    let shard = routes.shard(route, host, length);
+    let former = former.and_then(|former| Some(former.shard(former.get(host)?, host, length)));
+    (shard, former.filter(|former| *former != shard))
 }
 
 #[inline]

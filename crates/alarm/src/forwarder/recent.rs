@@ -13,6 +13,7 @@ use ipnet::IpNet;
 
 use super::address::{Address, spread};
 use super::record::{Origin, Record};
+use super::watched::Filter;
 use crate::{FREE_BYTES, HORIZON, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
@@ -124,28 +125,25 @@ impl<A: Address> Recent<A> {
         self.blocks.push_back(block);
     }
 
-    /// Takes out the records whose hosts `is_wanted` picks from the newest ticks, as far back as `reaches` says. It need
-    /// not be shown hosts outside `prefixes`.
+    /// Takes out the records inside some prefixes from the newest ticks, as far back as `reaches` says.
     pub(super) fn take(
         &mut self,
-        prefixes: impl Iterator<Item = IpNet>,
+        prefixes: &[IpNet],
         reaches: impl Fn(&Tick) -> bool,
-        is_wanted: impl Fn(A) -> bool,
         mut each: impl FnMut(&Record<A>, Origin),
     ) {
-        let groups =
-            prefixes.filter(|prefix| A::first_of(*prefix).is_some()).fold(0u128, |groups, prefix| {
-                let subnets = A::prefixes(prefix, A::LENGTHS[1], GROUP_BITS);
-                subnets.map_or(u128::MAX, |all| {
-                    all.fold(groups, |set, it| set | 1 << spread(it, GROUP_BITS.into()))
-                })
-            });
+        let groups = prefixes.iter().fold(0u128, |groups, prefix| {
+            let subnets = A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
+            subnets
+                .map_or(u128::MAX, |all| all.fold(groups, |set, it| set | 1 << spread(it, GROUP_BITS.into())))
+        });
         let groups: Vec<usize> = (0..GROUPS).filter(|group| groups >> group & 1 == 1).collect();
-        let blocks =
-            self.blocks.iter_mut().rev().take_while(|block| !groups.is_empty() && reaches(&block.tick));
+        let filter = Filter::of(prefixes.iter().copied());
+        let blocks = self.blocks.iter_mut().rev().take_while(|block| reaches(&block.tick));
         for Block { tick, entries, ends } in blocks {
             let mut read = |entries: &mut [Entry<A>]| {
-                let mut entries = entries.iter_mut().filter(|entry| is_wanted(entry.host) && entry.bits != 0);
+                let mut entries =
+                    entries.iter_mut().filter(|entry| filter.may_contain(entry.host) && entry.bits != 0);
                 while let Some(record) = take_record(&mut entries) {
                     each(&record, tick.origins[usize::from(record.origin)]);
                 }
@@ -216,7 +214,7 @@ mod tests {
         let subnet: IpNet = "10.0.1.0/24".parse().unwrap();
         let (is_inside, mut taken) = (|host: Ipv4Addr| host.octets()[2] == 1, Vec::new());
         for _ in 0..2 {
-            recent.take([subnet].into_iter(), |_| true, is_inside, |record, _| taken.push(*record));
+            recent.take(&[subnet], |_| true, |record, _| taken.push(*record));
         }
         assert_eq!(taken, records.into_iter().filter(|record| is_inside(record.host)).collect::<Vec<_>>());
     }

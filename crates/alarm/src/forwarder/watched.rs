@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use super::address::{Address, spread};
-use crate::LEAST_KEPT;
+use crate::{LEAST_KEPT, is_wide};
 
 /// Each of a filter's tables has two to the power of this many words.
 const TABLE_BITS: u32 = 11;
@@ -22,6 +22,8 @@ pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
     /// How many replicas want each.
     wanted: HashMap<IpNet, u32>,
+    /// Those that are wider than a subnet.
+    pub(super) wide: BTreeSet<IpNet>,
     /// Those that were asked for since the last tick, and from when.
     pub(super) new: BTreeMap<IpNet, Time>,
     /// What each replica in reach takes totals for.
@@ -56,12 +58,14 @@ impl Watched {
             *replicas -= 1;
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
+                self.wide.remove(&prefix);
                 self.has_shrunk = true;
             }
         }
         for (prefix, (_, since)) in start.zip(&watch.start) {
             let replicas = self.wanted.entry(prefix).or_default();
             *replicas += u32::from(own.insert(prefix));
+            self.wide.extend(is_wide(prefix).then_some(prefix));
             if *replicas == 1 || !watch.replaces {
                 self.new.entry(prefix).and_modify(|asked| *asked = *since.min(asked)).or_insert(*since);
             }

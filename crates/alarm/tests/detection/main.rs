@@ -3,4 +3,5 @@
 mod chance;
 mod floods;
 mod lane;
+mod pieces;
 mod rig;

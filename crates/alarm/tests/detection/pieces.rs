@@ -1,0 +1,81 @@
+//! A row that is cut into pieces on three shards, with its home on the first.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use floodwall_alarm::{Detector, Forwarder};
+use floodwall_model::*;
+use ipnet::IpNet;
+
+use crate::rig::*;
+
+#[derive(Default)]
+struct Outcome {
+    /// Each blocked target, with the shard that proved it and when.
+    blocked: BTreeMap<String, (ShardId, i64)>,
+    sums_at_home: usize,
+}
+
+/// From one second on, sends so many samples a second to `hosts` in turn.
+fn play(hosts: &[IpAddr], per_second: usize) -> Outcome {
+    let member = |shard: ShardId| {
+        let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
+        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+    };
+    let (customers, members) =
+        (vec![row("10.0.0.0/16", [100, 1000, 4000])].into(), (0..3).map(member).collect());
+    let mut plan = Plan { version: 1, from: 0, customers, shards: 3, members, policy: Policy::default() };
+    plan.move_rows([Place::whole("10.0.0.0/16".parse().unwrap(), 0).dealt(4, 3)]);
+    let plans = Plans::new(Arc::new(plan));
+    let mut forwarder = Forwarder::new(plans.clone(), 1, START);
+    let mut detectors = [0, 1, 2].map(|_| Detector::new(plans.clone(), START));
+    let (mut outcome, mut rules, mut hosts) = (Outcome::default(), BTreeMap::new(), hosts.iter().cycle());
+    for ms in (20..4000).step_by(20) {
+        let now = START.plus_ms(ms);
+        forwarder.begin(1, now, now);
+        let sent = hosts.by_ref().take(if ms >= 1000 { per_second / 50 } else { 0 });
+        sent.for_each(|host| forwarder.add(&sample(*host, Class::Udp, now)));
+        detectors.iter_mut().for_each(|detector| detector.handle_time(now));
+        forwarder.poll_alarms(Instant(ms * 1000), now, |shard, alarm| {
+            outcome.sums_at_home += if shard == 0 { alarm.sum_count() } else { 0 };
+            detectors[usize::from(shard)].handle_alarm(0, &alarm, alarm.answered.first().map(|(_, it)| *it));
+        });
+        for (shard, detector) in (0..).zip(&mut detectors) {
+            for crossing in detector.poll_crossings() {
+                rules.insert(crossing.target, crossing.classes);
+                outcome.blocked.entry(crossing.target.to_string()).or_insert((shard, ms - 1000));
+            }
+            detector.set_rules(&rules);
+            detector.poll_watch().iter().for_each(|it| forwarder.handle_watch(&shard.to_string().into(), it));
+        }
+    }
+    outcome
+}
+
+#[test]
+fn a_host_or_a_subnet_is_proved_on_its_piece_and_costs_the_home_no_sums() {
+    for (target, per_second) in [("10.0.16.7/32", 200), ("10.0.17.0/24", 2000)] {
+        let outcome = play(&hosts(target), per_second);
+        assert!(outcome.blocked.keys().eq([target]));
+        assert!(matches!(outcome.blocked[target], (1, ..600)), "{:?}", outcome.blocked);
+        assert_eq!(outcome.sums_at_home, 0);
+    }
+}
+
+#[test]
+fn a_carpet_that_no_shard_has_a_limits_worth_of_is_proved_at_home() {
+    let spread: Vec<IpAddr> =
+        (0..=u16::MAX).map(u16::to_le_bytes).map(|[c, d]| [10, 0, c, d].into()).collect();
+    let outcome = play(&spread, 8000);
+    assert!(outcome.blocked.keys().eq(["10.0.0.0/16"]));
+    assert!(matches!(outcome.blocked["10.0.0.0/16"], (0, ..600)), "{:?}", outcome.blocked);
+}
+
+#[test]
+fn host_floods_on_all_pieces_that_together_lift_the_row_get_a_rule_each() {
+    let victims: Vec<IpAddr> = (0..250).map(|subnet| [10, 0, subnet, 9].into()).collect();
+    let outcome = play(&victims, 250 * 200);
+    assert_eq!(outcome.blocked.len(), victims.len());
+    assert!(victims.iter().all(|victim| outcome.blocked.contains_key(&IpNet::from(*victim).to_string())));
+}
