@@ -144,7 +144,8 @@ export class Source {
 
   /** @returns {Moment} */
   moment() {
-    const epoch = this.at ?? (this.isLive ? current(this.span())?.epoch : this.history()?.summary?.last_minute);
+    const epoch =
+      this.at ?? (this.isLive ? current(this.span())?.epoch : this.history()?.summary?.last_minute);
     if (epoch === undefined) return { step: 1, protocols: [], error: this.isLive ? "" : this.#whyNoMinute() };
     const pushed = live.seconds.traffic.get(epoch);
     if (pushed) return { step: 1, point: pushed, protocols: live.seconds.protocols.get(epoch)?.rows ?? [] };
