@@ -47,7 +47,8 @@ then gives a 503.
 **A complete window became partial (seed S6001885).** The exception above, for a collector's own word, took any gap as proof that a window had never been complete. But a gap can be
 mended by a later close, or excused by a second collector's copy, and in this seed it was no collector's word at all: the restarted replica had inferred a handover from the few deltas that were resent.
 Telling the lasting gaps from the others would need the whole stream. So now no gap is proof, and only a running collector that has yet to close the window is. The price is a 503 for a partial window
-from before a restart while a second replica is away.
+from before a restart while a second replica is away. A later seed (S8000009) showed the same fault in what was left: a replica that had just
+connected had seen no close yet, and took the collector to be waiting. Each delta now says how far its collector has closed.
 
 **`latest` was stale for 8 s beside a ready collector (R6000403).** The first guess was that the collector was still reading its spool. It was not. A node gives the controllers two seconds before it goes by its cached
 plans, and those seconds began before it opened the cache. On a disk that took 1.3 s an operation they were over before it had listened at all. It started on a plan from an old copy, which

@@ -105,6 +105,7 @@ fn delta(sketch: Sketch) -> Delta {
         sketches: vec![sketch],
         exports: Exports { parcels: vec![parcel], ..Exports::default() },
         sketched_through: START.epoch(),
+        closed_through: START.epoch(),
         outlook: Vec::new(),
         attributions: Vec::new(),
     }

@@ -137,9 +137,8 @@ impl Streams {
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
             (stream.seen_through, stream.sketched_through) = (delta.seen_through, delta.sketched_through);
-            // Not a maximum over all deltas: after a step back in time, closes start again lower down.
-            let closes = delta.closes.iter().map(|close| close.epoch);
-            stream.closed_through = closes.fold(stream.closed_through, Epoch::max).min(delta.read_at.epoch());
+            // The newest word counts: after a step back in time, closes start again lower down.
+            stream.closed_through = delta.closed_through;
         }
         let windows = delta.all_sketches().map(|sketch| sketch.epochs.end);
         stream.newest_window = windows.fold(stream.newest_window.max(now.time.epoch()), Epoch::max);

@@ -119,7 +119,8 @@ impl Counting {
             self.streams.begin(read_at.epoch(), exporters.first_window(), &self.plans);
             self.streams.set_outlook(exporters.outlook());
             self.fill_streams(apart, through);
-            let progress = Progress { read_at, seen_through, sketched_through: ended };
+            let progress =
+                Progress { read_at, seen_through, sketched_through: ended, closed_through: self.closed };
             self.deltas.extend(self.streams.take_deltas(progress));
         }
     }

@@ -43,6 +43,7 @@ pub(crate) fn convert(frame: &[u8]) -> Option<Frame> {
     let parcels = old.parcels.into_iter().map(|OldParcel(source, exporter, since, sent, prints, blocks)| {
         Parcel { source, exporter, since, sent, prints, sketches: sketches(&blocks) }
     });
+    let closed_through = old.closes.iter().map(|close| close.0).max().unwrap_or(Epoch::MIN);
     let closes = old.closes.into_iter().map(|OldClose(epoch, plan, total, gaps)| {
         let gaps =
             gaps.into_iter().map(|(exporter, _, part)| Gap { exporter, reason: Reason::BeforeUpgrade, part });
@@ -55,6 +56,7 @@ pub(crate) fn convert(frame: &[u8]) -> Option<Frame> {
         first_window: old.first_window,
         seen_through: old.seen_through,
         sketched_through: old.read_at.epoch() - 1,
+        closed_through,
         sketches: sketches(&old.blocks),
         exports: Exports { folded: folded.collect(), parcels: parcels.collect() },
         outlook: Vec::new(),

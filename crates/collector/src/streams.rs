@@ -51,6 +51,7 @@ pub(crate) struct Progress {
     pub(crate) read_at: Time,
     pub(crate) seen_through: Time,
     pub(crate) sketched_through: Epoch,
+    pub(crate) closed_through: Epoch,
 }
 
 impl Streams {
@@ -156,6 +157,7 @@ impl Streams {
                 first_window: self.first_window,
                 seen_through: progress.seen_through,
                 sketched_through: progress.sketched_through,
+                closed_through: progress.closed_through,
                 sketches: std::mem::take(&mut stream.sketches),
                 exports: std::mem::take(&mut stream.exports),
                 outlook: self.outlook.clone(),

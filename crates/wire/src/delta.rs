@@ -31,6 +31,8 @@ pub struct Delta {
     pub seen_through: Time,
     /// It has sent a sketch of this second, if it had any traffic.
     pub sketched_through: Epoch,
+    /// The newest window that it has closed, here or in an earlier delta.
+    pub closed_through: Epoch,
     pub sketches: Vec<Sketch>,
     pub exports: Exports,
     /// What is known so far to be missing from windows that it has not closed, where that has changed.

@@ -34,6 +34,7 @@ fn delta(sequence: u64) -> Delta {
         first_window: START.epoch(),
         seen_through: read_at,
         sketched_through: read_at.epoch() - 1,
+        closed_through: read_at.epoch() - 2,
         sketches: Vec::new(),
         outlook: Vec::new(),
         exports: Default::default(),

@@ -80,6 +80,7 @@ impl Rig {
             first_window: START,
             seen_through: time,
             sketched_through: time.epoch() - 1,
+            closed_through: time.epoch() - 2,
             sketches: self.sketcher.take_all().into_iter().map(|(_, sketch)| sketch).collect(),
             exports: Default::default(),
             outlook: Vec::new(),

@@ -460,3 +460,18 @@ async fn a_gap_that_was_mended_does_not_make_a_complete_window_partial_after_eve
         assert!(matches!(shard.ask(replica, window_of(epoch)).await, Reply::Unavailable(_)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_whose_closes_a_restarted_replica_has_yet_to_see_is_not_taken_to_be_waiting() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.run_into_next_minute(0).await;
+    shard.run(5.1).await;
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Complete);
+    // Its next close is half a minute away.
+    shard.collectors[0].wait = 30;
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(1.0).await;
+    shard.collectors[1].resend_all();
+    shard.run(3.0).await;
+    assert!(matches!(shard.ask("a", window_of(epoch)).await, Reply::Unavailable(_)));
+}
