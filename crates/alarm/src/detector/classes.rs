@@ -1,175 +1,211 @@
 //! Chooses the classes that a rule matches.
 //!
 //! At the moment of crossing, a flood is often not the largest class: a server at 0.6 of its limit in TCP crosses it when
-//! a UDP flood has reached 0.4. And a flood of five protocols has crossed with a fifth of each, so that taking any one
-//! would leave no crossing yet. So a rule takes every class that has plainly risen. Then it takes more only while what
-//! it leaves is still proved to be a flood, those that have risen most first. The detector asks again during a flood's first
-//! seconds, as more of it shows. `journal/mixed-floods.md` has the measurements.
+//! a UDP flood has reached 0.4. And a flood of five protocols has crossed with a fifth of each, so that no one of them
+//! need stand out by itself. So the classes are ranked by the evidence against each, and the first is taken for as long
+//! as those that are left, together, plainly hold a flood: they have risen, or they are over the limit. An innocent class
+//! is then taken only if it outranks every class of the flood that is left.
+//!
+//! `journal/mixed-floods.md` has the measurements.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use floodwall_model::{ClassLimit, ClassSet};
+use floodwall_model::{Class, ClassLimit, ClassSet};
+use itertools::Itertools;
 
-use super::proof::{LENGTHS, Proof, is_left, prove, seconds};
+use super::proof::{LENGTHS, Proof, evidence, is_left, seconds};
 use super::series::{Amount, Series, Share, Slice, units};
 use crate::SECOND;
 
-/// The time before a flood that its classes are compared with, and the least of it that will do.
-pub(super) const BASELINE: [Slice; 2] = [2 * SECOND, SECOND / 2];
-/// A class has plainly risen if its rate has doubled, by this part of the limit or more,
-const PLAIN_RISE: f64 = 0.1;
-/// and with this log-likelihood ratio, which a steady class reaches about once in a million floods.
-const PLAIN_EVIDENCE: f64 = 13.0;
+/// The longest time before a flood that its classes are compared with, and the shortest that is of use.
+const BASELINE: [Slice; 2] = [4 * SECOND, SECOND / 4];
+/// Chance gives this log-likelihood ratio about once in a million floods. The test of a target asks for more, because
+/// that is tried all day.
+const PLAIN: f64 = 13.0;
+/// A class with less evidence than this is a guess. One guess risks more than this ratio does, so after a guess the ratio
+/// is also enough to show that a flood is left.
+const LIKELY: f64 = 4.0;
+/// With this much, it is worth waiting for more.
+const POSSIBLE: f64 = 2.0;
+/// A class has risen if its rate has doubled, by this part of the limit or more.
+const LEAST_RISE: f64 = 0.1;
+/// Most hosts live on these classes, which therefore rank as if they were this much lighter.
+const EVERYDAY: [(Class, f64); 2] = [(Class::Tcp, 0.2), (Class::Udp, 0.5)];
 
-/// At a low worth no class of a mixed flood has that much, and to prove each remainder anew would take many seconds. So
-/// a flood is mixed if, beside the class in question, so many protocols seem to have risen,
-const MIXED: usize = 3;
-/// each with this evidence and by this factor,
-const SEEMS_RISEN: (f64, f64) = (4.0, 2.0);
-/// and then a class is taken on these,
-const RISEN_IN_A_MIX: (f64, f64) = (8.0, 4.0);
-/// if its whole last second is up by this part of the limit, which a moment's luck of a steady class is not.
-const LASTING_RISE: f64 = 0.19;
-
-/// How one class fared before and during a flood.
-#[derive(Default)]
-struct Rise {
-    classes: ClassSet,
-    /// In the second that crossed.
-    load: f64,
-    /// In the last second of the flood's span.
-    last_load: f64,
-    /// Its rates, as multiples of the limit. Both are zero if no rise shows.
-    before: f64,
-    during: f64,
-    evidence: f64,
-}
-
-impl Rise {
-    fn is_at_least(&self, (evidence, factor): (f64, f64)) -> bool {
-        self.evidence >= evidence
-            && self.during - self.before >= PLAIN_RISE
-            && self.during >= factor * self.before
-    }
-
-    /// A rise counts beyond a doubling, and as far as it is sure. The rate decides between classes of which none has risen.
-    fn rank(&self) -> f64 {
-        let surely = (self.evidence / PLAIN_EVIDENCE).min(1.0).powi(2);
-        (self.during - 2.0 * self.before).max(0.0) * surely + self.load * 0.01
-    }
-}
-
-/// The traffic in which rises are looked for.
+/// Some of a target's traffic, and the slice from which nothing of its collector's is missing.
 #[derive(Clone, Copy)]
-pub(super) struct Baseline<'a> {
-    pub(super) shares: &'a [Share],
-    /// From here on they lack nothing.
-    pub(super) known_from: Slice,
+pub(super) struct Known {
+    pub(super) share: Share,
+    pub(super) from: Slice,
 }
 
-pub(super) fn is_mixed(classes: ClassSet) -> bool {
-    classes.protocols().count() >= MIXED
+/// Some traffic during a flood and before it. Each collector's is compared with its own past, as far as that is known.
+#[derive(Clone, Copy, Default)]
+struct Comparison {
+    /// All that is evidence during the flood.
+    all: Amount,
+    /// The part of it from collectors with a known past,
+    during: Amount,
+    /// the same with that past,
+    both: Amount,
+    /// and how much of that a steady rate would have put in the flood's time.
+    expected: Amount,
+    /// What the past, and its last half second, would give in the flood's time.
+    before: Amount,
+    just_before: Amount,
 }
 
-/// What a rule must match, on top of `matched`. The shares are evidence from `evidence_from` on.
-pub(super) fn to_match(
-    shares: &[Share],
-    evidence_from: Slice,
-    baseline: Baseline<'_>,
-    limits: &[ClassLimit],
-    matched: ClassSet,
-    proof: &Proof,
-) -> ClassSet {
-    let baseline = Baseline { known_from: baseline.known_from.max(evidence_from), ..baseline };
-    let risen: Vec<Rise> = rises(shares, baseline, matched, proof).collect();
-    let with_risen = |has_risen: &dyn Fn(&Rise) -> bool| {
-        risen.iter().filter(|rise| has_risen(rise)).fold(matched, |taken, rise| taken | rise.classes)
-    };
-    let seem_risen = with_risen(&|rise| rise.is_at_least(SEEMS_RISEN));
-    let plain = with_risen(&|rise| {
-        let is_mix = is_mixed(seem_risen.without(rise.classes));
-        rise.is_at_least((PLAIN_EVIDENCE, 2.0))
-            || (is_mix && rise.is_at_least(RISEN_IN_A_MIX) && rise.last_load - rise.before >= LASTING_RISE)
-    });
-    let with = |chosen: &[ClassSet]| chosen.iter().fold(plain, |all, classes| all | *classes).as_matched();
-    // The full test of chance allows for being tried all day. This one is tried only in the first seconds of a flood.
-    let left = |chosen: &[ClassSet]| {
-        let verdict = prove(shares, evidence_from, limits, with(chosen));
-        verdict.proof.or(verdict.crossing.filter(|crossing| crossing.evidence >= PLAIN_EVIDENCE))
-    };
-    let mut chosen = Vec::new();
-    while let Some(proof) = left(&chosen) {
-        let rises = rises(shares, baseline, with(&chosen), &proof);
-        let Some(rise) = rises.max_by(|a, b| a.rank().total_cmp(&b.rank())) else { break };
-        chosen.push(rise.classes);
-    }
-    // A class that rose by chance may have been taken ahead of one that makes it needless.
-    for place in (0..chosen.len().saturating_sub(1)).rev() {
-        let classes = chosen.remove(place);
-        if left(&chosen).is_some() {
-            chosen.insert(place, classes);
+impl Comparison {
+    /// Adds traffic that is known from the slice `from` on. `within` gives what it has in a span.
+    fn add(&mut self, within: impl Fn(&Range<Slice>) -> Amount, from: Slice, flood: &Range<Slice>) {
+        let (past, length) = (from.max(flood.start - BASELINE[0])..flood.start, flood.len() as f64);
+        let during = within(flood);
+        self.all += during;
+        if past.end - past.start >= BASELINE[1] {
+            let (before, last) = (within(&past), past.start.max(past.end - SECOND / 2)..past.end);
+            self.during += during;
+            self.both += during + before;
+            self.expected += (during + before) * (length / (length + past.len() as f64));
+            self.before += before * (length / past.len() as f64);
+            self.just_before += within(&last) * (length / last.len() as f64);
         }
     }
-    with(&chosen)
+
+    /// The log-likelihood ratio of a rise against a steady rate, in the unit that has more.
+    fn rise(&self) -> f64 {
+        let in_unit = |unit: usize| {
+            let both = self.both.0[unit];
+            let [found, expected] = [self.during, self.expected].map(|part| part.0[unit].sum / both.sum);
+            let term =
+                |found: f64, expected: f64| if found > 0.0 { found * (found / expected).ln() } else { 0.0 };
+            let each = term(found, expected) + term(1.0 - found, 1.0 - expected);
+            if found > expected { each * both.sum * both.sum / both.squares } else { 0.0 }
+        };
+        in_unit(0).max(in_unit(1))
+    }
 }
 
-/// The surest rise of each class that a rule for `matched` would leave, over the spans that end with the flood's.
-fn rises<'a>(
-    shares: &'a [Share],
-    baseline: Baseline<'a>,
-    matched: ClassSet,
-    proof: &'a Proof,
-) -> impl Iterator<Item = Rise> + 'a {
+/// One class of the traffic that a rule leaves.
+struct Suspect {
+    classes: ClassSet,
+    amount: Amount,
+    /// The evidence that it has risen. It is zero if the rate has not doubled.
+    rise: f64,
+    /// All the evidence that it carries a flood.
+    evidence: f64,
+    rank: f64,
+}
+
+/// The span from a flood's onset to the end of its proof. The onset is where the traffic that a rule for `matched` leaves
+/// has most plainly risen, in the span of the proof or just before. A rise further back is the host's own traffic, unless
+/// collectors have been away, which hid a part of the flood.
+pub(super) fn flood_span(traffic: &[Known], matched: ClassSet, proof: &Proof) -> Range<Slice> {
     let (end, units) = (proof.flood.end, units(proof.limit.limit));
-    let from = baseline.known_from.max(proof.flood.start - 2 * BASELINE[0]).min(end);
-    let longest = SECOND.max(end - proof.flood.start).min(end - from - BASELINE[1]);
-    let left = shares.iter().filter(move |share| is_left(share, &proof.limit, matched));
-    let present: BTreeSet<ClassSet> = left.clone().map(|share| share.tag.needs()).collect();
-    present.into_iter().map(move |classes| {
-        // Doubted traffic shows what was usual, and is no evidence of a rise.
-        let own = baseline.shares.iter().filter(|share| share.tag.needs() == classes);
-        let usual = Series::new(from..end, own.clone());
-        let series = Series::new(from..end, own.filter(|share| is_left(share, &proof.limit, matched)));
-        let crossed = left
-            .clone()
-            .filter(|share| share.tag.needs() == classes)
-            .map(|share| share.within(&proof.second));
-        let mut rise = Rise {
-            classes,
-            load: crossed.fold(Amount::default(), |a, b| a + b).load(units),
-            last_load: series.span(end, SECOND).load(units),
-            ..Rise::default()
-        };
-        let lengths = LENGTHS.iter().copied().skip_while(|length| end - length > proof.began_by);
-        for length in lengths.take_while(|length| *length <= longest) {
-            let before = (end - length - from).min(BASELINE[0]);
-            let (amounts, lengths) =
-                ([usual.span(end - length, before), series.span(end, length)], [before, length].map(seconds));
-            let evidence = evidence_of_rise(amounts, lengths);
-            if evidence > rise.evidence {
-                let [before, during] = [0, 1].map(|span| amounts[span].load(units) / lengths[span]);
-                // What began a little before the flood is not part of it.
-                let just_before = usual.span(end - length, BASELINE[1]).load(units) / seconds(BASELINE[1]);
-                rise = Rise { before: before.max(just_before), during, evidence, ..rise };
+    let left = traffic.iter().filter(|it| is_left(&it.share, &proof.limit, matched));
+    let by_past: BTreeMap<Slice, Vec<&Share>> =
+        left.map(|it| (it.from, &it.share)).into_group_map().into_iter().collect();
+    let near = proof.flood.start.min(end - SECOND) - SECOND / 2;
+    let were_away = by_past.keys().skip(1).any(|from| *from > near);
+    let earliest = if were_away { near - 2 * SECOND } else { near };
+    let series = |(from, shares): (Slice, Vec<_>)| {
+        (from, Series::new(earliest - BASELINE[0]..end, shares.into_iter()))
+    };
+    let series: Vec<(Slice, Series)> = by_past.into_iter().map(series).collect();
+    let weigh = |onset: Slice| {
+        let mut all = Comparison::default();
+        for (from, series) in &series {
+            all.add(|span| series.span(span.end, span.len() as Slice), *from, &(onset..end));
+        }
+        (onset, all.rise() + evidence(all.all, [0.0; 2], units, seconds(end - onset)))
+    };
+    let onsets = (earliest..=end - LENGTHS[0]).rev().step_by(2).map(weigh);
+    onsets.max_by(|a, b| a.1.total_cmp(&b.1)).map_or(proof.flood.start, |(onset, _)| onset)..end
+}
+
+/// The classes that a rule is to match.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Taken {
+    pub(super) classes: ClassSet,
+    /// One of them shows little sign of a flood, and was taken because some class had to be.
+    pub(super) has_guess: bool,
+    /// What they leave seems to be over the limit, but that is not plain.
+    pub(super) may_leave_flood: bool,
+}
+
+/// The traffic of a flood over one limit, by class, the most suspect first.
+pub(super) struct Suspects {
+    all: Vec<Suspect>,
+    units: [f64; 2],
+    seconds: f64,
+}
+
+impl Suspects {
+    pub(super) fn new(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLimit) -> Self {
+        let mut compared = BTreeMap::<ClassSet, Comparison>::new();
+        for Known { share, from } in traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class()))
+        {
+            // Doubted traffic shows what was usual, and is no evidence of a rise.
+            let counts = |span: &Range<Slice>| span != flood || !share.tag.is_doubted();
+            let within =
+                |span: &Range<Slice>| if counts(span) { share.within(span) } else { Amount::default() };
+            compared.entry(share.tag.needs()).or_default().add(within, *from, flood);
+        }
+        let mut this =
+            Self { all: Vec::new(), units: units(limit.limit), seconds: seconds(flood.len() as Slice) };
+        for (classes, it) in compared.into_iter().filter(|(_, it)| it.all != Amount::default()) {
+            let (before, during) =
+                (this.load(it.before).max(this.load(it.just_before)), this.load(it.during));
+            let has_doubled =
+                during >= 2.0 * before && this.load(it.all) * (1.0 - before / during) >= LEAST_RISE;
+            let everyday = EVERYDAY.iter().find(|(class, _)| classes == (*class).into());
+            let (rise, weight) = (it.rise(), everyday.map_or(1.0, |(_, weight)| *weight));
+            let evidence = rise.max(this.excess(it.all));
+            // Blocking a class that had no traffic harms nobody. For any other, evidence counts little until it is plain.
+            let trust =
+                if has_doubled && before < LEAST_RISE { 1.0 } else { (evidence / PLAIN).min(1.0).powi(2) };
+            let rank = trust * evidence + (weight * this.load(it.all)).ln();
+            this.all.push(Suspect {
+                classes,
+                amount: it.all,
+                rise: if has_doubled { rise } else { 0.0 },
+                evidence,
+                rank,
+            });
+        }
+        this.all.sort_by(|a, b| b.rank.total_cmp(&a.rank));
+        this
+    }
+
+    fn load(&self, amount: Amount) -> f64 {
+        amount.load(self.units) / self.seconds
+    }
+
+    /// The evidence that some traffic is more than an innocent target's.
+    fn excess(&self, amount: Amount) -> f64 {
+        evidence(amount, [0.0; 2], self.units, self.seconds)
+    }
+
+    /// Adds to `taken` until what it leaves is no flood. `is_proved` says that what it leaves now has passed the test of
+    /// a target, so that something must be added.
+    pub(super) fn take(&self, mut taken: Taken, is_proved: bool) -> Taken {
+        let matched = taken.classes;
+        for suspect in &self.all {
+            let is_owed = is_proved && (taken.classes == matched || suspect.rise >= PLAIN);
+            let leaves_flood = self.flood_left(taken.classes) >= if taken.has_guess { LIKELY } else { PLAIN };
+            if (is_owed || leaves_flood) && !suspect.classes.without(taken.classes).is_empty() {
+                taken.classes = (taken.classes | suspect.classes).as_matched();
+                taken.has_guess |= suspect.evidence < LIKELY;
             }
         }
-        rise
-    })
-}
+        Taken { may_leave_flood: self.flood_left(taken.classes) >= POSSIBLE, ..taken }
+    }
 
-/// The log-likelihood ratio of a higher rate in the second span against one rate in both, in the unit that has more.
-fn evidence_of_rise([earlier, later]: [Amount; 2], lengths: [f64; 2]) -> f64 {
-    let expected = lengths[1] / (lengths[0] + lengths[1]);
-    let in_unit = |unit: usize| {
-        let all = earlier.0[unit] + later.0[unit];
-        let (samples, found) = (all.sum * all.sum / all.squares, later.0[unit].sum / all.sum);
-        let term =
-            |found: f64, expected: f64| if found > 0.0 { found * (found / expected).ln() } else { 0.0 };
-        if found > expected {
-            samples * (term(found, expected) + term(1.0 - found, 1.0 - expected))
-        } else {
-            0.0
-        }
-    };
-    in_unit(0).max(in_unit(1))
+    /// The evidence that a rule would leave a part of the flood, or none if it surely leaves less than the limit.
+    fn flood_left(&self, matched: ClassSet) -> f64 {
+        let left = self.all.iter().filter(|it| !it.classes.without(matched).is_empty());
+        let amount = left.clone().fold(Amount::default(), |sum, it| sum + it.amount);
+        let may_be_over = self.load(amount.plus_deviations(2.0)) > 1.0;
+        if may_be_over { self.excess(amount).max(left.map(|it| it.rise).sum()) } else { 0.0 }
+    }
 }

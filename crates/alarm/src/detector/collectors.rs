@@ -67,8 +67,8 @@ impl Collectors {
         stream.answered = answered.unwrap_or(stream.answered);
     }
 
-    pub(super) fn is_whole_from(&self, id: CollectorId, time: Time) -> bool {
-        self.streams[usize::from(id)].whole_from <= time
+    pub(super) fn whole_from_of(&self, id: CollectorId) -> Time {
+        self.streams[usize::from(id)].whole_from
     }
 
     /// How far a collector has read, in milliseconds from the origin.

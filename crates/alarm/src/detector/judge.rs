@@ -3,22 +3,18 @@
 use std::cmp::Reverse;
 
 use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
-use floodwall_wire::alarm::SLICE_MS;
 use ipnet::IpNet;
-use itertools::Itertools;
 
+use super::Detector;
 use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Share, Slice, extent};
 use super::track::{Proved, Test, Track, WARM_LOAD, WARM_MS};
-use super::{Detector, classes};
 use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
 const USUAL_REACH: Slice = 2 * SECOND;
-/// A piece is still recent for this long.
-const RECENT_MS: i64 = 4000;
 /// A wide target waits this long at most for all collectors to answer its watch. Until they have, its hosts look lighter
 /// than they are.
 const ANSWER_MS: i64 = 1000;
@@ -32,26 +28,22 @@ const DEAR: usize = 100_000;
 const PAUSE_MS: [i64; 2] = [4, 250];
 /// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
 const WAITING_MS: i64 = 15;
+/// The same for a target whose choice of classes is unsettled.
+const CHOOSING_MS: i64 = 50;
 /// The first wait before a crossing is repeated. It doubles so many times.
 const REPEAT: (i64, u32) = (250, 3);
 /// Evidence that arrived longer ago than this starts no rule.
 const FRESH_MS: i64 = 10_000;
 
-/// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
-/// this long. It is made again whenever what it leaves crosses the limit,
-const CHOICE_MS: i64 = 3000;
-/// and this often for a mixed flood.
-const MIXED_MS: i64 = 150;
-
 /// One target under one test.
 #[derive(Clone, Copy)]
-struct Case<'a> {
-    target: IpNet,
-    row: &'a Row,
-    test: Test,
-    track: &'a Track,
+pub(super) struct Case<'a> {
+    pub(super) target: IpNet,
+    pub(super) row: &'a Row,
+    pub(super) test: Test,
+    pub(super) track: &'a Track,
     /// Traffic before this is no evidence.
-    floor: Slice,
+    pub(super) floor: Slice,
 }
 
 /// What a look at a target found, and what it cost.
@@ -116,8 +108,12 @@ impl Detector {
             (track.is_quiet, track.loud_at) = (false, now);
         }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
-        if track.choosing(now).is_some() && classes::is_mixed(track.covered(Test::Chosen)) {
-            self.agenda.add(target, track, now.plus_ms(pause_ms.max(MIXED_MS)));
+        if Test::BOTH
+            .iter()
+            .filter_map(|test| track.choosing(*test, now))
+            .any(|it| it.is_unsettled(&all.verdict, now))
+        {
+            self.agenda.add(target, track, now.plus_ms(pause_ms.max(CHOOSING_MS)));
         }
         if all.waits {
             self.agenda.add(target, track, now.plus_ms(pause_ms.max(WAITING_MS)));
@@ -152,93 +148,25 @@ impl Detector {
         let case = self.case(target, row, test);
         let covered = case.track.covered(test);
         let finding = self.look(case, covered, from);
-        let Some(proof) = &finding.verdict.proof else { return finding };
-        let classes = self.choose(case, &finding.shares, covered, proof);
-        let choice = (proof.clone(), self.now.plus_ms(CHOICE_MS));
-        let crossing = self.crossing(case, &finding.shares, proof, covered, classes);
-        found.push(crossing.clone());
-        let kept = Crossing { matched: case.track.matched, ..crossing };
-        let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
+        let Some(choice) = self.choose(case, covered, &finding.verdict) else {
+            self.tree.track(target).expect("it is tracked").choices[test as usize].take_if(|it| it.waits);
+            return finding;
+        };
+        let (classes, waits) = (choice.taken.classes, choice.waits);
+        let mut crossing = self.crossing(case, &finding.shares, &choice.proof, covered, classes);
+        crossing.detected_at = crossing.detected_at.min(choice.proved_at);
         let track = self.tree.track(target).expect("it is tracked");
-        track.proved[test as usize] = Some(Box::new(proved));
-        if test == Test::Chosen && track.choosing(self.now).is_none() {
-            track.choice = Some(Box::new(choice));
+        track.choices[test as usize] = Some(Box::new(choice));
+        if waits {
+            return finding;
         }
+        found.push(crossing.clone());
+        let kept = Crossing { matched: track.matched, ..crossing };
+        let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
+        track.proved[test as usize] = Some(Box::new(proved));
         self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
-    }
-
-    /// What a rule must match, on top of `matched`.
-    fn choose(&self, case: Case<'_>, shares: &[Share], matched: ClassSet, proof: &Proof) -> ClassSet {
-        let (compared, known_from) = self.comparable(case, shares, proof);
-        let baseline = classes::Baseline { shares: compared.as_deref().unwrap_or(shares), known_from };
-        classes::to_match(
-            shares,
-            case.floor,
-            baseline,
-            &case.test.limits(case.row, case.target),
-            matched,
-            proof,
-        )
-    }
-
-    /// The grounds for matching more than `matched`, if the choice of classes is still open and would now do so.
-    fn choose_again(
-        &self,
-        case: Case<'_>,
-        shares: &[Share],
-        matched: ClassSet,
-        verdict: &Verdict,
-    ) -> Option<Proof> {
-        let first = case.track.choosing(self.now).filter(|_| !matched.is_empty())?;
-        let crossing = verdict.crossing.as_ref().filter(|crossing| crossing.second.end >= first.flood.end);
-        let grounds = crossing.or(classes::is_mixed(matched).then_some(first))?;
-        let end = extent(shares, case.floor).end.max(first.flood.end);
-        let proof =
-            Proof { flood: first.flood.start - SECOND..end, began_by: first.flood.start, ..grounds.clone() };
-        let more = self.choose(case, shares, matched, &proof).without(matched.as_matched());
-        (!more.is_empty()).then_some(proof)
-    }
-
-    /// From when the traffic before a flood is known. If a few collectors were away then, it is compared without them.
-    fn comparable(&self, case: Case<'_>, all: &[Share], proof: &Proof) -> (Option<Vec<Share>>, Slice) {
-        let filled_from =
-            case.track.filled_at.plus_ms(-crate::backfill_ms(case.target) - self.steady_lag_ms(case));
-        let wanted = filled_from.max(self.time(proof.flood.start - classes::BASELINE[0]));
-        if self.collectors.whole_from > wanted {
-            let mut shares = Vec::new();
-            let add = |piece: &Piece| {
-                shares.extend(self.collectors.is_whole_from(piece.collector, wanted).then_some(piece.share))
-            };
-            self.tree.own((case.target, case.row, case.test), case.floor, add, |_| {});
-            let packets = |shares: &[Share]| {
-                shares.iter().map(|share| share.within(&proof.flood).0[0].sum).sum::<f64>()
-            };
-            if 2.0 * packets(&shares) > packets(all) && wanted > self.now.plus_ms(-RECENT_MS) {
-                return (Some(shares), self.slice(wanted));
-            }
-        }
-        (None, self.slice(self.collectors.whole_from.max(filled_from)))
-    }
-
-    /// The export lag of a target's records, if they have all had the same for a while. A backfill goes by arrival, so it
-    /// reaches that much further back.
-    fn steady_lag_ms(&self, case: Case<'_>) -> i64 {
-        let mut seen = Vec::new();
-        let note = |piece: &Piece| {
-            let lag = Slice::from(piece.lag) - Slice::from(piece.delay);
-            seen.extend((!piece.share.tag.is_doubted()).then_some((lag, piece.arrived())));
-        };
-        self.tree.own((case.target, case.row, case.test), case.floor, note, |_| {});
-        let lags = seen.iter().map(|(lag, _)| *lag).minmax().into_option();
-        let arrivals = seen.iter().map(|(_, arrived)| *arrived).minmax().into_option();
-        let is_steady = |((least, most), (first, last)): &((Slice, Slice), (Slice, Slice))| {
-            most - least <= SECOND / 5 && last - first >= SECOND / 2
-        };
-        lags.zip(arrivals)
-            .filter(is_steady)
-            .map_or(0, |((least, _), _)| i64::from(least.clamp(0, SECOND)) * SLICE_MS)
     }
 
     /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
@@ -300,13 +228,9 @@ impl Detector {
         let (limits, mut work) = (case.test.limits(case.row, case.target), 0);
         let mut try_on = |shares: Vec<Share>, from: Slice| {
             work += shares.len() + extent(&shares, from).len() + LOOK;
-            let mut verdict = prove(&shares, from, &limits, matched);
-            verdict.proof =
-                verdict.proof.take().or_else(|| self.choose_again(case, &shares, matched, &verdict));
-            (verdict, shares)
+            (prove(&shares, from, &limits, matched), shares)
         };
-        let is_choosing = classes::is_mixed(matched) && case.track.choosing(self.now).is_some();
-        let from = if is_choosing { case.floor } else { from.max(case.floor) };
+        let from = from.max(case.floor);
         let (mut verdict, mut shares) = try_on(self.shares(case, from), from);
         if verdict.crossing.is_some() && from > case.floor {
             let highest = verdict.highest;
@@ -319,8 +243,10 @@ impl Detector {
             verdict.proof = None;
             if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
                 let sorted = 4 * shares.len();
+                let (pieces, mut rest) = self.cleared(case);
+                rest.extend(pieces.into_iter().map(|piece| piece.share));
                 let cleared;
-                (cleared, shares) = try_on(self.cleared(case), case.floor);
+                (cleared, shares) = try_on(rest, case.floor);
                 (verdict.proof, work) = (cleared.proof, work + sorted);
             }
             waits = verdict.proof.is_none();
@@ -342,20 +268,26 @@ impl Detector {
         self.look(case, matched, case.floor)
     }
 
-    /// A wide target's own traffic, less that of the narrower targets that are on course to get a rule.
-    fn cleared(&self, Case { target, row, test, floor, .. }: Case<'_>) -> Vec<Share> {
-        let (mut pieces, mut shares) = (Vec::<&Piece>::new(), Vec::new());
-        self.tree.own((target, row, test), floor, |piece| pieces.push(piece), |share| shares.push(*share));
-        shares.extend(pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).map(|piece| piece.share));
-        let visible = Visible::of(&pieces, &self.collectors);
-        for level in [Level::Host, Level::Subnet] {
-            let narrower = row.target(level, target.addr());
-            if narrower.prefix_len() > target.prefix_len() {
-                remove_on_course(&mut pieces, narrower, &test.limits(row, narrower), &visible);
+    /// A target's own traffic, less that of the narrower targets that are on course to get a rule: the recent pieces, and
+    /// the shares of the past.
+    pub(super) fn cleared(
+        &self,
+        Case { target, row, test, floor, .. }: Case<'_>,
+    ) -> (Vec<&Piece>, Vec<Share>) {
+        let (mut pieces, mut past) = (Vec::<&Piece>::new(), Vec::new());
+        self.tree.own((target, row, test), floor, |piece| pieces.push(piece), |share| past.push(*share));
+        if target.prefix_len() < target.max_prefix_len() {
+            let doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
+            let visible = Visible::of(&pieces, &self.collectors);
+            for level in [Level::Host, Level::Subnet] {
+                let narrower = row.target(level, target.addr());
+                if narrower.prefix_len() > target.prefix_len() {
+                    remove_on_course(&mut pieces, narrower, &test.limits(row, narrower), &visible);
+                }
             }
+            pieces.extend(doubted);
         }
-        shares.extend(pieces.into_iter().map(|piece| piece.share));
-        shares
+        (pieces, past)
     }
 
     fn crossing(

@@ -1,6 +1,7 @@
 //! A replica's half of the lane: alarms in, watches and crossings out.
 
 mod bucket;
+mod choice;
 mod classes;
 mod collectors;
 mod copies;

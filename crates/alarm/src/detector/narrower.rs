@@ -94,8 +94,7 @@ fn on_course<'a>(shares: impl Iterator<Item = &'a Share>, limit: &ClassLimit, vi
         let seen = visible.since(share.first());
         sum += share.amount();
         // One standard deviation more, since a flood's first samples may be few by chance.
-        let at_most =
-            Amount(sum.0.map(|samples| samples * (1.0 + samples.squares.sqrt() / samples.sum.max(1.0))));
+        let at_most = sum.plus_deviations(1.0);
         let whole = seen + LOOK_AHEAD;
         if at_most.load(units) > seen
             && evidence(at_most * (whole / seen), [0.0; 2], units, whole) >= chance::THRESHOLD

@@ -25,10 +25,6 @@ pub(super) struct Proof {
     pub(super) second: Range<Slice>,
     /// The span that is least likely to be chance.
     pub(super) flood: Range<Slice>,
-    /// Its log-likelihood ratio against innocent traffic.
-    pub(super) evidence: f64,
-    /// A class that began to rise later than this is no part of the flood.
-    pub(super) began_by: Slice,
 }
 
 #[derive(Default)]
@@ -92,8 +88,7 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
         let tested = ends.iter().filter(|_| !is_plain).map(|end| strongest(*end));
         let (evidence, flood) = tested.fold(newest, |best, next| if next.0 > best.0 { next } else { best });
-        let proof =
-            Proof { limit: *limit, second: end - SECOND..*end, flood, evidence, began_by: Slice::MAX };
+        let proof = Proof { limit: *limit, second: end - SECOND..*end, flood };
         if evidence >= chance::THRESHOLD && load(end) > best {
             (best, verdict.proof) = (load(end), Some(proof.clone()));
         }

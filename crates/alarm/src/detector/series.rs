@@ -27,6 +27,14 @@ impl Amount {
         (self.0[0].sum / packets).max(self.0[1].sum / bytes)
     }
 
+    /// What the true amount may be, so many standard deviations above the sampled one.
+    pub(super) fn plus_deviations(self, deviations: f64) -> Self {
+        Self(
+            self.0
+                .map(|samples| samples * (1.0 + deviations * samples.squares.sqrt() / samples.sum.max(1.0))),
+        )
+    }
+
     pub(super) fn volume(self) -> Volume {
         let [packets, bytes] = self.0.map(|samples| samples.sum.round() as u64);
         Volume { packets, bytes }

@@ -8,8 +8,9 @@ use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
 use super::bucket::{Bucket, Shape};
+use super::choice::Choice;
 use super::log::HORIZON;
-use super::proof::{Proof, Verdict};
+use super::proof::Verdict;
 use super::series::{Share, Slice};
 use crate::SECOND;
 use crate::scale::Scale;
@@ -59,8 +60,8 @@ pub(super) struct Track {
     pub(super) matched: ClassSet,
     /// By [`Test`].
     pub(super) proved: [Option<Box<Proved>>; 2],
-    /// The proof of its last flood, and until when the choice of that flood's classes stays open.
-    pub(super) choice: Option<Box<(Proof, Time)>>,
+    /// The choice of its last flood's classes, by [`Test`].
+    pub(super) choices: [Option<Box<Choice>>; 2],
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -96,7 +97,7 @@ impl Track {
             level,
             matched,
             proved: [None, None],
-            choice: None,
+            choices: [None, None],
             is_quiet: false,
             loudness: Bucket::empty(now),
             loud_at: now,
@@ -129,9 +130,9 @@ impl Track {
         self.proved[test as usize].as_ref().map_or(self.matched, |proved| proved.crossing.classes)
     }
 
-    /// The proof of its last flood, while the choice of that flood's classes is open.
-    pub(super) fn choosing(&self, now: Time) -> Option<&Proof> {
-        self.choice.as_deref().filter(|(_, until)| now <= *until).map(|(proof, _)| proof)
+    /// The choice of its last flood's classes, while that is open.
+    pub(super) fn choosing(&self, test: Test, now: Time) -> Option<&Choice> {
+        self.choices[test as usize].as_deref().filter(|choice| choice.is_open(now))
     }
 
     /// Notes a new piece. Returns when the target must be judged, if it must.

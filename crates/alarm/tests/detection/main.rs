@@ -4,4 +4,5 @@ mod chance;
 mod floods;
 mod lane;
 mod pieces;
+mod protocols;
 mod rig;

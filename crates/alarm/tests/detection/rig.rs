@@ -76,6 +76,8 @@ pub(crate) struct Shard {
     /// When the first collector dies.
     pub(crate) dead_from: Time,
     pub(crate) dead_until: Time,
+    /// Collectors that are down for some milliseconds after `START`, and then start afresh.
+    pub(crate) restarts: Vec<(usize, Range<i64>)>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     pub(crate) bytes: usize,
     pub(crate) random: StdRng,
@@ -112,6 +114,7 @@ impl Shard {
             watch_ms: vec![0; collectors],
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
+            restarts: Vec::new(),
             all_crossings: Vec::new(),
             bytes: 0,
             random: StdRng::seed_from_u64(1),
@@ -229,6 +232,14 @@ impl Shard {
         {
             if collector == 0 && (self.dead_from..self.dead_until).contains(&now) {
                 forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, _| {});
+                continue;
+            }
+            let is_down = |(which, during): &(usize, Range<i64>)| {
+                *which == usize::from(collector) && during.contains(&now.ms_since(START))
+            };
+            if self.restarts.iter().any(is_down) {
+                *forwarder = Forwarder::new(self.plans.clone(), self.random.random(), now);
+                *watches = [(now, self.detector.whole_watch())].into();
                 continue;
             }
             while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
