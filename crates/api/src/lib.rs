@@ -5,6 +5,7 @@
 
 pub mod advice;
 mod auth;
+mod balancing;
 mod cache;
 mod error;
 mod memory;
@@ -58,9 +59,10 @@ pub struct Api {
 struct Document;
 
 impl Api {
-    /// Also starts the controller's record of attacks.
+    /// Also starts the controller's record of attacks, and its balancing of the shards.
     pub fn new(controller: Handle, config: Config) -> Self {
         let traffic = Traffic::new(controller.clone());
+        tokio::spawn(balancing::run(controller.clone(), traffic.clone()));
         Self {
             attacks: recording::start(controller.clone(), traffic.clone()),
             traffic,

@@ -6,6 +6,7 @@
 
 mod access;
 mod backlog;
+mod balance;
 mod driver;
 mod files;
 mod handle;
@@ -25,6 +26,7 @@ pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
 pub use access::{Access, Actor, Deed, Denial, Entry, Token};
+pub use balance::balance;
 pub use files::{Base, Files, PackedTexts, digest};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision, Route};

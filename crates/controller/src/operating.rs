@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Unavailable;
+use floodwall_model::Place;
 use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
@@ -26,6 +27,14 @@ impl Handle {
         // The log checks again. Asking first keeps a large plan that would be refused out of it.
         self.registry(Registry::clone).admit(&draft, self.now())?;
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
+            Outcome::Reloaded(outcome) => Ok(outcome?),
+            _ => Err(Unavailable::Rejoining.into()),
+        }
+    }
+
+    /// Commits a plan that differs from the newest, which must have this version, only in some rows' places.
+    pub async fn move_rows(&self, version: u64, places: Vec<Place>) -> Result<Reloaded, Error> {
+        match self.propose(Change::MoveRows(version, places)).await? {
             Outcome::Reloaded(outcome) => Ok(outcome?),
             _ => Err(Unavailable::Rejoining.into()),
         }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Base, Draft, PackedTexts};
@@ -40,6 +40,8 @@ pub enum Route {
     /// A reload through the API that named no plan.
     Unchecked,
     Forced,
+    /// The controllers moved rows between shards. The files are those of the plan before.
+    Balanced,
 }
 
 /// The record of one plan.
@@ -120,6 +122,11 @@ impl Registry {
         self.revisions.back().filter(|revision| revision.digest == self.digest)
     }
 
+    /// The record of the plan with which the files in force came.
+    pub fn files_revision(&self) -> Option<&Revision> {
+        self.revision().and(self.revisions.iter().rfind(|revision| revision.route != Route::Balanced))
+    }
+
     /// The controllers that last started with edited files which were not used.
     pub fn ignored(&self) -> impl Iterator<Item = &NodeName> {
         self.ignored.iter()
@@ -128,7 +135,11 @@ impl Registry {
     /// Whether files with this base may replace the newest plan.
     pub fn accepts(&self, base: Base) -> bool {
         self.newest().is_none_or(|newest| match base {
-            Base::Version(version) => version == newest.version,
+            Base::Version(version) => {
+                let same_files_since =
+                    self.files_revision().map_or(newest.version, |revision| revision.version);
+                (same_files_since..=newest.version).contains(&version)
+            }
             Base::Digest(digest) => digest == self.digest,
             Base::Any => true,
         })
@@ -144,11 +155,35 @@ impl Registry {
         if !self.accepts(draft.base) {
             return Err(Rejection::Stale(plans.newest().version));
         }
-        let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
-        let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
-        let bytes = kept.chain([&draft.plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
-        let has_room = plans.newest().version == oldest || bytes.sum::<usize>() <= MOST_KEPT_BYTES;
-        has_room.then_some(()).ok_or(Rejection::TooFrequent)
+        check_room(plans, &draft.plan, at)
+    }
+
+    /// Adds a plan in which some rows have new places, unless the plan that they were chosen for has been replaced.
+    pub(crate) fn move_rows(
+        &mut self,
+        version: u64,
+        places: Vec<Place>,
+        at: Time,
+    ) -> Result<Reloaded, Rejection> {
+        let stale = Rejection::Stale(self.newest().map_or(0, |newest| newest.version));
+        let revision = self.revision().cloned();
+        let plans = self.plans.as_mut().filter(|plans| plans.newest().version == version);
+        let (plans, revision) = plans.zip(revision).ok_or(stale)?;
+        let mut plan = Plan::clone(plans.newest());
+        check_room(plans, &plan, at)?;
+        plan.move_rows(places);
+        push(plans, plan, RELOAD_LEAD_SECONDS, at);
+        let &Plan { version, from, .. } = &**plans.newest();
+        // Only the last of a run of moves stays on record, so that they do not push operators' plans off it.
+        self.revisions.pop_back_if(|last| last.route == Route::Balanced);
+        self.revisions.push_back(Revision {
+            version,
+            at,
+            by: String::new(),
+            route: Route::Balanced,
+            ..revision
+        });
+        Ok(Reloaded { version, digest: self.digest, from, changed: true })
     }
 
     pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
@@ -238,12 +273,8 @@ impl Registry {
         let plans = match self.plans.take() {
             None => Plans::new(Arc::new(Plan { version: 1, from: at.epoch(), ..plan })),
             Some(mut plans) if changed => {
-                let lead = if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS };
-                let lead = lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
-                let (version, from) =
-                    (plans.newest().version + 1, plans.newest().from.max(at.epoch() + lead));
-                plans.push(Arc::new(Plan { version, from, ..plan }));
-                plans.forget_before(at.epoch() - KEEP_SECONDS);
+                plan.inherit_places(plans.newest());
+                push(&mut plans, plan, if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS }, at);
                 plans
             }
             Some(plans) => plans,
@@ -251,4 +282,21 @@ impl Registry {
         let newest = self.plans.insert(plans).newest();
         Ok(Reloaded { version: newest.version, digest, from: newest.from, changed })
     }
+}
+
+/// Fails if the kept plans would take too much memory with one more.
+fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rejection> {
+    let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
+    let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
+    let bytes = kept.chain([plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
+    let has_room = plans.newest().version == oldest || bytes.sum::<usize>() <= MOST_KEPT_BYTES;
+    has_room.then_some(()).ok_or(Rejection::TooFrequent)
+}
+
+/// Numbers a plan, and has it take effect at least `lead` seconds from now.
+fn push(plans: &mut Plans, plan: Plan, lead: Epoch, at: Time) {
+    let lead = lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
+    let (version, from) = (plans.newest().version + 1, plans.newest().from.max(at.epoch() + lead));
+    plans.push(Arc::new(Plan { version, from, ..plan }));
+    plans.forget_before(at.epoch() - KEEP_SECONDS);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{NodeName, Plans, Time};
+use floodwall_model::{NodeName, Place, Plans, Time};
 use floodwall_rules::v030::StoredLedger;
 use floodwall_rules::{Command, Ledger, Refusal, Rule};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub(crate) enum Change {
     Started(NodeName, Found),
     /// An operator's request. If it succeeds, it enters the audit log in the same step.
     Asked(Deed, Request),
+    /// New places for some rows of the plan with this version.
+    MoveRows(u64, Vec<Place>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,6 +111,9 @@ impl Machine for State {
                 outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
             }
             Change::Started(controller, found) => self.handle_start(controller, found, at),
+            Change::MoveRows(version, places) => {
+                outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
+            }
             Change::OutrankPlan(held) => self.registry.outrank(held),
             Change::ReleasedStart(controller, draft) => {
                 self.released.start(&mut self.registry, controller, draft.map(|draft| *draft), at);

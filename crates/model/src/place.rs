@@ -77,9 +77,14 @@ impl Place {
     /// The shard that counts one of the row's addresses.
     #[inline]
     pub fn shard_at(&self, address: IpAddr) -> ShardId {
-        let Some(pieces) = &self.pieces else { return self.home };
+        self.pieces.as_ref().map_or(self.home, |pieces| pieces[self.piece_at(address)])
+    }
+
+    /// The number of the piece that holds one of the row's addresses.
+    #[inline]
+    pub fn piece_at(&self, address: IpAddr) -> usize {
         let shift = self.row.max_prefix_len() - self.piece_len();
-        pieces[(number(address) >> shift) as usize & (pieces.len() - 1)]
+        number(address).unbounded_shr(shift.into()) as usize & ((1 << self.bits()) - 1)
     }
 
     /// The shard that judges one of the row's targets.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, ShardId};
+use floodwall_model::{Count, Epoch, Plan, ShardId};
 use floodwall_query::{Approach, Merit};
 pub use floodwall_wire::query::Peak;
 use floodwall_wire::query::{self, MAX_MINUTES, Reply, Request, Status, Subject};
@@ -56,13 +56,15 @@ impl Traffic {
     }
 
     /// Each row's busiest seconds in the saved minutes that start in `epochs`. A row that moved from one
-    /// shard to another is there twice.
+    /// shard to another is there twice. A row that is cut gets the sum of its shards' peaks, which is an upper end.
     pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
         let judge = |reply| match reply {
             Reply::Peaks(peaks) => Some((Merit::Enough, peaks)),
             _ => None,
         };
-        self.ask_every_shard(&Request::Peaks { from: epochs.start, to: epochs.end }, judge).await
+        let peaks =
+            self.ask_every_shard(&Request::Peaks { from: epochs.start, to: epochs.end }, judge).await?;
+        Ok(join_pieces(peaks, self.reader.replicas.plans()?.newest()))
     }
 
     async fn ask_every_shard<T>(
@@ -75,6 +77,22 @@ impl Traffic {
         let ask = |shard| self.reader.replicas.ask(shard, request, approach.clone(), judge);
         Ok(try_join_all(shards.map(ask)).await?.into_iter().flatten().flat_map(|(items, _)| items).collect())
     }
+}
+
+fn join_pieces(peaks: Vec<Peak>, plan: &Plan) -> Vec<Peak> {
+    let (mut cut, mut peaks): (Vec<_>, Vec<_>) = peaks.into_iter().partition(|peak| plan.is_cut(peak.row));
+    cut.sort_by_key(|peak| peak.row);
+    cut.dedup_by(|part, sum| {
+        let is_same = part.row == sum.row;
+        if is_same {
+            (sum.host, sum.subnet) =
+                (sum.host.zip(part.host, u64::max), sum.subnet.zip(part.subnet, u64::max));
+            sum.prefix += part.prefix;
+        }
+        is_same
+    });
+    peaks.extend(cut);
+    peaks
 }
 
 fn sum(parts: &[query::Point]) -> (Status, [Count; 6]) {

@@ -4,7 +4,7 @@ use floodwall_controller::{
     Actor, Base, Deed, Denial, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route, Token,
 };
 use floodwall_fakes::{Conditions, DiskImage};
-use floodwall_model::{Plan, Privilege};
+use floodwall_model::{Place, Plan, Privilege};
 use floodwall_rules::Command;
 use tokio::time::{sleep, timeout};
 
@@ -54,6 +54,29 @@ async fn reload_reaches_every_node_before_it_takes_effect_and_a_repeat_changes_n
     assert_plan(&cluster, 2, "bolt");
     let again = force(follower, plan("bolt")).await.unwrap();
     assert_eq!((again.version, again.changed), (2, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn moved_rows_outlast_a_restart_and_a_reload_and_make_no_files_stale() {
+    let mut cluster = Cluster::running(1).await;
+    let row = plan("acme").customers.rows()[0].prefix;
+    let cut = || vec![Place::whole(row, 0).dealt(2, 1)];
+    for version in [1, 2] {
+        let moved = cluster.controllers["c0"].move_rows(version, cut()).await.unwrap();
+        assert!(moved.from > cluster.world.now().epoch());
+    }
+    assert_eq!(cluster.controllers["c0"].move_rows(2, cut()).await, Err(Rejection::Stale(3).into()));
+    cluster.restart_controllers().await;
+    sleep(Duration::from_secs(5)).await;
+    assert_plan(&cluster, 3, "acme");
+    cluster.controllers["c1"].reload(deed("reload"), plan("bolt").into(), Route::Checked).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_plan(&cluster, 4, "bolt");
+    for handle in cluster.controllers.values() {
+        assert!(handle.plans().unwrap().newest().is_cut(row));
+        let routes: Vec<_> = handle.registry(|registry| registry.revisions().map(|it| it.route).collect());
+        assert_eq!(routes, [Route::Start, Route::Balanced, Route::Checked]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -94,6 +94,7 @@ pub(in crate::routes) async fn remove(
 
 async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Result<Reloaded, Error> {
     let now = InForce::read(&api).await?;
+    let is_based = api.controller.registry(|registry| registry.accepts(Base::Version(customer.based_on)));
     let prepare = move || {
         let mut texts = now.with(None, None)?;
         let (old, count) = (rows_of(&texts.customers, &name)?, customer.rows.len());
@@ -109,7 +110,7 @@ async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Resu
         }
         let differences = Differences::between(&now.plan, &files.plan, most(None));
         // A repeat of a change that has been made succeeds.
-        if differences.total() > 0 && customer.based_on != now.plan.version {
+        if differences.total() > 0 && !is_based {
             return Err(floodwall_controller::Error::from(Rejection::Stale(now.plan.version)).into());
         }
         Ok((files, differences))

@@ -49,7 +49,7 @@ pub struct PlanRecord {
     pub at: Time,
     /// The token's name. Empty for the files that the controllers started with.
     pub by: String,
-    /// `start`, `checked`, `unchecked` or `forced`.
+    /// `start`, `checked`, `unchecked`, `forced`, or `balanced` where the controllers only moved rows between shards.
     #[schema(value_type = String)]
     pub route: Route,
     pub rows: usize,

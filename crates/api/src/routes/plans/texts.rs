@@ -28,7 +28,7 @@ impl InForce {
             Some(Self {
                 plan: registry.newest()?.clone(),
                 digest: registry.digest(),
-                route: registry.revision().map(|revision| revision.route),
+                route: registry.files_revision().map(|revision| revision.route),
                 texts: registry.revision().and_then(|revision| revision.texts.clone()),
             })
         });
