@@ -168,7 +168,8 @@ mod tests {
     /// A wide row beside 1,000 rows of a /24, whose loads fall off with their rank.
     fn carrier(wide: &str, shards: ShardId) -> (Plan, Vec<(IpNet, u64)>) {
         let small = |rank: u32| IpNet::new_assert(Ipv4Addr::from_bits(0xc600_0000 + (rank << 8)).into(), 24);
-        let records: Vec<_> = (0..1000).map(|rank| (small(rank), 2_000_000 / u64::from(rank + 200))).collect();
+        let records: Vec<_> =
+            (0..1000).map(|rank| (small(rank), 2_000_000 / u64::from(rank + 200))).collect();
         let row = |prefix| Row {
             customer: "a".into(),
             prefix,

@@ -15,6 +15,9 @@ use crate::{ShardId, subnet_of};
 
 /// A row has at most two to this power of pieces.
 const MOST_BITS: u8 = 12;
+/// An IPv4 row this wide is cut from the start, by the next, since it can overload a shard before it is measured.
+const WIDE_LEN: u8 = 13;
+const WIDE_BITS: u8 = 8;
 
 /// The shards of one row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +39,12 @@ impl Place {
     pub fn by_hash(row: IpNet, shards: ShardId) -> Self {
         let prefix = row.to_string();
         let hash = |shard: &ShardId| xxh3_64_with_seed(prefix.as_bytes(), u64::from(*shard));
-        Self::whole(row, (0..shards).max_by_key(hash).unwrap_or(0))
+        let whole = Self::whole(row, (0..shards).max_by_key(hash).unwrap_or(0));
+        if Self::is_cut_by_default(row, shards) { whole.dealt(WIDE_BITS, shards) } else { whole }
+    }
+
+    pub(crate) fn is_cut_by_default(row: IpNet, shards: ShardId) -> bool {
+        shards > 1 && row.addr().is_ipv4() && row.prefix_len() <= WIDE_LEN
     }
 
     /// The most bits by which a row can be cut, since no piece is narrower than a subnet.

@@ -142,7 +142,7 @@ impl Plan {
 
     /// Whether the row with this prefix is cut into pieces.
     pub fn is_cut(&self, row: IpNet) -> bool {
-        self.customers.chosen_place(row).is_some_and(Place::is_cut)
+        self.customers.chosen_place(row).map_or(Place::is_cut_by_default(row, self.shards), Place::is_cut)
     }
 
     /// A row's home shard.
@@ -293,6 +293,12 @@ mod tests {
         let [first, second, _] = &places(&plan)[..] else { unreachable!() };
         plan.move_rows([first.dealt(4, 2), Place::whole(second.row(), 1 - second.home)]);
         plan
+    }
+
+    #[test]
+    fn a_broadband_row_is_spread_before_its_load_is_known() {
+        let plan = plan(&["10.0.0.0/11", "11.0.0.0/14", "2000::/12"], 4);
+        assert_eq!(Vec::from_iter(places(&plan).iter().map(|place| place.shards().len())), [4, 1, 1]);
     }
 
     #[test]
