@@ -137,16 +137,20 @@ struct Shard {
 /// Moves units off each shard that has too much. Returns the new shard of each, by row and piece.
 fn level(shards: &mut [Shard], mean: f64) -> BTreeMap<RowId, BTreeMap<usize, ShardId>> {
     let mut moves = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for from in 0..shards.len() {
-        let mut movable = std::mem::take(&mut shards[from].movable);
-        movable.sort_by(|a, b| b.load.total_cmp(&a.load));
-        for Unit { load, row, piece } in movable {
-            let idlest = (0..shards.len()).min_by(|a, b| shards[*a].load.total_cmp(&shards[*b].load));
-            let to = idlest.unwrap_or(from);
-            if shards[from].load > EVEN * mean && shards[to].load + load <= EVEN * mean {
-                shards[from].load -= load;
-                shards[to].load += load;
-                moves.entry(row).or_default().insert(piece, to as ShardId);
+    shards.iter_mut().for_each(|shard| shard.movable.sort_by(|a, b| b.load.total_cmp(&a.load)));
+    // What fits nowhere under the first ceiling may still be better off elsewhere.
+    for ceiling in [EVEN * mean, UNEVEN * mean, f64::INFINITY] {
+        for from in 0..shards.len() {
+            for unit in std::mem::take(&mut shards[from].movable) {
+                let idlest = (0..shards.len()).min_by(|a, b| shards[*a].load.total_cmp(&shards[*b].load));
+                let (to, load) = (idlest.unwrap_or(from), shards[from].load);
+                if load > ceiling.min(UNEVEN * mean) && shards[to].load + unit.load < ceiling.min(load) {
+                    shards[from].load -= unit.load;
+                    shards[to].load += unit.load;
+                    moves.entry(unit.row).or_default().insert(unit.piece, to as ShardId);
+                } else {
+                    shards[from].movable.push(unit);
+                }
             }
         }
     }
