@@ -7,7 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::Context;
-use crate::backlog::Stall;
+use crate::stall::Stall;
 use crate::gaps::{Marks, Reason};
 use crate::placer::{Placed, Placer};
 use crate::span::{LONG_AGO, Ms, Span};

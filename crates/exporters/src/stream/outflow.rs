@@ -6,6 +6,7 @@ use floodwall_model::Time;
 use super::batch::{Batch, Extent};
 use super::{Context, Stream};
 use crate::backlog::Turn;
+use crate::stall::Late;
 use crate::clock::{EXACT, STEADY};
 use crate::gaps::Reason;
 
@@ -95,18 +96,18 @@ impl Stream {
             let (reading, records) =
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
             let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records });
-            is_evidence &= judge.is_evidence
-                & placer.reading.is_none_or(|reading| self.turns.admit(reading, Time(at + shift)));
             stall = judge.stall;
-            // A whole-second header can show that the time of arrival is too late.
-            let is_late = placer.reading.is_none() && sent.to < arrived - EXACT;
-            if let Some(from) = stall
-                .as_ref()
-                .filter(|stall| stall.is_backlog)
-                .map(|stall| stall.first.from)
-                .or(is_late.then_some(sent.from))
+is_evidence &= judge.is_evidence & placer.reading.is_none_or(|reading| self.turns.admit(reading, Time(at + shift)));
+            let epoch = |moment: Ms| Time(moment + shift).epoch();
+            if let Some(Late { span, .. }) =
+judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
             {
-                self.marks.add(Reason::Stall, Span { from, to: at }, 0.0);
+                // Windows look this far beyond their edges for marks, but these samples' places are known.
+                self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);
+            }
+            // A whole-second header can show that the time of arrival is too late.
+            if placer.reading.is_none() && sent.to < arrived - EXACT {
+                self.marks.add(Reason::Stall, Span { from: sent.from, to: at }, 0.0);
             }
         }
         if datagram.records.is_empty() {

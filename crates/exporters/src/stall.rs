@@ -1,0 +1,212 @@
+//! How far behind an agent may be whose records have no time but their datagram's, as in sFlow.
+//!
+//! An agent that stalls stamps its backlog with the time of catching up, and a flood after a real silence sends the
+//! same bytes. So this file keeps only an upper bound on the agent's lag, and [`Ration`] limits evidence to rates that
+//! are proved whatever the lag is below that bound.
+//!
+//! - The bound **rises** by each silence. It is also never less than the time that the usual rate would take to send
+//!   what the stream has fallen short by.
+//! - It **falls** by a quarter of the time that passes. A drain that is slower cannot lift 0.75 times a limit over it.
+//! - It is **dropped** when the agent shows that it has nothing left: it has kept to its usual pace for a second, or
+//!   it sent a silence's worth at once and has been sending far more slowly since.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use crate::clock::STEADY;
+use crate::ration::{Moment, Ration};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::surplus::LEAST;
+
+/// A stream that is no faster than this times its usual rate is sending no backlog.
+const USUAL: f32 = 1.1;
+/// Samples are spread over a silence only while they come this much faster than usual.
+const FAST: f32 = 1.75;
+/// A sample that is this much later than usual may count in the wrong window, like one from a steady agent.
+const TOLERATED: Ms = 140;
+/// Samples that are less late than this are counted at their stamps.
+const SHORT: Ms = 200;
+/// No agent holds samples for longer.
+pub(crate) const LONGEST: Ms = 30 * SECOND;
+
+/// The time from one datagram to the next.
+#[derive(Clone, Copy)]
+pub(crate) struct Pause {
+    /// Where samples are placed, and how much longer it may have been by one of the two clocks.
+    pub(crate) placed: Span,
+    pub(crate) hidden: Ms,
+    /// Whether it is a silence as it is placed, and whether it is one with what may be hidden.
+    pub(crate) is_silence: bool,
+    pub(crate) may_be_silence: bool,
+    /// The samples of the datagrams that are missing in it, and the time in which those are usually sent.
+    pub(crate) missing: f32,
+    pub(crate) lost: Ms,
+}
+
+/// When an agent's samples were late. If they were not very late, only an edge of a window in here does harm.
+pub(crate) struct Late {
+    pub(crate) span: Span,
+    pub(crate) is_long: bool,
+}
+
+/// What had been sent by the end of a turn, where that is placed, and for how long the agent had been sending.
+#[derive(Clone, Copy)]
+struct Look {
+    sent: f32,
+    at: Ms,
+    sending: Ms,
+}
+
+/// An agent that may have a backlog. Amounts of samples are in milliseconds of its usual rate.
+pub(crate) struct Stall {
+    usual: f32,
+    usual_pause: Ms,
+    /// The bound on its lag, and what it has fallen short of its usual rate by.
+    lag: f32,
+    short: f32,
+    sent: f32,
+    /// What it has lately sent beyond its usual pace. If that was never much, traffic may only have paused.
+    surplus: f32,
+    has_surplus: bool,
+    moment: Moment,
+    /// One for each turn of the last second, or since the last silence.
+    looks: VecDeque<Look>,
+    /// The length of the last silence, what had been sent before it, and what came at once after it.
+    silence: Ms,
+    sent_before: f32,
+    at_once: f32,
+    /// From when the lag may be more than harmless.
+    ration: Option<Box<Ration>>,
+    /// When the first pause began.
+    pub(crate) began: Ms,
+    /// From when the bound was over [`TOLERATED`] until it was a steady agent's lag again.
+    late: Option<Span>,
+    /// Samples may be over [`SHORT`] late.
+    pub(crate) is_long: bool,
+}
+
+impl Stall {
+    /// `usual` is the stream's rate, in samples a millisecond.
+    pub(crate) fn new(began: Ms, usual: f32, usual_pause: Ms) -> Self {
+        Self {
+            usual,
+            usual_pause,
+            lag: 0.0,
+            short: 0.0,
+            sent: 0.0,
+            surplus: 0.0,
+            has_surplus: false,
+            moment: Moment::default(),
+            looks: [Look { sent: 0.0, at: began, sending: 0 }].into(),
+            silence: 0,
+            sent_before: 0.0,
+            at_once: 0.0,
+            ration: None,
+            began,
+            late: None,
+            is_long: false,
+        }
+    }
+
+    pub(crate) fn rations(&self) -> bool {
+        self.ration.is_some()
+    }
+
+    /// Whether a datagram with this place is one that it must judge.
+    pub(crate) fn covers(&self, at: Ms) -> bool {
+        self.rations() && (self.began + 1..=self.moment.now).contains(&at)
+    }
+
+    /// Where a sample is evidence, if anywhere.
+    pub(crate) fn judge(&mut self, destination: IpAddr) -> Option<Span> {
+        let mut newest = self.looks.iter().rev();
+        let is_fast = newest.next().zip(newest.next()).is_none_or(|(last, before)| {
+            last.sent - before.sent > FAST * (last.sending - before.sending) as f32
+        });
+        self.ration.as_mut()?.admit(destination, &self.moment, self.is_long && self.has_surplus && is_fast)
+    }
+
+    /// Takes the pause before a datagram, and returns whether the backlog is over.
+    pub(crate) fn wait(&mut self, pause: Pause) -> bool {
+        let (length, now) = (pause.placed.to - pause.placed.from, pause.placed.to);
+        let is_over = length > 0 && !pause.may_be_silence && self.has_nothing_left();
+        self.short = (self.short + (length - pause.lost) as f32).min(LONGEST as f32);
+        self.lag = if pause.may_be_silence || self.moment.elapsed == 0.0 {
+            (self.lag + (length + pause.hidden) as f32).min(LONGEST as f32)
+        } else {
+            self.lag - length as f32 / 4.0
+        };
+        self.lag = self.lag.max(self.short);
+
+        let moment = &mut self.moment;
+        moment.elapsed += (length + pause.hidden).min(LONGEST) as f32;
+        moment.earliest = (moment.elapsed - self.lag - self.usual_pause as f32).max(moment.earliest);
+        moment.now = now;
+        if is_over || self.lag <= 0.0 {
+            return true;
+        }
+
+        let excess = self.lag as Ms - self.usual_pause;
+        if excess > TOLERATED || (self.late.is_some() && self.lag > STEADY as f32) {
+            self.late.get_or_insert(Span::at(now - excess + TOLERATED)).to = now;
+        }
+        self.is_long |= excess > SHORT;
+        if pause.is_silence || self.is_long {
+            self.ration.get_or_insert_with(|| Box::new(Ration::new(self.usual_pause)));
+        }
+        if pause.is_silence {
+            let silence = Span { from: (pause.placed.from + 1).max(now - LONGEST), to: now };
+            self.ration.iter_mut().for_each(|ration| ration.spread_over(silence));
+            (self.silence, self.sent_before, self.at_once) = (length + pause.hidden, self.sent, 0.0);
+            self.looks = [Look { sent: self.sent, at: now, sending: 0 }].into();
+        } else if length > 0 {
+            self.moment.room += length as f32;
+            self.surplus = (self.surplus - USUAL * length as f32).max(0.0);
+            // A lull would make a drain seem slower than it is.
+            let sending = length.min(self.usual_pause + STEADY / 4 + pause.lost);
+            let sending = sending + self.looks.back().map_or(0, |last| last.sending);
+            self.looks.push_back(Look { sent: self.sent, at: now, sending });
+        }
+        false
+    }
+
+    /// Takes a datagram's samples, after its pause.
+    pub(crate) fn send(&mut self, records: usize, pause: Pause) {
+        let (arrived, missing) = (records as f32 / self.usual, pause.missing / self.usual);
+        (self.sent, self.surplus) = (self.sent + arrived + missing, self.surplus + arrived + missing);
+        self.short = (self.short - arrived - (missing - pause.lost as f32).max(0.0)).max(0.0);
+        self.has_surplus |= self.surplus > (self.usual_pause + STEADY / 2) as f32;
+        if let Some(last) = self.looks.back_mut() {
+            last.sent = self.sent;
+            self.at_once += if last.sending < 20 { arrived } else { 0.0 };
+        }
+    }
+
+    /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
+    pub(crate) fn late(&self) -> Option<Late> {
+        let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
+        let to = if self.lag <= 0.0 { to } else { to.min(self.looks[0].at) };
+        let to = to.max(self.ration.as_ref().map_or(LONG_AGO, |ration| ration.spread_until));
+        let from = if self.is_long { self.began } else { from };
+        (from <= to).then_some(Late { span: Span { from, to }, is_long: self.is_long })
+    }
+
+    fn has_nothing_left(&mut self) -> bool {
+        let now = self.looks.back().map_or(0, |last| last.sending);
+        let is_made_up = self.short <= STEADY as f32 + 3.0 / self.usual;
+        let is_enough = |look: &Look| {
+            now - look.sending >= SECOND && (is_made_up || (self.sent - look.sent) * self.usual >= LEAST)
+        };
+        while self.looks.get(1).is_some_and(is_enough) {
+            self.looks.pop_front();
+        }
+        let (first, calm) = (&self.looks[0], USUAL * (self.sent / self.moment.elapsed).max(1.0));
+        let has_kept_pace = is_enough(first)
+            && self.sent - first.sent <= calm * (now - first.sending) as f32 + 1.0 / self.usual;
+
+        let pace = (self.sent - self.sent_before - self.at_once) / now as f32;
+        let was_at_once = self.silence > 0 && self.at_once >= (self.silence as f32 / 2.0).max(pace * STEADY as f32);
+        has_kept_pace || (was_at_once && now >= STEADY && (is_made_up || pace <= calm))
+    }
+}
+impl Stall { pub(crate) fn dbg(&self) -> String { format!("lag {:.0} short {:.0} usual {:.3} pause {} surplus {:.0} {} long {} el {} sent {:.0} once {:.0} late {:?}", self.lag, self.short, self.usual, self.usual_pause, self.surplus, self.has_surplus, self.is_long, self.moment.elapsed, self.sent, self.at_once, self.late().map(|l| (l.span.from-77777, l.span.to-77777))) } } //DBG
