@@ -1,5 +1,6 @@
 //! Runs a [`Replica`] on a node, with the archive beside it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ struct Driver {
     answers: Answers,
     /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
+    /// What each collector last knew of its exporters. It asks again when it has restarted, perhaps on an empty disk.
+    rosters: BTreeMap<NodeName, Bytes>,
     started: Instant,
     metrics: Metrics,
 }
@@ -83,14 +86,24 @@ pub async fn run(env: Env) {
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
         let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
-        let (answers, summarising) = Default::default();
-        let mut driver =
-            Driver { uplink, replica, archive, drafts, unpacker, answers, summarising, started, metrics };
+        let (answers, summarising, rosters) = Default::default();
+        let mut driver = Driver {
+            uplink,
+            replica,
+            archive,
+            drafts,
+            unpacker,
+            answers,
+            summarising,
+            rosters,
+            started,
+            metrics,
+        };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
         for collector in driver.uplink.env.net.connected(Role::Collector) {
-            driver.replica.handle_collector_up(collector);
+            driver.handle_collector_up(collector);
         }
         driver.run().await;
     };
@@ -220,7 +233,8 @@ impl Driver {
         let now = self.now();
         match input {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
-            Input::Up(peer) if peer.role == Role::Collector => self.replica.handle_collector_up(peer.name),
+            Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
+            Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
             Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, delta, now),
             Input::Message(peer, Message::Replica(exchange)) => {
                 self.replica.handle_sibling(&peer.name, exchange, now)
@@ -237,6 +251,12 @@ impl Driver {
             Input::Rules(rules) => self.handle_rules(&rules),
             Input::Up(_) | Input::Message(..) => {}
         }
+    }
+
+    fn handle_collector_up(&mut self, collector: NodeName) {
+        let roster = self.rosters.get(&collector).cloned().unwrap_or_default();
+        self.uplink.env.net.send(&collector, &Message::Roster(roster));
+        self.replica.handle_collector_up(collector);
     }
 
     fn handle_rules(&mut self, rules: &RuleSet) {

@@ -64,7 +64,7 @@ impl Lack {
         matches!(
             self,
             Self::Unclosed(_, Unclosed::Silent)
-                | Self::Gap(_, Gap { reason: Reason::Silent | Reason::Absent, .. })
+                | Self::Gap(_, Gap { reason: Reason::Silent | Reason::Absent | Reason::WarmingUp, .. })
         )
     }
 

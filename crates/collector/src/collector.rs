@@ -58,6 +58,7 @@ impl Collector {
         let settings = plans.newest().policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit(&learned.roster);
+        exporters.await_recollection();
         Self {
             forwarder: Forwarder::new(plans.clone(), incarnation, since.time),
             counting: Counting::new(plans.clone(), incarnation, exporters.first_window(), since.instant),
@@ -73,6 +74,10 @@ impl Collector {
 
     pub(crate) fn exporters(&self) -> &Exporters {
         &self.intake.exporters
+    }
+
+    pub(crate) fn recollect(&mut self, roster: &Roster) {
+        self.intake.exporters.recollect(roster);
     }
 
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {

@@ -10,6 +10,7 @@ use rand::Rng;
 
 use crate::collector::Collector;
 use crate::intake::Moment;
+use crate::keepers::Keepers;
 use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
@@ -55,6 +56,7 @@ pub async fn run(env: Env, socket: impl Socket) {
         collector,
         outbox,
         saver,
+        keepers: Keepers::default(),
         metrics,
         between_ticks,
         phase,
@@ -72,6 +74,7 @@ struct Driver<S> {
     collector: Collector,
     outbox: Outbox,
     saver: Saver,
+    keepers: Keepers,
     metrics: Metrics,
     between_ticks: Duration,
     phase: f32,
@@ -133,6 +136,9 @@ impl<S: Socket> Driver<S> {
                     Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
                     Input::Message(peer, Message::Watch(watch)) => self.collector.forwarder().handle_watch(&peer.name, &watch),
                     Input::Down(peer) => self.collector.forwarder().handle_lost(&peer.name, clock.instant()),
+                    Input::Message(peer, Message::Roster(roster)) => {
+                        self.keepers.handle_roster(peer.name, &roster, &mut self.collector);
+                    }
                     Input::Message(..) => {}
                 },
                 written = self.saver.written() => if let Err(error) = written {
@@ -188,6 +194,7 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
+            self.keepers.update(self.collector.exporters().roster(), net);
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }
     }

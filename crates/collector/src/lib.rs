@@ -16,6 +16,7 @@ mod collector;
 mod counting;
 mod driver;
 mod intake;
+mod keepers;
 pub mod memory;
 mod metrics;
 mod old_spool;

@@ -112,7 +112,6 @@ impl Backlog {
         let late = ended.as_ref().or(self.stall.as_ref()).and_then(|stall| stall.late());
         self.past = ended.filter(|stall| stall.is_long).or(self.past.take());
 
-        if let Some(s)=&self.stall { if { static D: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("DBG").is_ok()); *D } { eprintln!("{} rec {} {}", turn.at-77777, turn.records, s.dbg()); } } //DBG
         self.learn(&last, &turn, pause);
         self.last = Some(Turn { at: pause.placed.to, ..turn });
         Judge { late, is_evidence, stall: self.stall.as_deref_mut().filter(|stall| stall.rations()) }
@@ -120,7 +119,12 @@ impl Backlog {
 
     fn measure(&self, last: &Turn, turn: &Turn) -> Pause {
         let (waited, stamped) = (turn.arrived - last.arrived, turn.reading - last.reading);
-        let longest = if (-STEADY..LONGEST_HIDDEN).contains(&(stamped - waited)) { stamped } else { waited };
+        let longest = if (-STEADY..LONGEST_HIDDEN).contains(&(stamped - waited)) {
+            stamped
+        } else {
+            // Across a step, only arrivals tell the time, and they may have gained as much as they were delayed.
+            waited + if (0..waited).contains(&stamped) { 0 } else { (last.arrived - last.at).max(0) }
+        };
         // A rise of the offset moves the samples on, although neither clock has paused.
         let (now, length) = (turn.at.max(last.at), (turn.at - last.at).min(longest).max(0));
         let hidden = (longest - length).clamp(0, LONGEST_HIDDEN);
@@ -134,12 +138,15 @@ impl Backlog {
             length - lost > usual + HARMLESS.max(usual / 4)
                 && (self.silent_since().is_some() || self.records.get() * (length - lost) as f32 >= least)
         };
+        // A queue must not cost a flood that is worth little, so it is suspected only where that would be worth more.
+        let least = if waited > stamped { LEAST } else { LEAST_DEBT };
         let is_placed_silence = is_silence(length, LEAST_DEBT);
         Pause {
             placed: Span { from: now - length, to: now },
             hidden,
+            passed: if (0..=self.pause.get() + HARMLESS).contains(&stamped) { stamped } else { length },
             is_silence: is_placed_silence,
-            may_be_silence: is_placed_silence || (hidden > STEADY && is_silence(length + hidden, LEAST)),
+            may_be_silence: is_placed_silence || (hidden > STEADY && is_silence(length + hidden, least)),
             missing,
             lost,
         }

@@ -94,6 +94,16 @@ impl Exporter {
         true
     }
 
+    /// Another node remembers it, with this lag, from before the collector restarted.
+    pub(crate) fn recollect(&mut self, lag: Ms, now: Ms) {
+        self.inherited_lag = self.inherited_lag.max(lag);
+        if self.is_heard() {
+            self.absent_until = self.absent_until.max(self.first_heard);
+        }
+        let now = self.local(now);
+        self.streams.values_mut().for_each(|stream| stream.lags.inherit(lag, now));
+    }
+
     /// Whether this run of the collector has had a datagram from it.
     pub(crate) fn is_heard(&self) -> bool {
         self.counters.datagrams > 0

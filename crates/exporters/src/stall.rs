@@ -7,8 +7,8 @@
 //! - The bound **rises** by each silence. It is also never less than the time that the usual rate would take to send
 //!   what the stream has fallen short by.
 //! - It **falls** by a quarter of the time that passes. A drain that is slower cannot lift 0.75 times a limit over it.
-//! - It is **dropped** when the agent shows that it has nothing left: it has kept to its usual pace for a second, or
-//!   it sent a silence's worth at once and has been sending far more slowly since.
+//! - It is **dropped** when the agent shows that it has nothing left. It has kept to its usual pace for a second, or it
+//!   has made up what it owed and now sends far more slowly than it has shown that it can.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -20,6 +20,8 @@ use crate::surplus::LEAST;
 
 /// A stream that is no faster than this times its usual rate is sending no backlog.
 const USUAL: f32 = 1.1;
+/// An agent that has slowed to this part of its fastest pace is no longer throttled.
+const SLOWED: f32 = 0.65;
 /// Samples are spread over a silence only while they come this much faster than usual.
 const FAST: f32 = 1.75;
 /// A sample that is this much later than usual may count in the wrong window, like one from a steady agent.
@@ -35,6 +37,8 @@ pub(crate) struct Pause {
     /// Where samples are placed, and how much longer it may have been by one of the two clocks.
     pub(crate) placed: Span,
     pub(crate) hidden: Ms,
+    /// How long it was for the agent, whose time goes on while a correction of its clock holds the places still.
+    pub(crate) passed: Ms,
     /// Whether it is a silence as it is placed, and whether it is one with what may be hidden.
     pub(crate) is_silence: bool,
     pub(crate) may_be_silence: bool,
@@ -75,6 +79,9 @@ pub(crate) struct Stall {
     silence: Ms,
     sent_before: f32,
     at_once: f32,
+    /// Its fastest pace since then, and the start of the second by which its present pace is judged.
+    fastest: f32,
+    settled: Ms,
     /// From when the lag may be more than harmless.
     ration: Option<Box<Ration>>,
     /// When the first pause began.
@@ -101,6 +108,8 @@ impl Stall {
             silence: 0,
             sent_before: 0.0,
             at_once: 0.0,
+            fastest: 0.0,
+            settled: began,
             ration: None,
             began,
             late: None,
@@ -129,12 +138,13 @@ impl Stall {
     /// Takes the pause before a datagram, and returns whether the backlog is over.
     pub(crate) fn wait(&mut self, pause: Pause) -> bool {
         let (length, now) = (pause.placed.to - pause.placed.from, pause.placed.to);
-        let is_over = length > 0 && !pause.may_be_silence && self.has_nothing_left();
-        self.short = (self.short + (length - pause.lost) as f32).min(LONGEST as f32);
+        let passed = pause.passed;
+        let is_over = passed > 0 && !pause.may_be_silence && self.has_nothing_left();
+        self.short = (self.short + (passed - pause.lost) as f32).min(LONGEST as f32);
         self.lag = if pause.may_be_silence || self.moment.elapsed == 0.0 {
             (self.lag + (length + pause.hidden) as f32).min(LONGEST as f32)
         } else {
-            self.lag - length as f32 / 4.0
+            self.lag - passed as f32 / 4.0
         };
         self.lag = self.lag.max(self.short);
 
@@ -158,12 +168,13 @@ impl Stall {
             let silence = Span { from: (pause.placed.from + 1).max(now - LONGEST), to: now };
             self.ration.iter_mut().for_each(|ration| ration.spread_over(silence));
             (self.silence, self.sent_before, self.at_once) = (length + pause.hidden, self.sent, 0.0);
+            (self.fastest, self.settled) = (0.0, now);
             self.looks = [Look { sent: self.sent, at: now, sending: 0 }].into();
-        } else if length > 0 {
+        } else if passed > 0 {
             self.moment.room += length as f32;
-            self.surplus = (self.surplus - USUAL * length as f32).max(0.0);
+            self.surplus = (self.surplus - USUAL * passed as f32).max(0.0);
             // A lull would make a drain seem slower than it is.
-            let sending = length.min(self.usual_pause + STEADY / 4 + pause.lost);
+            let sending = passed.min(self.usual_pause + pause.lost);
             let sending = sending + self.looks.back().map_or(0, |last| last.sending);
             self.looks.push_back(Look { sent: self.sent, at: now, sending });
         }
@@ -185,7 +196,7 @@ impl Stall {
     /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
     pub(crate) fn late(&self) -> Option<Late> {
         let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
-        let to = if self.lag <= 0.0 { to } else { to.min(self.looks[0].at) };
+        let to = if self.lag <= 0.0 { to } else { to.min(self.settled) };
         let to = to.max(self.ration.as_ref().map_or(LONG_AGO, |ration| ration.spread_until));
         let from = if self.is_long { self.began } else { from };
         (from <= to).then_some(Late { span: Span { from, to }, is_long: self.is_long })
@@ -194,19 +205,31 @@ impl Stall {
     fn has_nothing_left(&mut self) -> bool {
         let now = self.looks.back().map_or(0, |last| last.sending);
         let is_made_up = self.short <= STEADY as f32 + 3.0 / self.usual;
+        // One second says little of a drain whose rate swings.
+        let length = if self.has_surplus && !is_made_up { 2 * SECOND } else { SECOND };
         let is_enough = |look: &Look| {
-            now - look.sending >= SECOND && (is_made_up || (self.sent - look.sent) * self.usual >= LEAST)
+            now - look.sending >= length && (is_made_up || (self.sent - look.sent) * self.usual >= LEAST)
         };
-        while self.looks.get(1).is_some_and(is_enough) {
+        while self.looks.get(1).is_some_and(|look| is_enough(look) && now - look.sending >= 2 * SECOND) {
             self.looks.pop_front();
         }
-        let (first, calm) = (&self.looks[0], USUAL * (self.sent / self.moment.elapsed).max(1.0));
-        let has_kept_pace = is_enough(first)
-            && self.sent - first.sent <= calm * (now - first.sending) as f32 + 1.0 / self.usual;
-
+        let calm = USUAL * (self.sent / self.moment.elapsed).max(1.0);
         let pace = (self.sent - self.sent_before - self.at_once) / now as f32;
-        let was_at_once = self.silence > 0 && self.at_once >= (self.silence as f32 / 2.0).max(pace * STEADY as f32);
+        let enough = self.looks.partition_point(is_enough);
+        let first = self.looks[enough.saturating_sub(1)];
+        let lately = (self.sent - first.sent - 1.0 / self.usual) / (now - first.sending) as f32;
+        self.settled = first.at;
+        self.fastest = self.fastest.max(if enough > 0 {
+            lately
+        } else if now >= STEADY {
+            pace
+        } else {
+            0.0
+        });
+        let has_kept_pace = enough > 0 && (lately <= calm || (is_made_up && lately <= SLOWED * self.fastest));
+
+        let was_at_once =
+            self.silence > 0 && self.at_once >= (self.silence as f32 / 2.0).max(pace * STEADY as f32);
         has_kept_pace || (was_at_once && now >= STEADY && (is_made_up || pace <= calm))
     }
 }
-impl Stall { pub(crate) fn dbg(&self) -> String { format!("lag {:.0} short {:.0} usual {:.3} pause {} surplus {:.0} {} long {} el {} sent {:.0} once {:.0} late {:?}", self.lag, self.short, self.usual, self.usual_pause, self.surplus, self.has_surplus, self.is_long, self.moment.elapsed, self.sent, self.at_once, self.late().map(|l| (l.span.from-77777, l.span.to-77777))) } } //DBG

@@ -54,6 +54,8 @@ pub enum Message {
     // Collectors spool deltas to disk, so the variants before those keep their numbers.
     Alarm(alarm::Alarm),
     Watch(alarm::Watch),
+    /// A collector's exporters, which replicas keep for it and give back when it connects. Empty if they have none.
+    Roster(bytes::Bytes),
 }
 
 impl Message {
@@ -66,6 +68,7 @@ impl Message {
 
             Self::Alarm(_) | Self::Delta(_) => (from, to) == (Collector, Aggregator),
             Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
+            Self::Roster(_) => matches!((from, to), (Collector, Aggregator) | (Aggregator, Collector)),
 
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 

@@ -242,6 +242,16 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_silent_router_is_still_missed_after_restarts_on_an_empty_disk() {
+    let mut rig = Rig::warm().await;
+    for _ in 0..2 {
+        rig.restart_on_an_empty_disk();
+        sleep_ms(8000).await;
+        assert_eq!(rig.notes(0).gaps(rig.epoch() - 4), ["silent since its collector restarted"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_router_is_still_missed_after_a_restart_until_a_plan_retires_it() {
     let mut rig = Rig::warm().await;
     rig.restart();

@@ -235,6 +235,12 @@ impl Rig {
         self.process = Process::start(&self.world);
     }
 
+    pub(crate) fn restart_on_an_empty_disk(&mut self) {
+        self.process.task.abort();
+        self.world.restore_disk(COLLECTOR, Default::default());
+        self.process = Process::start(&self.world);
+    }
+
     pub(crate) async fn play(&mut self, seconds: u32) {
         for _ in 0..seconds * 100 {
             self.send_record(self.world.now());
@@ -284,9 +290,14 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, cros
 
 async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
     let mut merged = BTreeMap::<Incarnation, RangeSet<u64>>::new();
+    let mut roster = Default::default();
     loop {
         let event = env.inbox.recv().await;
-        if let Event::Message(_, Message::Alarm(alarm)) = event {
+        if let Event::Up(peer) = &event {
+            env.net.send(&peer.name, &Message::Roster(roster.clone()));
+        } else if let Event::Message(_, Message::Roster(new)) = event {
+            roster = new;
+        } else if let Event::Message(_, Message::Alarm(alarm)) = event {
             notes.lock().unwrap().1.push(alarm.read_at);
         } else if let Event::Message(peer, Message::Delta(delta)) = event {
             let (incarnation, merged) = (delta.incarnation, merged.entry(delta.incarnation).or_default());

@@ -17,7 +17,7 @@ use crate::gaps::{Lack, Marks, Reason};
 use crate::health::health;
 use crate::lags::LONGEST_LAG;
 use crate::pace::Pace;
-use crate::span::{Ms, SECOND, Span};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::succession::Move;
 use crate::windows::{KEPT, Memory, Outlet, SHORTEST_WAIT, Verdict, Windows};
 use floodwall_model::routers::Settings;
@@ -109,6 +109,8 @@ pub struct Exporters {
     /// An upper bound between reviews.
     streams: usize,
     started_at: Ms,
+    /// No window closes before then, unless a replica says which exporters there were.
+    recollecting_until: Ms,
     now: Ms,
     reviewed_at: Ms,
     reviews: usize,
@@ -148,6 +150,7 @@ impl Exporters {
             memory: Memory::default(),
             streams: 0,
             started_at: now,
+            recollecting_until: LONG_AGO,
             now,
             reviewed_at: now,
             reviews: 0,
@@ -231,7 +234,7 @@ impl Exporters {
     }
 
     fn close(&mut self) {
-        loop {
+        while self.now >= self.recollecting_until {
             let (window, now) = (self.windows.next(), self.now);
             let waiting = |exporter: &Exporter| !exporter.lets_close(window, now);
             if now - window.to < SHORTEST_WAIT || self.exporters.values().any(waiting) {

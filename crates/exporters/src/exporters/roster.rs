@@ -1,7 +1,7 @@
 //! What a collector remembers of its exporters across a restart.
 //!
 //! Without it, a restart would turn a silent router's partial windows into complete ones, and take the router off the
-//! list that operators see.
+//! list that operators see. The collector keeps it on its disk, and the replicas keep a copy in case that is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -12,8 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::{Exporters, MAX_EXPORTERS};
 use crate::exporter::{Exporter, settings_of};
 use crate::health::PROMPT;
-use crate::span::{LONG_AGO, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND};
 use crate::stream::{GONE, WARM_UP};
+
+/// Lags are rounded up to this, so that the roster seldom changes.
+const LAG_GRAIN: Ms = 100;
+/// Nobody sees the windows of a collector that reaches no replica, so they can wait this long at no cost.
+const LONGEST_RECOLLECTION: Ms = 60 * SECOND;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -45,7 +50,9 @@ impl Exporters {
             let is_silent = self.now - exporter.last_heard > WARM_UP
                 && exporter.awaited().all(|stream| stream.is_silent(self.now));
             roster.names.insert(name);
-            roster.lags.extend((lag > PROMPT).then_some((name, (lag + SECOND - 1) / SECOND * SECOND)));
+            roster
+                .lags
+                .extend((lag > PROMPT).then_some((name, (lag + LAG_GRAIN - 1) / LAG_GRAIN * LAG_GRAIN)));
             roster.silent_since.extend(is_silent.then_some((name, last_heard.epoch())));
             roster.sources.extend((exporter.source != name).then_some((name, exporter.source)));
             roster.former_names.extend(exporter.former_name.map(|former| (name, former)));
@@ -53,10 +60,33 @@ impl Exporters {
         roster
     }
 
+    /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old.
+    pub fn await_recollection(&mut self) {
+        self.recollecting_until = self.now + LONGEST_RECOLLECTION;
+    }
+
+    /// Takes over the exporters that another node remembers of an earlier run.
+    pub fn recollect(&mut self, roster: &Roster) {
+        if self.now - self.started_at < GONE {
+            self.inherit(roster);
+        }
+        self.recollecting_until = LONG_AGO;
+    }
+
     /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long
     /// as any exporter is waited for.
     pub fn inherit(&mut self, roster: &Roster) {
-        for &name in roster.names.iter().take(MAX_EXPORTERS) {
+        for &name in &roster.names {
+            let lag = roster.lags.get(&name).copied().unwrap_or(0);
+            if let Some(exporter) = self.exporters.get_mut(&name) {
+                if self.now < self.recollecting_until {
+                    exporter.recollect(lag, self.now);
+                }
+                continue;
+            }
+            if self.exporters.len() >= MAX_EXPORTERS {
+                continue;
+            }
             let (source, former_name) =
                 (*roster.sources.get(&name).unwrap_or(&name), roster.former_names.get(&name).copied());
             let Some(router) = settings_of(name, source, former_name, &self.settings) else { continue };
@@ -67,8 +97,7 @@ impl Exporters {
             let mut exporter = Exporter::new(router, source, self.now);
             exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
             exporter.absent_until = exporter.last_heard + GONE;
-            (exporter.inherited_lag, exporter.former_name) =
-                (roster.lags.get(&name).copied().unwrap_or(0), former_name);
+            (exporter.inherited_lag, exporter.former_name) = (lag, former_name);
             self.exporters.insert(name, exporter);
             if source != name {
                 self.agents.restore(source, name, self.now);

@@ -7,10 +7,10 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::Context;
-use crate::stall::Stall;
 use crate::gaps::{Marks, Reason};
 use crate::placer::{Placed, Placer};
 use crate::span::{LONG_AGO, Ms, Span};
+use crate::stall::Stall;
 use crate::{Flows, Sending};
 
 pub(super) struct Batch<'a> {

@@ -6,9 +6,9 @@ use floodwall_model::Time;
 use super::batch::{Batch, Extent};
 use super::{Context, Stream};
 use crate::backlog::Turn;
-use crate::stall::Late;
 use crate::clock::{EXACT, STEADY};
 use crate::gaps::Reason;
+use crate::stall::Late;
 
 use crate::span::{Ms, SECOND, Span};
 use crate::{Flows, Sending};
@@ -97,10 +97,11 @@ impl Stream {
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
             let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records });
             stall = judge.stall;
-is_evidence &= judge.is_evidence & placer.reading.is_none_or(|reading| self.turns.admit(reading, Time(at + shift)));
+            is_evidence &= judge.is_evidence
+                & placer.reading.is_none_or(|reading| self.turns.admit(reading, Time(at + shift)));
             let epoch = |moment: Ms| Time(moment + shift).epoch();
             if let Some(Late { span, .. }) =
-judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
+                judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
             {
                 // Windows look this far beyond their edges for marks, but these samples' places are known.
                 self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);

@@ -385,3 +385,37 @@ fn a_short_pause_in_every_second_does_not_keep_a_stall_from_ending() {
     }
     rig.assert_undisturbed(18..34);
 }
+
+/// Sends at most `speed` percent of what it samples from 13 s on, in bursts `every` ms, after a silence of three seconds.
+fn throttled(speed: usize, every: i64, rate: impl Fn(i64) -> i64) -> Rig {
+    let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
+    let mut is_behind = true;
+    for now in (500..40_000).step_by(10) {
+        let is_throttled = now >= 13_000 && is_behind;
+        let (router, before) = (rig.router(), rate(now));
+        let (sent, most) = (router.exported.len(), (before * every) as usize * speed / 100_000);
+        (router.per_second, router.most_at_once) =
+            (Some(before), if is_throttled { most } else { usize::MAX });
+        router.sending = now < 10_000 || (now >= 13_000 && (!is_throttled || now % every == 0));
+        let is_sending = router.sending;
+        let sent = rig.run_to(now + 10).router().exported.len() - sent;
+        is_behind &= !(is_throttled && is_sending && sent < most);
+    }
+    rig
+}
+
+#[test]
+fn a_throttled_agent_that_sends_in_bursts_is_no_flood() {
+    for (speed, every) in [(125, 200), (125, 500), (200, 200), (200, 500), (400, 500)] {
+        throttled(speed, every, |_| 200).assert_innocent();
+    }
+}
+
+#[test]
+fn a_flood_late_in_a_long_drain_in_bursts_is_blocked_once_the_bursts_end() {
+    for every in [200, 500] {
+        let rig = throttled(125, every, |now| if now < 22_000 { 200 } else { 1_000 });
+        let at = blocked_at(evidence(&rig), 800.0);
+        assert!(at.is_some_and(|at| at < 28_000), "{at:?}, in bursts every {every} ms");
+    }
+}

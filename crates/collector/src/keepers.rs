@@ -1,0 +1,41 @@
+//! Has the replicas keep a copy of the roster of exporters.
+//!
+//! A collector that restarts on an empty or old disk cannot know of a router that is silent just then, and would close
+//! its windows as complete. So each replica gives its copy back when the collector connects. Only then is it sent a new
+//! one, so that a collector which has forgotten a router cannot make the replica forget it too.
+
+use std::collections::BTreeMap;
+
+use floodwall_exporters::Roster;
+use floodwall_model::NodeName;
+use floodwall_node::Net;
+use floodwall_wire::Message;
+
+use crate::collector::Collector;
+
+#[derive(Default)]
+pub(crate) struct Keepers {
+    roster: Roster,
+    /// The replicas that have given their copies back, and whether each has been sent `roster` since.
+    has_roster: BTreeMap<NodeName, bool>,
+}
+
+impl Keepers {
+    pub(crate) fn handle_roster(&mut self, from: NodeName, copy: &[u8], collector: &mut Collector) {
+        // After its first copy, a replica has only what this process has told it.
+        if self.has_roster.insert(from, false).is_none() {
+            collector.recollect(&postcard::from_bytes(copy).unwrap_or_default());
+        }
+    }
+
+    pub(crate) fn update(&mut self, roster: Roster, net: &Net) {
+        if roster != self.roster {
+            self.roster = roster;
+            self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
+        }
+        for (replica, has_roster) in self.has_roster.iter_mut().filter(|(_, has_roster)| !**has_roster) {
+            let copy = postcard::to_stdvec(&self.roster).expect("it has a postcard form");
+            *has_roster = net.send(replica, &Message::Roster(copy.into()));
+        }
+    }
+}
