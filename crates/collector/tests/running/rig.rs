@@ -290,12 +290,12 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, cros
 
 async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
     let mut merged = BTreeMap::<Incarnation, RangeSet<u64>>::new();
-    let mut roster = Default::default();
+    let mut roster = Message::Roster(Default::default());
     loop {
         let event = env.inbox.recv().await;
         if let Event::Up(peer) = &event {
-            env.net.send(&peer.name, &Message::Roster(roster.clone()));
-        } else if let Event::Message(_, Message::Roster(new)) = event {
+            env.net.send(&peer.name, &roster);
+        } else if let Event::Message(_, new @ Message::Roster(_)) = event {
             roster = new;
         } else if let Event::Message(_, Message::Alarm(alarm)) = event {
             notes.lock().unwrap().1.push(alarm.read_at);
