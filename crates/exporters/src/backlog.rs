@@ -1,7 +1,7 @@
 //! Watches the pauses of a stream whose records have no time but their datagram's, as in sFlow.
 //!
-//! A pause that is longer than usual begins a [`Stall`]. One that shows on only the agent's clock or only on ours is
-//! most likely a step or a queue, but could hide a stall, so it begins a [`Surplus`].
+//! A pause that is longer than usual begins a [`Stall`]. One that shows only in the arrivals is most likely a queue on
+//! the path. But an agent's uptime can stand still while it stalls, so that begins a [`Surplus`].
 
 use crate::clock::STEADY;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -31,13 +31,13 @@ pub(crate) struct Turn {
     pub(crate) records: usize,
 }
 
-/// A silence that only one clock shows.
+/// A silence that only the arrivals show.
 struct Suspicion {
     surplus: Surplus,
     /// A drain that takes longer is too slow to matter.
     until: Ms,
-    /// If arrivals paused: their greatest distance from the stamps. A queue shows itself by draining.
-    queued: Option<Ms>,
+    /// The distance of the arrivals from the stamps after it. A queue shows itself by draining.
+    queued: Ms,
 }
 
 /// What a datagram has shown, and what is to be done with its samples.
@@ -98,7 +98,7 @@ impl Backlog {
             return Judge { late: None, is_evidence: true, stall };
         }
         let pause = self.measure(&last, &turn);
-        let is_evidence = self.suspect(&last, &turn, pause);
+        let is_evidence = self.suspect(&turn, pause);
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
         let (usual, usual_pause) = (self.records.get(), self.pause.get());
@@ -138,34 +138,32 @@ impl Backlog {
             length - lost > usual + HARMLESS.max(usual / 4)
                 && (self.silent_since().is_some() || self.records.get() * (length - lost) as f32 >= least)
         };
-        // A queue must not cost a flood that is worth little, so it is suspected only where that would be worth more.
-        let least = if waited > stamped { LEAST } else { LEAST_DEBT };
-        let is_placed_silence = is_silence(length, LEAST_DEBT);
+        let is_own_silence = is_silence(length + if stamped > waited { hidden } else { 0 }, LEAST_DEBT);
         Pause {
             placed: Span { from: now - length, to: now },
             hidden,
             passed: if (0..=self.pause.get() + HARMLESS).contains(&stamped) { stamped } else { length },
-            is_silence: is_placed_silence,
-            may_be_silence: is_placed_silence || (hidden > STEADY && is_silence(length + hidden, least)),
+            is_silence: is_own_silence,
+            may_be_silence: is_own_silence || (hidden > STEADY && is_silence(length + hidden, LEAST)),
             missing,
             lost,
         }
     }
 
-    /// Returns whether a datagram's samples may be evidence, as far as silences go that only one clock shows.
-    fn suspect(&mut self, last: &Turn, turn: &Turn, pause: Pause) -> bool {
+    /// Returns whether a datagram's samples may be evidence, as far as silences go that only the arrivals show.
+    fn suspect(&mut self, turn: &Turn, pause: Pause) -> bool {
         let (length, distance) = (pause.placed.to - pause.placed.from, turn.arrived - turn.reading);
         if pause.may_be_silence && !pause.is_silence {
             self.suspicion = Some(Suspicion {
                 surplus: Surplus::new(self.records.get(), length + pause.hidden),
                 until: pause.placed.to + 5 * (length + pause.hidden),
-                queued: (distance > last.arrived - last.reading).then_some(distance),
+                queued: distance,
             });
         }
         self.suspicion.take_if(|suspicion| {
             pause.placed.to > suspicion.until
                 || suspicion.surplus.is_calm
-                || suspicion.queued.is_some_and(|queued| queued - distance > DRAINED)
+                || suspicion.queued - distance > DRAINED
         });
         self.suspicion.as_mut().is_none_or(|suspicion| suspicion.surplus.admits(turn.records, length))
     }

@@ -22,6 +22,8 @@ use crate::surplus::LEAST;
 const USUAL: f32 = 1.1;
 /// An agent that has slowed to this part of its fastest pace is no longer throttled.
 const SLOWED: f32 = 0.65;
+/// A stream is thin once it lacks this many samples at under half of its usual rate. Chance seldom does that.
+const THIN: f32 = 15.0;
 /// Samples are spread over a silence only while they come this much faster than usual.
 const FAST: f32 = 1.75;
 /// A sample that is this much later than usual may count in the wrong window, like one from a steady agent.
@@ -39,7 +41,7 @@ pub(crate) struct Pause {
     pub(crate) hidden: Ms,
     /// How long it was for the agent, whose time goes on while a correction of its clock holds the places still.
     pub(crate) passed: Ms,
-    /// Whether it is a silence as it is placed, and whether it is one with what may be hidden.
+    /// Whether it is a silence by the agent's clock or as it is placed, and whether it is one at least by ours.
     pub(crate) is_silence: bool,
     pub(crate) may_be_silence: bool,
     /// The samples of the datagrams that are missing in it, and the time in which those are usually sent.
@@ -69,6 +71,9 @@ pub(crate) struct Stall {
     lag: f32,
     short: f32,
     sent: f32,
+    /// The same against half of that rate, doubled, and when it had first made up for its last silence.
+    thin: f32,
+    made_up_at: Option<Ms>,
     /// What it has lately sent beyond its usual pace. If that was never much, traffic may only have paused.
     surplus: f32,
     has_surplus: bool,
@@ -101,6 +106,8 @@ impl Stall {
             lag: 0.0,
             short: 0.0,
             sent: 0.0,
+            thin: 0.0,
+            made_up_at: None,
             surplus: 0.0,
             has_surplus: false,
             moment: Moment::default(),
@@ -146,7 +153,10 @@ impl Stall {
         } else {
             self.lag - passed as f32 / 4.0
         };
-        self.lag = self.lag.max(self.short);
+        if self.rations() || self.thin * self.usual >= THIN {
+            self.lag = self.lag.max(self.short);
+        }
+        self.thin += if self.moment.elapsed > 0.0 { (passed - pause.lost) as f32 } else { 0.0 };
 
         let moment = &mut self.moment;
         moment.elapsed += (length + pause.hidden).min(LONGEST) as f32;
@@ -168,7 +178,7 @@ impl Stall {
             let silence = Span { from: (pause.placed.from + 1).max(now - LONGEST), to: now };
             self.ration.iter_mut().for_each(|ration| ration.spread_over(silence));
             (self.silence, self.sent_before, self.at_once) = (length + pause.hidden, self.sent, 0.0);
-            (self.fastest, self.settled) = (0.0, now);
+            (self.fastest, self.settled, self.made_up_at) = (0.0, now, None);
             self.looks = [Look { sent: self.sent, at: now, sending: 0 }].into();
         } else if passed > 0 {
             self.moment.room += length as f32;
@@ -186,6 +196,10 @@ impl Stall {
         let (arrived, missing) = (records as f32 / self.usual, pause.missing / self.usual);
         (self.sent, self.surplus) = (self.sent + arrived + missing, self.surplus + arrived + missing);
         self.short = (self.short - arrived - (missing - pause.lost as f32).max(0.0)).max(0.0);
+        self.thin = (self.thin - 2.0 * arrived).max(0.0);
+        if self.is_made_up() {
+            self.made_up_at.get_or_insert(self.moment.now);
+        }
         self.has_surplus |= self.surplus > (self.usual_pause + STEADY / 2) as f32;
         if let Some(last) = self.looks.back_mut() {
             last.sent = self.sent;
@@ -196,15 +210,20 @@ impl Stall {
     /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
     pub(crate) fn late(&self) -> Option<Late> {
         let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
-        let to = if self.lag <= 0.0 { to } else { to.min(self.settled) };
+        let to =
+            if self.lag <= 0.0 { to } else { to.min(self.settled.max(self.made_up_at.unwrap_or(LONG_AGO))) };
         let to = to.max(self.ration.as_ref().map_or(LONG_AGO, |ration| ration.spread_until));
         let from = if self.is_long { self.began } else { from };
         (from <= to).then_some(Late { span: Span { from, to }, is_long: self.is_long })
     }
 
+    fn is_made_up(&self) -> bool {
+        self.short <= STEADY as f32 + 3.0 / self.usual
+    }
+
     fn has_nothing_left(&mut self) -> bool {
         let now = self.looks.back().map_or(0, |last| last.sending);
-        let is_made_up = self.short <= STEADY as f32 + 3.0 / self.usual;
+        let is_made_up = self.is_made_up();
         // One second says little of a drain whose rate swings.
         let length = if self.has_surplus && !is_made_up { 2 * SECOND } else { SECOND };
         let is_enough = |look: &Look| {
