@@ -31,6 +31,7 @@ pub(crate) struct Moment {
 struct Group {
     /// The highest rate that it is known to have had, in samples a millisecond.
     rate: f32,
+    total: f32,
     /// Its samples since it last kept to the pace, and the earliest that they can have been taken.
     samples: f32,
     since: f32,
@@ -49,8 +50,9 @@ impl Group {
         if self.allowed >= full || self.samples == 0.0 {
             (self.samples, self.since) = (0.0, moment.earliest);
         }
-        self.rate = self.rate.max(self.samples / (moment.elapsed - self.since).max(1.0));
-        self.samples += 1.0;
+        let lately = self.samples / (moment.elapsed - self.since).max(1.0);
+        self.rate = self.rate.max(lately).max(self.total / moment.elapsed.max(1.0));
+        (self.samples, self.total) = (self.samples + 1.0, self.total + 1.0);
     }
 }
 

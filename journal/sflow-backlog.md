@@ -1,0 +1,61 @@
+# An sFlow agent's backlog
+
+## The problem
+
+An sFlow sample has no time but its datagram's. An agent that stalls stamps its backlog with the time of catching up, so
+steady traffic looks like a flood. The [earlier design](fence.md) held evidence to a destination's mean since the silence
+began, and had eight tests for when a backlog begins and ends, each added for a failing seed. It still blocked 0.75 times
+a limit in seeds 5005377, 5016205 and 3012521. It was up to 8 s late in 5012805, 5016110 and 5010923, because every pause
+between two bursts lengthened the watch, and a mean since the silence rises ever more slowly.
+
+## The design
+
+Two questions are now apart.
+
+- **How late can a sample be?** `stall.rs` keeps one upper bound. It rises by each silence, never lies under what the stream
+  has fallen short by, and falls by a quarter of the time that passes.
+- **What does that prove?** The samples sent since any moment were taken since the bound before it. `ration.rs` takes their
+  number over that time as a rate that the destination really had, and places evidence at no more than 1.2 times the
+  highest. This half is safe by construction. A flood's delay goes by the bound, and no longer by the age of the stall.
+
+Dropping the bound early is the part that rests on an assumption: an agent that has slowed to its usual pace, or far
+under what it has shown that it can send, has nothing left. Without it, every flood within four times a stall's length
+would be late.
+
+Windows are marked afterwards, through the start of the first calm second. They used to be marked until the watch ended,
+which made the second after each backlog partial.
+
+The code did not become smaller. One file of 365 lines is now three of about 600 together, with their comments.
+
+## What went wrong on the way
+
+- **Time that stands still paid off the debt.** While a falling offset held the places still, samples came and no time passed. The
+  ledger now runs on the agent's time, and only the allowance on the places.
+- **A stall inside a queue that empties at once** shows only on the agent's clock, and with a step back in it, on neither. Both
+  now begin a stall. The price is that a step ahead rations evidence too.
+- **Chance passed for a thin stream.** A lull of 110 ms and the noise of 150 samples a second made a window partial in 12 of the
+  simulator's 200 fixed seeds. The mixes pace their traffic evenly, and showed none. A lull is now followed only below half of the usual rate.
+- **A rate since the group last kept pace** never grew where other traffic pauses in each second. The mean since the start is taken too.
+- **Judging a pause in arrivals by the same ration** missed floods of two seconds at a worth of 20, since every rate starts at zero.
+  Such a pause keeps its own, milder rule.
+
+## Where two promises conflict
+
+- **A flood that begins as a throttled backlog ends.** An agent owes 2.5 s of traffic at a quarter of a limit, and sends it at four
+  times that rate. Then a flood at 1.25 times the limit begins. Another agent's traffic rose to 0.31 times the limit in its stall, and it
+  goes on draining at four times. Both send at the limit's rate and then at 1.25 times it. The second must not be blocked, so the first is
+  blocked only when its mean proves it, which can be a second or two after the disturbance's length has been used up.
+- **The last of a backlog, where other traffic swings.** The last 100 ms of the usual rate are 300 ms of samples while the stream is thin. An
+  agent that still owes them sends the same bytes as one that owes nothing and whose traffic is a little higher just then. The window at the
+  end of such a backlog can be partial when it need not be, or hold samples from up to 300 ms before it.
+
+## A collector that has lost its disk
+
+It cannot know of a router that is silent just then, and closed those windows as complete (simulator seed 2006000284). Each replica now
+keeps a copy of each collector's roster in memory, and gives it back when the collector connects. The collector closes no window until one has
+answered, or for a minute. Controllers could have kept the copy on disk, but it would have needed the log, and three replicas of every shard
+would have to restart along with the collector to lose it.
+
+An open window that has not ended takes its silences from the last one. It now takes a warming router too, since a router that was heard for
+a moment has no usual pause yet (2007000154 and 2005001289). A saved lag was rounded up to a second, so one lost datagram made a window too
+many partial (6005983). It is rounded to 100 ms.
