@@ -51,24 +51,18 @@ struct Comparison {
     both: Amount,
     /// and how much of that a steady rate would have put in the flood's time.
     expected: Amount,
-    /// What the past, and its last half second, would give in the flood's time.
-    before: Amount,
-    just_before: Amount,
 }
 
 impl Comparison {
     /// Adds traffic that is known from the slice `from` on. `within` gives what it has in a span.
     fn add(&mut self, within: impl Fn(&Range<Slice>) -> Amount, from: Slice, flood: &Range<Slice>) {
-        let (past, length) = (from.max(flood.start - BASELINE[0])..flood.start, flood.len() as f64);
-        let during = within(flood);
+        let (during, past) = (within(flood), from.max(flood.start - BASELINE[0])..flood.start);
         self.all += during;
         if past.end - past.start >= BASELINE[1] {
-            let (before, last) = (within(&past), past.start.max(past.end - SECOND / 2)..past.end);
+            let both = during + within(&past);
             self.during += during;
-            self.both += during + before;
-            self.expected += (during + before) * (length / (length + past.len() as f64));
-            self.before += before * (length / past.len() as f64);
-            self.just_before += within(&last) * (length / last.len() as f64);
+            self.both += both;
+            self.expected += both * (flood.len() as f64 / (flood.len() + past.len()) as f64);
         }
     }
 
@@ -83,6 +77,22 @@ impl Comparison {
             if found > expected { each * both.sum * both.sum / both.squares } else { 0.0 }
         };
         in_unit(0).max(in_unit(1))
+    }
+}
+
+/// A class's traffic in each half second before a flood, latest first, scaled to the flood's length. The busiest is its usual
+/// rate, so that neither a hole in the export nor a start just before the flood passes for a rise.
+#[derive(Default)]
+struct Halves([Amount; (2 * BASELINE[0] / SECOND) as usize]);
+
+impl Halves {
+    fn add(&mut self, Known { share, from }: &Known, flood: &Range<Slice>) {
+        for (half, end) in self.0.iter_mut().zip((0..).map(|back| flood.start - back * SECOND / 2)) {
+            let span = (end - SECOND / 2).max(*from)..end;
+            if span.end - span.start >= BASELINE[1] {
+                *half += share.within(&span) * (flood.len() as f64 / span.len() as f64);
+            }
+        }
     }
 }
 
@@ -142,20 +152,24 @@ pub(super) struct Suspects {
 
 impl Suspects {
     pub(super) fn new(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLimit) -> Self {
-        let mut compared = BTreeMap::<ClassSet, Comparison>::new();
-        for Known { share, from } in traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class()))
+        let mut compared = BTreeMap::<ClassSet, (Comparison, Halves)>::new();
+        for known @ Known { share, from } in
+            traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class()))
         {
             // Doubted traffic shows what was usual, and is no evidence of a rise.
             let counts = |span: &Range<Slice>| span != flood || !share.tag.is_doubted();
             let within =
                 |span: &Range<Slice>| if counts(span) { share.within(span) } else { Amount::default() };
-            compared.entry(share.tag.needs()).or_default().add(within, *from, flood);
+            let (comparison, halves) = compared.entry(share.tag.needs()).or_default();
+            comparison.add(within, *from, flood);
+            halves.add(known, flood);
         }
         let mut this =
             Self { all: Vec::new(), units: units(limit.limit), seconds: seconds(flood.len() as Slice) };
-        for (classes, it) in compared.into_iter().filter(|(_, it)| it.all != Amount::default()) {
-            let (before, during) =
-                (this.load(it.before).max(this.load(it.just_before)), this.load(it.during));
+        for (classes, (it, halves)) in compared.into_iter().filter(|(_, (it, _))| it.all != Amount::default())
+        {
+            let before = halves.0.into_iter().map(|half| this.load(half)).fold(0.0, f64::max);
+            let during = this.load(it.during);
             let has_doubled =
                 during >= 2.0 * before && this.load(it.all) * (1.0 - before / during) >= LEAST_RISE;
             let everyday = EVERYDAY.iter().find(|(class, _)| classes == (*class).into());

@@ -94,6 +94,15 @@ fn a_host_flood_inside_a_subnet_that_was_just_blocked_does_not_widen_the_subnets
     assert_eq!(shard.rules[&"10.1.2.0/24".parse().unwrap()], ClassSet::from(Udp).as_matched());
 }
 
+#[test]
+fn a_hole_in_the_export_before_a_flood_does_not_make_the_hosts_own_traffic_rise() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [1000, 1 << 20, 1 << 20])]);
+    shard.send(&victim(), Tcp, 300, 0..3500);
+    shard.send(&victim(), Tcp, 300, 5900..8000);
+    shard.send(&victim(), Udp, 2000, 6000..8000);
+    assert!(shard.play().iter().map(|crossing| crossing.classes).eq([ClassSet::from(Udp).as_matched()]));
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
