@@ -22,8 +22,11 @@ slices that the record of attacks shows as flooded are left out first.
 
 The first version gave up leaving them out when they were most of the period, so that a row which alerts all day is still learned.
 The black-box check showed the fault: a host that had been blocked throughout was proposed 1.3 Mpps for its 200 kpps limit, and the reload
-ended the block in mid-flood. That exception now holds for alerts only. A long attack under only an alert still cannot be told
-from a cache. The list of changes shows it, and the manual says so.
+ended the block in mid-flood. That exception now holds for alerts only.
+
+At first only alerts of under two minutes were left out, so one attack of three hours was learned. The record of attacks tells two more things: on how many days a
+row had long alerts, and whether their excess was only flood signatures. A long alert is now learned only if it is a habit, on three days or on each day of a shorter
+period, and has more than signatures. A plain UDP flood that comes daily still cannot be told from an evening peak. The list of changes shows it, and the manual says so.
 
 An idle row has its built-in limits written out. Otherwise it would go live with limits that never block.
 

@@ -3,16 +3,39 @@
 //! A row's sustained traffic is the highest level that it reached in three slices of the period. One brief flood
 //! touches two slices at most, so it teaches nothing, while a nightly backup or an evening peak does. Repeated floods
 //! would reach three, so some slices are left out first. A slice in which the row had a rule always is, since a limit
-//! learned from it would end that block. A slice with a brief alert is, unless most slices had one: then it is how the
-//! row lives.
+//! learned from it would end that block. A slice with an alert for an attack is, unless most slices had one: then it is
+//! how the row lives.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use floodwall_config::rate::UNLIMITED;
 use floodwall_model::{Epoch, Level, Limit, Limits, Unit, Volume};
 
-use super::Peaks;
+use super::{DAY, Peaks};
 
 /// In how many slices traffic must be seen to count as sustained.
 pub(super) const SLICES_TO_SUSTAIN: usize = 3;
+
+/// An alert for a flood that was shorter than this is taken for an attack.
+const BRIEF_SECONDS: i64 = 120;
+
+pub(super) struct Alert {
+    pub(super) seconds: Range<Epoch>,
+    /// All of its excess was SYNs, fragments or reflections.
+    pub(super) has_only_signatures: bool,
+}
+
+/// The seconds of those of a row's alerts that are taken for attacks. An alert is the row's own traffic only if it is long,
+/// has more than flood signatures, and is a habit: such alerts began on three days, or on each day of a shorter period.
+pub(super) fn attacks_among(alerts: &[Alert], period: &Range<Epoch>) -> impl Iterator<Item = Range<Epoch>> {
+    let may_be_own =
+        |it: &Alert| it.seconds.end - it.seconds.start >= BRIEF_SECONDS && !it.has_only_signatures;
+    let day = |alert: &Alert| (alert.seconds.start - period.start).max(0) / DAY;
+    let days: BTreeSet<i64> = alerts.iter().filter(|alert| may_be_own(alert)).map(day).collect();
+    let is_habit = days.len() >= SLICES_TO_SUSTAIN.min(((period.end - period.start) / DAY) as usize);
+    alerts.iter().filter(move |alert| !(is_habit && may_be_own(alert))).map(|alert| alert.seconds.clone())
+}
 
 /// The highest few values, highest first, of each level's packets and bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +60,7 @@ impl Highest {
 /// What happened to a row in a slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flood {
-    BriefAlert,
+    Alert,
     Rule,
 }
 
@@ -61,7 +84,7 @@ impl History {
         self.all.add(peaks);
         match flood {
             Some(Flood::Rule) => return self.blocked_slices += 1,
-            Some(Flood::BriefAlert) => self.alerted_slices += 1,
+            Some(Flood::Alert) => self.alerted_slices += 1,
             None => self.unflooded.add(peaks),
         }
         self.unblocked.add(peaks);
@@ -129,14 +152,14 @@ mod tests {
 
     use super::*;
 
-    /// Negative packets mark a slice in which the row had a brief alert.
+    /// Negative packets mark a slice in which the row had an alert for an attack.
     fn sustained(slices: &[i64]) -> u64 {
         let mut history = History::default();
         for packets in slices.iter().filter(|packets| **packets != 0) {
             history.add(
                 0,
                 [Volume { packets: packets.unsigned_abs(), bytes: 1 }; 3],
-                (*packets < 0).then_some(Flood::BriefAlert),
+                (*packets < 0).then_some(Flood::Alert),
             );
         }
         history.sustained(slices.len()).unwrap()[0].packets
@@ -150,6 +173,18 @@ mod tests {
         assert_eq!(sustained(&[-5, -5, -6, -5, 1]), 5, "a row that is always over its limit");
         assert_eq!(sustained(&[0, 0, 60, 0]), 0, "an idle row");
         assert_eq!([sustained(&[5]), sustained(&[5, 60])], [5, 5], "too few slices");
+    }
+
+    #[test]
+    fn a_long_alert_is_an_attack_unless_it_comes_back_day_after_day() {
+        let attacks = |days: &[i64], has_only_signatures, period_days: i64| {
+            let alert = |day: &i64| Alert { seconds: day * DAY..day * DAY + 5 * 3600, has_only_signatures };
+            attacks_among(&days.iter().map(alert).collect::<Vec<_>>(), &(0..period_days * DAY)).count()
+        };
+        assert_eq!([attacks(&[2], false, 7), attacks(&[2, 5], false, 7)], [1, 2], "attacks of five hours");
+        assert_eq!([attacks(&[0, 2, 5], false, 7), attacks(&[0, 1], false, 2)], [0, 0], "an evening peak");
+        assert_eq!(attacks(&[0, 2, 5], true, 7), 3, "a reflection that comes back");
+        assert_eq!([attacks(&[0], false, 1), attacks(&[0], true, 1)], [0, 1], "one day shows no habit");
     }
 
     #[test]

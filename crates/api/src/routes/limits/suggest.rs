@@ -8,12 +8,12 @@ use axum::Json;
 use axum::extract::{Query, State};
 use floodwall_attacks::Search;
 use floodwall_config::{Cells, RowEdits, edit_rows, rate};
-use floodwall_model::{Customers, Epoch, Level, Limit, Plan, RowId, Time, Unit, Volume, chance};
+use floodwall_model::{Customers, Epoch, Level, Limit, Plan, Protocol, RowId, Time, Unit, Volume, chance};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::learning::{Flood, History, SLICES_TO_SUSTAIN, Terms};
+use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, attacks_among};
 use super::{DAY, Peaks, Period, Reader};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
@@ -30,8 +30,6 @@ const USUAL_FLOOR: Limit = Limit { pps: 200_000, bps: 2_000_000_000 };
 const GOOD_WORTH: f64 = 100.0;
 /// An alert or a rule ends this long after its flood.
 const QUIET_SECONDS: i64 = 60;
-/// An alert for a flood that was shorter than this is taken for an attack.
-const BRIEF_SECONDS: i64 = 120;
 /// The latest 100,000 floods are left out by name. An earlier one is left out only if it was brief and rare.
 const FLOODS_A_PAGE: usize = 500;
 const MOST_PAGES: usize = 200;
@@ -183,15 +181,17 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or a brief alert, from the record of attacks.
+/// When each row had an automatic rule or an alert for an attack, from the record of attacks.
 async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
-    let mut floods = HashMap::<_, Vec<_>>::new();
+    let (mut floods, mut alerts) = (Floods::new(), HashMap::<RowId, Vec<Alert>>::new());
     let mut search =
         Search { from: Some(Time::start_of(period.epochs.start)), limit: FLOODS_A_PAGE, ..Search::default() };
     for _ in 0..MOST_PAGES {
         let page = api.attacks.search(search.clone()).await?.value;
         for record in page.iter().filter(|record| record.details.is_some()) {
-            let Rule { origin, target, detected_at, ended_at, .. } = story_of(record)?.rule;
+            let Rule { origin, target, detected_at, ended_at, protocols, signatures, .. } =
+                story_of(record)?.rule;
+            let Some(row) = plan.customers.covering(target) else { continue };
             let start = detected_at.epoch() - 1;
             let end = match (record.head.totals.flood, ended_at) {
                 (_, None) if origin != Source::Alert => Epoch::MAX,
@@ -199,20 +199,26 @@ async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error
                 (None, Some(at)) => (at.epoch() - QUIET_SECONDS).max(start + 2),
                 (None, None) => Epoch::MAX,
             };
-            let flood = match origin {
-                Source::Alert => (end - start < BRIEF_SECONDS).then_some(Flood::BriefAlert),
-                Source::Automatic | Source::Cover => Some(Flood::Rule),
-                // An operator may have taken over an automatic rule.
-                Source::Operator => record.head.totals.flood.map(|_| Flood::Rule),
-            };
-            if let Some((row, flood)) = plan.customers.covering(target).zip(flood) {
-                floods.entry(row).or_default().push((start..end, flood));
+            match origin {
+                Source::Alert => {
+                    let is_signed =
+                        |protocol: &Protocol| signatures.iter().any(|it| it.protocol() == *protocol);
+                    let has_only_signatures = !protocols.is_empty() && protocols.iter().all(is_signed);
+                    alerts.entry(row).or_default().push(Alert { seconds: start..end, has_only_signatures });
+                }
+                // Otherwise an operator has taken over an automatic rule.
+                Source::Operator if record.head.totals.flood.is_none() => {}
+                _ => floods.entry(row).or_default().push((start..end, Flood::Rule)),
             }
         }
         search.before = page.get(FLOODS_A_PAGE - 1).map(|last| last.head.key());
         if search.before.is_none() {
             break;
         }
+    }
+    for (row, alerts) in alerts {
+        let attacks = attacks_among(&alerts, &period.epochs).map(|seconds| (seconds, Flood::Alert));
+        floods.entry(row).or_default().extend(attacks);
     }
     Ok(floods)
 }
