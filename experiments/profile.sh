@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs `floodwall bench` with the arguments given, and profiles every node in the last part of the run.
+# Runs `floodwall bench` with the arguments given, and after a delay profiles up to twelve nodes of each role.
 # Prints the benchmark's costs, and then each role's busiest functions as a share of that role's samples.
 #
 #   experiments/profile.sh DELAY SECONDS --preset carrier --scale 0.5 --seconds 30
@@ -13,13 +13,16 @@ until grep -q '^Playing' "$work/out"; do kill -0 $bench; sleep 0.2; done
 sleep "$delay"
 descendants() { for child in $(pgrep -P "$1"); do echo "$child"; descendants "$child"; done; }
 ps -o pid=,args= -p "$(descendants $bench | paste -sd,)" > "$work/nodes"
-perf record -q -a -F 499 -o "$work/perf" -- sleep "$seconds"
-wait $bench || true
+roles=${ROLES:-aggregator collector controller enforcer}
+for role in $roles; do
+  pids=$(awk -v role="$role" 'index($NF, role) == 1 { print $1 }' "$work/nodes" | head -12 | paste -sd,)
+  perf record -q -F 1999 -p "$pids" -o "$work/$role" -- sleep "$seconds" &
+done
+wait
 grep -E '^(generator|time to block|lag|random|floods|storm|complete|[a-z]+ x[0-9]|cluster|a record|FAIL)' "$work/out"
-for role in ${ROLES:-aggregator collector controller enforcer}; do
+for role in $roles; do
   echo "== $role"
-  pids=$(awk -v role="$role" 'index($NF, role) == 1 { print $1 }' "$work/nodes" | paste -sd,)
-  perf report -i "$work/perf" --pid "$pids" --percentage relative --sort sym --stdio 2> /dev/null |
+  perf report -i "$work/$role" --sort sym --stdio 2> /dev/null |
     sed -E '/^#|^$/d; s/floodwall_//g; s/<impl [^>]*>:://; s/^ +//; s/% +\[\.\]//; s/% +\[k\]/ k/; s/ +- +-.*//; s/ +$//' |
     sed -E 's/^([0-9.]+ ).*(.{58})$/\1\2/' | head -"${TOP:-30}"
 done

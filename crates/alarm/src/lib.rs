@@ -2,7 +2,7 @@
 //!
 //! Nearly all traffic goes to targets that are far from their limits, and sending it to three replicas would be most of
 //! the cluster's work. So the lane has two grades. A collector's [`Forwarder`] sends a few random *signs* of every
-//! target's traffic, 85 or more for each limit's worth, and keeps its records for as long as they can be part of a
+//! target's traffic, 128 or more for each limit's worth, and keeps its records for as long as they can be part of a
 //! crossing. A replica's [`Detector`] counts the signs by the time at which their traffic passed, however late they come.
 //! When they show that a target was warm, it asks the collectors to *watch* it. They then send exact sums of its traffic,
 //! from before that time on.

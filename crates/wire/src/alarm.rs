@@ -75,15 +75,14 @@ pub struct Sign<const N: usize> {
     pub length: u8,
     /// The quarter second since 1970 in which the traffic passed, modulo [`QUARTERS`].
     pub quarter: u16,
-    /// How much it stands for, in parts of [`WHOLE_LOAD`]. More than [`HIGHEST_WEIGHT`] is cut to that.
+    /// How much it stands for, in parts of [`WHOLE_LOAD`]. Above 64 it is rounded up to every third number, and to 253 at most.
     pub weight: u8,
 }
 
 /// The number of quarter seconds that signs tell apart.
 pub const QUARTERS: u16 = 1 << 9;
 /// The weight of one second at a target's limit.
-pub const WHOLE_LOAD: u16 = 256;
-pub const HIGHEST_WEIGHT: u8 = 127;
+pub const WHOLE_LOAD: u16 = 640;
 
 /// The signs of one address family, whose addresses have `N` bytes. They are most of the lane, so they are kept as they
 /// are sent.
@@ -116,7 +115,8 @@ impl<const N: usize> Signs<N> {
 
     #[inline]
     pub fn push(&mut self, Sign { host, length, quarter, weight }: Sign<N>) {
-        let rest = (u16::from(weight.min(HIGHEST_WEIGHT)) * QUARTERS + quarter % QUARTERS).to_le_bytes();
+        let code = weight.min(64) + weight.saturating_sub(64).div_ceil(3).min(63);
+        let rest = (u16::from(code) * QUARTERS + quarter % QUARTERS).to_le_bytes();
         let mut bytes = [length; 19];
         bytes[..N].copy_from_slice(&host);
         bytes[N..N + 2].copy_from_slice(&rest);
@@ -141,7 +141,8 @@ impl<const N: usize> Signs<N> {
     fn read(bytes: &[u8], length: u8) -> Sign<N> {
         let (host, rest) =
             (std::array::from_fn(|at| bytes[at]), u16::from_le_bytes([bytes[N], bytes[N + 1]]));
-        Sign { host, length, quarter: rest % QUARTERS, weight: (rest / QUARTERS) as u8 }
+        let code = (rest / QUARTERS) as u8;
+        Sign { host, length, quarter: rest % QUARTERS, weight: code + 2 * code.saturating_sub(64) }
     }
 }
 
@@ -250,17 +251,12 @@ mod tests {
     fn signs_come_back_as_they_were_pushed_but_for_their_limits() {
         let host = Sign { host: [10, 1, 2, 3], length: 32, quarter: 511, weight: 3 };
         let mut signs = Signs::default();
-        [host, Sign { length: 24, quarter: 513, weight: 200, ..host }]
+        [host, Sign { length: 24, quarter: 513, weight: 255, ..host }]
             .into_iter()
             .for_each(|it| signs.push(it));
         let signs: Signs<4> = postcard::from_bytes(&postcard::to_stdvec(&signs).unwrap()).unwrap();
         assert_eq!(signs.len(), 2);
         assert!(signs.of_hosts().eq([host]));
-        assert!(signs.of_wide_targets().eq([Sign {
-            length: 24,
-            quarter: 1,
-            weight: HIGHEST_WEIGHT,
-            ..host
-        }]));
+        assert!(signs.of_wide_targets().eq([Sign { length: 24, quarter: 1, weight: 253, ..host }]));
     }
 }

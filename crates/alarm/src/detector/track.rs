@@ -18,7 +18,7 @@ use crate::scale::Scale;
 /// How long a watch lasts after the target's signs were last warm, and after a second of its sums was at [`WARM_LOAD`].
 pub(super) const TRIAL_MS: i64 = 1500;
 pub(super) const WARM_MS: i64 = 16_000;
-pub(super) const WARM_LOAD: f64 = 0.7;
+pub(super) const WARM_LOAD: f64 = 0.8;
 /// A flow that has this much of a second at the limit keeps its target watched until its next record is due.
 const HEAVY_FLOW: f32 = 0.2;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.

@@ -1,10 +1,10 @@
 //! Decides from signs which targets to watch.
 //!
 //! Signs are counted by the quarter second in which their traffic passed. So it makes no difference how late they come,
-//! in how many parts, or in what heaps. A target is *warm* where three quarters in a row hold more than about 0.8 times
-//! its limit. A burst of 1.5 times for a second fills three quarters, and is over that by 5.3 standard deviations of the
-//! coarsest signs. Any lasting flood is over it too. Two quarters or one will do for a steeper rise, which gives the
-//! collectors time to answer before the flood can be proved.
+//! in how many parts, or in what heaps. A target is *warm* where four quarters in a row hold 0.855 times its
+//! limit. Some four hold seven eighths of any burst of 1.5 times for a second, which is more by five standard deviations of
+//! the coarsest signs. Any lasting flood is more too. Fewer quarters will do for a steeper rise, which gives the collectors
+//! time to answer before the flood can be proved.
 //!
 //! Each quarter has a count-min table of bytes, so a target that shares its cells can only become warm too soon.
 
@@ -18,10 +18,10 @@ use prefetch_index::prefetch_index;
 
 use crate::{FREE_BYTES, HORIZON, LEAST_KEPT, QUARTER, SECOND};
 
-/// The weight in one, two and three quarters that makes a target warm. A quarter at the limit has 64.
-const WARM: [u16; 3] = [96, 128, 154];
-/// A quarter with less than this is not added to its neighbours. If they are warm only with it, they are very nearly so alone.
-const NOTABLE: u8 = 16;
+/// The weight in one to four quarters that makes a target warm. A quarter at the limit has 160.
+const WARM: [u16; 4] = [224, 339, 448, 547];
+/// A quarter with less than this is not added to its neighbours. If they are warm with it, they are warm alone.
+const NOTABLE: u8 = 96;
 /// A table doubles when it has had this many signs for each cell.
 const SIGNS_PER_CELL: usize = 2;
 const FEWEST_CELLS: usize = 1 << 12;
@@ -145,13 +145,19 @@ impl Warmth {
         }
         table.counted_at = now;
         let own = table.add(hash, weight);
-        if own < NOTABLE {
-            return false;
+        own >= NOTABLE && self.is_warm(hash, quarter)
+    }
+
+    fn is_warm(&self, hash: u64, quarter: i64) -> bool {
+        // The sums of the quarters from the third before it.
+        let mut sums = [0; 2 * WARM.len()];
+        for (nth, quarter) in (1..sums.len()).zip(quarter + 1 - WARM.len() as i64..) {
+            sums[nth] = sums[nth - 1] + self.tables[place(quarter)].get(quarter, hash);
         }
-        let [a, b, c, d] =
-            [-2, -1, 1, 2].map(|step| self.tables[place(quarter + step)].get(quarter + step, hash));
-        let own = u16::from(own);
-        (own >= WARM[0]) | (own + b.max(c) >= WARM[1]) | (own + (a + b).max(b + c).max(c + d) >= WARM[2])
+        let most = |count: usize| {
+            (WARM.len()..WARM.len() + count).fold(0, |most, end| (sums[end] - sums[end - count]).max(most))
+        };
+        (1..).zip(WARM).fold(false, |is_warm, (count, warm)| is_warm | (most(count) >= warm))
     }
 
     /// Whether this has not been said in this second.

@@ -156,6 +156,7 @@ impl Forwarder {
         self.v4.end_tick(&tick, &self.watched, &mut self.out);
         self.v6.end_tick(&tick, &self.watched, &mut self.out);
         self.watched.new.clear();
+        self.watched.now = read_at;
         for target in std::mem::take(&mut self.watched.retotalled) {
             let shard = self.out.routes.get(target.addr());
             let shard = shard.map(|route| self.out.routes.shard(route, target.addr(), target.prefix_len()));

@@ -10,9 +10,10 @@ use crate::{HORIZON, QUARTER};
 
 /// The least weight of a sign is between these. Under a high limit a sign stands for many records even at the lowest,
 /// and finer signs spare a busy target the watches that their noise would start.
-const LEAST_WEIGHT: [f32; 2] = [1.0, 3.0];
-/// Between those, it is that of this many packets. For a limit in bits, they are taken to have a thousand bytes.
-const PACKETS_PER_SIGN: f32 = 16_000.0;
+const LEAST_WEIGHT: [f32; 2] = [1.0, 5.0];
+/// Between those, it is that of so many packets: in most rows, and in the row of one address, which is likely to be busy.
+/// For a limit in bits, packets are taken to have a thousand bytes.
+const PACKETS_PER_SIGN: [f32; 2] = [8000.0, 2000.0];
 
 /// How traffic to a row weighs on its targets.
 pub(super) struct Weights {
@@ -43,11 +44,12 @@ impl Weights {
     pub(super) fn of(row: &Row) -> Self {
         let mut targets = Level::ALL.map(|level| row.target(level, row.prefix.addr())).to_vec();
         targets.dedup();
+        let packets = PACKETS_PER_SIGN[usize::from(targets.len() == 1)];
         let targets = targets.into_iter().zip(Level::ALL).map(|(target, level)| {
             let by_class = if level == Level::Host { &row.limits.by_class[..] } else { &[] };
             let Limit { pps, bps } =
                 by_class.iter().map(|it| it.limit).fold(row.limit(target), Limit::tighter);
-            let least_weight = f32::from(WHOLE_LOAD) * PACKETS_PER_SIGN / pps.min(bps / 8000) as f32;
+            let least_weight = f32::from(WHOLE_LOAD) * packets / pps.min(bps / 8000) as f32;
             let least_weight = least_weight.round().clamp(LEAST_WEIGHT[0], LEAST_WEIGHT[1]);
             let chance = Scale::new(row.limit(target), by_class).times(f32::from(WHOLE_LOAD) / least_weight);
             Target { length: target.prefix_len(), least_weight, chance }

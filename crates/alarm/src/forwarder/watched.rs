@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use super::address::{Address, spread};
-use crate::{LEAST_KEPT, is_wide};
+use crate::{LEAST_KEPT, backfill_ms, is_wide};
 
 /// Each of a filter's tables has two to the power of this many words.
 const TABLE_BITS: u32 = 11;
@@ -20,8 +20,10 @@ const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 #[derive(Default)]
 pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
-    /// How many replicas want each.
-    wanted: HashMap<IpNet, u32>,
+    /// How many replicas want each, and from when it has been sent.
+    wanted: HashMap<IpNet, (u32, Time)>,
+    /// The time of the last tick.
+    pub(super) now: Time,
     /// Those that are wider than a subnet.
     pub(super) wide: BTreeSet<IpNet>,
     /// Those that were asked for since the last tick, and from when.
@@ -54,7 +56,7 @@ impl Watched {
             false => watch.stop.clone(),
         };
         for prefix in stop.into_iter().filter(|prefix| own.remove(prefix)) {
-            let replicas = self.wanted.entry(prefix).or_insert(1);
+            let (replicas, _) = self.wanted.entry(prefix).or_insert((1, self.now));
             *replicas -= 1;
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
@@ -63,12 +65,13 @@ impl Watched {
             }
         }
         for (prefix, (_, since)) in start.zip(&watch.start) {
-            let replicas = self.wanted.entry(prefix).or_default();
-            *replicas += u32::from(own.insert(prefix));
-            self.wide.extend(is_wide(prefix).then_some(prefix));
-            if *replicas == 1 || !watch.replaces {
+            let (replicas, sent_from) = self.wanted.entry(prefix).or_insert((0, Time(i64::MAX)));
+            if *replicas == 0 || since < sent_from {
+                *sent_from = self.now.plus_ms(-backfill_ms(prefix)).min(*since);
                 self.new.entry(prefix).and_modify(|asked| *asked = *since.min(asked)).or_insert(*since);
             }
+            *replicas += u32::from(own.insert(prefix));
+            self.wide.extend(is_wide(prefix).then_some(prefix));
         }
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);
