@@ -40,6 +40,7 @@ the sketch. The files follow the data's path.
 - [What careful blocks cost the main job](feature-cost.md)
 - [Reading the customer file](customer-file.md)
 - [One source of configuration](plans.md)
+- [One prefix must not be one thread](placement.md)
 - [Limits that can be learned](learning-limits.md)
 - [What requests may hold together](request-memory.md)
 - [Hooks: where delivery is remembered](hooks.md)

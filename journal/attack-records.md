@@ -52,3 +52,10 @@ their edges took 160 to 240 ms and 641 kB. With 20,000 alerts, of which 5,000 ar
   reading names only what could hide that flood, and may be made before a router is missed. A second is now complete only once its window agrees.
 - I took readings and drops for aligned seconds. Each is the busiest span that ended in its second, so a 25 s flood was recorded as 26 s.
   A rule's duration and seen volume now leave one second out. A flood that pulses still gains a second of seen volume for each further pulse.
+
+## A rule's curve showed spans, and not seconds
+
+The black-box scenario `attack-records` found complete points of 938,000 and 868,000 packets where the truth was 890,000 and none. A reading gives the busiest one-second
+span that ends in its second, which quiet counting needs, and the curve took that for the second. The totals had made up for it by taking one second off.
+Readings now also carry the second itself, so rules and alerts are counted alike. Taking rules' curves from the windows was the other way, but at the carrier's load a window knows a host at
+twice its limit only to within its subnet's traffic. Seconds from before the detection are no longer marked complete, since the target was not yet watched.

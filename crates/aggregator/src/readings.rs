@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_alarm::Detector;
+use floodwall_alarm::{Detector, Seen};
 use floodwall_model::{Crossing, Epoch, Instant, ShardId, Volume};
 use floodwall_wire::delta::Attribution;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -327,7 +327,8 @@ impl Sheet<'_> {
         self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
-        self.readings.push(Reading { target, seen: seen.classes, allowance, missing_part, missing, detail });
+        let Seen { classes: seen, in_second, .. } = seen;
+        self.readings.push(Reading { target, seen, in_second, allowance, missing_part, missing, detail });
     }
 
     /// What the records that the window lacks could have carried of one flood, and which lacks those are.

@@ -87,7 +87,7 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
         Message::Evidence(Evidence::Readings { epoch, readings, .. }) if *epoch <= now.epoch() => {
             for reading in readings {
                 let is_complete = reading.missing.is_empty() && reading.allowance.is_some();
-                recorder.handle_seen((reading.target, true), *epoch, &reading.seen, is_complete);
+                recorder.handle_seen((reading.target, true), *epoch, &reading.in_second, is_complete);
             }
         }
         Message::Edge(report) | Message::PassedEdge(_, report) => {

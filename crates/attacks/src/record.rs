@@ -46,16 +46,13 @@ impl Totals {
         self.complete.extend(other.complete);
     }
 
-    /// What the flood came to. `extra_seconds` is as for [`Self::flood_seconds`].
-    pub fn volume(&self, extra_seconds: u64) -> Volume {
-        let seen = self.seen.zip(self.peak, |seen, peak| seen.saturating_sub(extra_seconds * peak));
-        larger(larger(seen, self.dropped), self.peak)
+    /// What the flood came to.
+    pub fn volume(&self) -> Volume {
+        larger(larger(self.seen, self.dropped), self.peak)
     }
 
-    /// A rule's readings and drops give each second the busiest one-second span that ended in it. Its curve therefore
-    /// shows a flood for one extra second, and an alert's does not.
-    pub fn flood_seconds(&self, extra_seconds: u64) -> Option<u64> {
-        self.flood.map(|(first, last)| (last.abs_diff(first) + 1 - extra_seconds).max(1))
+    pub fn flood_seconds(&self) -> Option<u64> {
+        self.flood.map(|(first, last)| last.abs_diff(first) + 1)
     }
 }
 

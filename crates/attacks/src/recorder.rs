@@ -212,7 +212,9 @@ impl Recorder {
     ) {
         let is_confirmed = !has_filter || self.whole_windows.contains(&epoch);
         for open in self.on(target, epoch).filter(|open| open.has_filter == has_filter) {
-            open.add_seen(epoch, by_class, is_complete, is_confirmed);
+            // A target is watched only from its flood on, so a reading of an earlier second may lack any of it.
+            let is_watched = !has_filter || epoch >= open.head.began_at.epoch();
+            open.add_seen(epoch, by_class, is_complete && is_watched, is_confirmed);
         }
     }
 
@@ -237,12 +239,11 @@ impl Recorder {
         }
         for dropped in &drops.filters {
             if let Some(open) = self.on(dropped.target, drops.epoch).rfind(|open| open.has_filter) {
-                open.drops.entry(drops.epoch).or_default().0 += dropped.rate;
+                let rate = dropped.rate.zip(dropped.backlog, u64::saturating_sub);
+                open.drops.entry(drops.epoch).or_default().0 += rate;
                 let at_edge = at(&mut open.edges, edge);
-                *at_edge = AtEdge {
-                    dropped: at_edge.dropped + dropped.added,
-                    peak: larger(at_edge.peak, dropped.rate),
-                };
+                *at_edge =
+                    AtEdge { dropped: at_edge.dropped + dropped.added, peak: larger(at_edge.peak, rate) };
             }
         }
         for target in &drops.uncounted {

@@ -103,7 +103,7 @@ fn throughout() -> Controller {
 #[test]
 fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
     let Record { head, details, curve } = throughout().get(1);
-    assert_eq!((head.totals.peak, head.totals.volume(1)), (packets(5000), packets(100_000)));
+    assert_eq!((head.totals.peak, head.totals.volume()), (packets(5000), packets(100_000)));
     assert_eq!(head.totals.flood, Some((START, START + 19)));
     assert!(head.is_complete());
     assert_eq!(details.unwrap().edges["edge-1"].dropped, packets(50_000));
@@ -112,16 +112,15 @@ fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
 }
 
 #[test]
-fn a_flood_that_is_read_in_sliding_spans_is_not_counted_for_a_second_too_long() {
+fn a_flood_of_four_seconds_is_recorded_as_four_seconds_of_traffic() {
     let mut controller = Controller::new();
     controller.restart(START);
-    // Four seconds of flood fill a span that ends in each of five seconds.
-    for epoch in START..START + 5 {
+    for epoch in START..START + 4 {
         controller.recorder.handle_seen((target(), true), epoch, &[(Class::Udp, packets(3000))], true);
     }
     controller.end(START + 80);
     let totals = controller.get(1).head.totals;
-    assert_eq!((totals.flood_seconds(1), totals.volume(1)), (Some(4), packets(12_000)));
+    assert_eq!((totals.flood_seconds(), totals.volume()), (Some(4), packets(12_000)));
 }
 
 #[test]

@@ -130,6 +130,7 @@ fn decide(rules: usize, packets: u64, lag: usize) {
                 Reading {
                     target: filter.target,
                     seen,
+                    in_second: Vec::new(),
                     allowance: Some(Volume::ZERO),
                     missing_part: 0.0,
                     missing,

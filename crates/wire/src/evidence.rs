@@ -22,6 +22,8 @@ pub struct Reading {
     pub target: IpNet,
     /// The upper end of its traffic, less that of narrower targets that are over their limits or ruled.
     pub seen: Vec<(Class, Volume)>,
+    /// The same in the second itself. `seen` is of the busiest span that ends in it.
+    pub in_second: Vec<(Class, Volume)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.
     pub allowance: Option<Volume>,
     /// The part of the flood that came through collectors which are now missing. A quick block hides a flood's

@@ -16,6 +16,8 @@ use crate::SECOND;
 pub struct Seen {
     /// In the busiest span that ends in the second, so that a pulse across two seconds shows whole.
     pub classes: Vec<(Class, Volume)>,
+    /// In the second itself.
+    pub in_second: Vec<(Class, Volume)>,
     /// What each collector has lately brought of the second itself.
     pub collectors: Vec<(CollectorId, Volume)>,
 }
@@ -47,12 +49,16 @@ impl Detector {
                 .map(|end| (series.span(end, SECOND).load(units(limit.limit)), end));
             busiest = loads.fold(busiest, |busiest, next| if next.0 > busiest.0 { next } else { busiest });
         }
-        let mut by_class = [Amount::default(); Class::ALL.len()];
-        shares.iter().for_each(|share| {
-            by_class[share.tag.class() as usize] += share.within(&(busiest.1 - SECOND..busiest.1))
-        });
+        let second_until = |end| {
+            let mut by_class = [Amount::default(); Class::ALL.len()];
+            shares
+                .iter()
+                .for_each(|share| by_class[share.tag.class() as usize] += share.within(&(end - SECOND..end)));
+            volumes(Class::ALL.into_iter().zip(by_class))
+        };
         Seen {
-            classes: volumes(Class::ALL.into_iter().zip(by_class)),
+            classes: second_until(busiest.1),
+            in_second: second_until(second.end),
             collectors: volumes((0..).zip(collectors)),
         }
     }

@@ -48,14 +48,13 @@ pub struct Totals {
 impl Totals {
     fn new(head: &Head, rule: &Rule) -> Self {
         let (totals, complete) = (&head.totals, head.is_complete());
-        let extra_seconds = u64::from(rule.origin != Source::Alert);
         let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
         Self {
             peak: known(totals.peak),
-            volume: known(totals.volume(extra_seconds)),
+            volume: known(totals.volume()),
             dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
             flood_from: totals.flood.map(|(first, _)| first),
-            flood_seconds: totals.flood_seconds(extra_seconds),
+            flood_seconds: totals.flood_seconds(),
             complete,
         }
     }

@@ -148,8 +148,15 @@ impl Cluster {
     pub(crate) async fn unexported_second(&self, target: IpNet, packets: u64) {
         self.edge.as_ref().unwrap().add_drops([(target, Volume { packets, bytes: 0 })]);
         let (seen, missing, detail) = Default::default();
-        let readings =
-            vec![Reading { target, seen, allowance: Some(Volume::ZERO), missing_part: 0.0, missing, detail }];
+        let readings = vec![Reading {
+            target,
+            seen,
+            in_second: Vec::new(),
+            allowance: Some(Volume::ZERO),
+            missing_part: 0.0,
+            missing,
+            detail,
+        }];
         let message = Message::Evidence(Evidence::Readings {
             epoch: self.world.now().epoch() - 2,
             missing: Vec::new(),

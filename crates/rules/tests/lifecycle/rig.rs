@@ -345,6 +345,7 @@ impl Rig {
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,
                 seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
+                in_second: Vec::new(),
                 allowance: Some(packets(told.allowance)),
                 missing_part: told.missing_part,
                 missing: Vec::from_iter((told.allowance > 0).then_some(0)),
