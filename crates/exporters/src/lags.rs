@@ -20,6 +20,8 @@ pub(crate) struct Lags {
     /// The longest time from a flow's start to the sending of its record: over minutes, and over a second or two.
     seen: RecentMax,
     present: RecentMax,
+    /// The same over minutes, outside disturbances.
+    calm: RecentMax,
     /// The longest time from a flow's end to the sending of its record, in the last few seconds.
     delay: RecentMax,
     /// A lag that only one datagram has shown, and when.
@@ -34,6 +36,7 @@ impl Lags {
             announced: Timeouts::default(),
             seen: RecentMax::new(LAG_MEMORY, now),
             present: RecentMax::new(SECOND, now),
+            calm: RecentMax::new(LAG_MEMORY, now),
             delay: RecentMax::new(DELAY_MEMORY, now),
             odd: (0, LONG_AGO),
             too_long_at: LONG_AGO,
@@ -46,10 +49,11 @@ impl Lags {
     }
 
     /// Takes in how long before a datagram was sent its earliest flow started, and its earliest flow ended.
-    pub(crate) fn observe(&mut self, lag: Ms, delay: Ms, now: Ms) {
+    pub(crate) fn observe(&mut self, lag: Ms, delay: Ms, is_calm: bool, now: Ms) {
         let lag = if lag > (self.seen.get() + ODD).min(LONGEST_LAG) { self.confirm(lag, now) } else { lag };
         self.seen.observe(lag, now);
         self.present.observe(lag, now);
+        self.calm.observe(if is_calm { lag } else { 0 }, now);
         self.delay.observe(delay.min(lag), now);
     }
 
@@ -81,13 +85,22 @@ impl Lags {
         self.present.get()
     }
 
+    /// How old the traffic can be that it has yet to send. A backlog that has drained says nothing of that.
+    pub(crate) fn unsent(&self, router: &Router) -> Ms {
+        self.at_least(self.calm.get().max(self.present.get()), router)
+    }
+
     /// The longest declared or recently seen. A flow that runs into the active timeout is then exported as late
     /// as the others are, although no such flow may have come yet.
     pub(crate) fn longest(&self, router: &Router) -> Ms {
+        self.at_least(self.seen.get(), router)
+    }
+
+    fn at_least(&self, seen: Ms, router: &Router) -> Ms {
         let active = self.active_timeout(router).map(|timeout| timeout + self.delay.get().min(SECOND));
         let idle = self.announced.idle_s.filter(|_| router.active_timeout_s.is_none());
         let declared = active.max(idle.map(|seconds| Ms::from(seconds) * SECOND));
-        declared.unwrap_or(0).max(self.seen.get()).min(LONGEST_LAG)
+        declared.unwrap_or(0).max(seen).min(LONGEST_LAG)
     }
 
     /// How old the traffic in a lost datagram may have been.

@@ -3,7 +3,7 @@
 use floodwall_flow::{Datagram, FlowTimes, Record};
 
 use crate::clock::{BELIEVABLE, Fence, Scale, Stamp};
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::span::{Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
@@ -61,12 +61,12 @@ impl Dating {
         self.read(times).0
     }
 
-    /// The end and the packets of each flow. One that another clock stamped ended long ago.
+    /// The end of each flow that one clock has stamped.
     #[inline(always)]
-    pub(crate) fn ends(self, kind: Kind, records: &[Record]) -> impl Iterator<Item = (Ms, u64)> {
-        records.iter().map(move |record| {
+    pub(crate) fn ends(self, kind: Kind, records: &[Record]) -> impl Iterator<Item = Ms> {
+        records.iter().filter_map(move |record| {
             let (by, flow) = self.read(record.times);
-            (if by == Some(kind) { flow.to } else { LONG_AGO }, record.packets)
+            (by == Some(kind)).then_some(flow.to)
         })
     }
 }
@@ -108,6 +108,12 @@ impl Placer {
         if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
+    /// The longest step back that may be hiding in either clock.
+    #[inline]
+    pub(crate) fn hidden(&self) -> Option<Ms> {
+        self.other.and_then(|other| other.hidden).max(self.main.hidden)
+    }
+
     /// Whether the header was written before a step back, and has been overtaken.
     fn is_astray(&self) -> bool {
         self.main.header > self.arrived + BELIEVABLE.to
@@ -136,14 +142,14 @@ impl Placer {
         let (kind, flow) = self.dating.read(times);
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
-        let Some(Scale { header, lateness, fence }) = scale else {
+        let Some(Scale { header, lateness, fence, has_stepped, .. }) = scale else {
             return self.ending_now(self.length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
         if to < from || !self.is_believable(to) {
             let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
-            return self.ending_now(to - from, true, fence.stands() || is_too_late || self.is_astray());
+            return self.ending_now(to - from, true, *has_stepped || is_too_late || self.is_astray());
         }
         // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds' traffic
         // could fall into one span.

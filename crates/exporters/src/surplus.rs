@@ -18,9 +18,6 @@ pub(crate) struct Surplus {
     /// How many more records keep to the pace, and how many more may be doubted.
     allowed: f32,
     doubtful: f32,
-    hidden: f32,
-    /// The records and the progress since the stream last kept to the pace.
-    ahead: (usize, Ms),
     /// The records and the progress of the present second, and whether the last one kept to the pace.
     second: (usize, Ms),
     pub(crate) is_calm: bool,
@@ -29,22 +26,7 @@ pub(crate) struct Surplus {
 impl Surplus {
     /// `rate` is the usual number of records in a millisecond, and `hidden` the size of the fault.
     pub(crate) fn new(rate: f32, hidden: Ms) -> Self {
-        Self {
-            rate,
-            allowed: rate * AHEAD,
-            doubtful: rate * hidden as f32,
-            hidden: hidden as f32,
-            ahead: (0, 0),
-            second: (0, 0),
-            is_calm: false,
-        }
-    }
-
-    /// If the surplus has outgrown any fault, the traffic has risen. A fault could still hide on top of that.
-    pub(crate) fn renew(&mut self) {
-        if self.doubtful <= 0.0 && self.ahead.1 as f32 > 2.0 * AHEAD {
-            *self = Self::new(self.rate.max(self.ahead.0 as f32 / self.ahead.1 as f32), self.hidden as Ms);
-        }
+        Self { rate, allowed: rate * AHEAD, doubtful: rate * hidden as f32, second: (0, 0), is_calm: false }
     }
 
     /// Whether records that advance the stamps by `progress` are evidence.
@@ -54,8 +36,6 @@ impl Surplus {
             let (records, length) = std::mem::take(&mut self.second);
             self.is_calm = records as f32 <= PACE * self.rate * length as f32;
         }
-        self.ahead = if self.allowed >= self.rate * AHEAD { (0, 0) } else { self.ahead };
-        self.ahead = (self.ahead.0 + records, self.ahead.1 + progress);
         let earned = PACE * self.rate * progress as f32;
         self.allowed = self.allowed.min(self.rate * AHEAD) + earned;
         let is_evidence = self.allowed >= records as f32 / 2.0 || self.doubtful <= 0.0;

@@ -35,10 +35,10 @@ impl Watch {
         }
     }
 
-    fn observe(&mut self, datagram: &Datagram, dating: Dating, arrival: Arrival) -> bool {
+    fn observe(&mut self, datagram: &Datagram, dating: Dating, arrival: Arrival) {
         let records = if self.stamps { &datagram.records[..] } else { &[] };
         let flows = dating.ends(self.kind, records);
-        self.clock.observe(self.reading(&datagram.header), flows, arrival)
+        self.clock.observe(self.reading(&datagram.header), flows, arrival);
     }
 }
 
@@ -99,10 +99,16 @@ impl Timeline {
         self.main.clock.prepare_for_jump(now);
     }
 
-    /// Whether records must wait beyond the next tick.
+    /// See [`Clock::is_starting`].
     #[inline]
-    pub(crate) fn is_unsure(&self) -> bool {
-        self.most(|clock| clock.is_unsure(self.has_stamps()))
+    pub(crate) fn is_starting(&self) -> bool {
+        self.has_stamps() && self.most(Clock::is_starting)
+    }
+
+    /// See [`Clock::is_waiting`].
+    #[inline]
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.most(Clock::is_waiting)
     }
 
     /// By how much the later datagrams of a burst may yet correct the estimate.
@@ -113,6 +119,12 @@ impl Timeline {
 
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
         self.most(|clock| clock.doubted_since().map(Reverse)).map(|Reverse(since)| since)
+    }
+
+    /// Whether no disturbance is going on.
+    #[inline]
+    pub(crate) fn is_calm(&self) -> bool {
+        !self.most(Clock::is_disturbed)
     }
 
     /// Whether its records have times of their own.
@@ -183,18 +195,16 @@ impl Timeline {
         }
     }
 
-    /// Takes in a datagram, and returns whether its records may be evidence.
-    pub(crate) fn observe(&mut self, datagram: &Datagram, arrival: Arrival) -> bool {
+    pub(crate) fn observe(&mut self, datagram: &Datagram, arrival: Arrival) {
         self.observe_stamps(datagram);
         let (dating, second) = (Dating::of(datagram), datagram.header.unix_ms.unwrap_or(0) / SECOND);
-        let mut is_evidence = self.main.observe(datagram, dating, arrival);
+        self.main.observe(datagram, dating, arrival);
         // The first datagram of each second says the most about a time of day.
         if (std::mem::replace(&mut self.other_second, second) != second || self.uses_other)
             && let Some(other) = &mut self.other
         {
-            is_evidence &= other.observe(datagram, dating, arrival);
+            other.observe(datagram, dating, arrival);
         }
-        is_evidence
     }
 
     /// When a datagram was sent: a moment, unless its header has whole seconds and it was delayed.

@@ -14,12 +14,11 @@ pub(crate) struct Usual {
     round: Ms,
     round_began: Ms,
     median: Ms,
-    low: Ms,
 }
 
 impl Usual {
     pub(crate) fn new(now: Ms) -> Self {
-        Self { rounds: [0; ROUNDS], known: 0, round: 0, round_began: now, median: 0, low: 0 }
+        Self { rounds: [0; ROUNDS], known: 0, round: 0, round_began: now, median: 0 }
     }
 
     pub(crate) fn observe(&mut self, value: Ms, now: Ms) {
@@ -29,14 +28,9 @@ impl Usual {
             (self.rounds[0], self.known) = (std::mem::take(&mut self.round), ROUNDS.min(self.known + 1));
             let mut sorted = self.rounds;
             sorted[..self.known].sort_unstable();
-            (self.low, self.median) = (sorted[(self.known - 1) / 3], sorted[(self.known - 1) / 2]);
+            self.median = sorted[(self.known - 1) / 2];
             self.round_began = now;
         }
-    }
-
-    /// That of a calm second. It takes more faults to raise.
-    pub(crate) fn low(&self) -> Ms {
-        self.low
     }
 
     pub(crate) fn get(&self) -> Ms {

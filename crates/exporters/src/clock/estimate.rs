@@ -5,19 +5,15 @@
 
 use super::STEADY;
 use super::scale::Offset;
-use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::span::{Ms, SECOND};
 
 /// A little under a second, so that a timer of one second ends a round each time.
 const ROUND: Ms = 950;
 /// Bounds that are this close agree.
 const LEVEL: Ms = 60;
 /// A delay that has stayed level for this long, or has lasted this long, is taken for a step after all.
-pub(super) const LONGEST_LEVEL: Ms = 17 * SECOND;
+const LONGEST_LEVEL: Ms = 17 * SECOND;
 const LONGEST_DELAY: Ms = 120 * SECOND;
-/// Jitter makes no datagram this late, or for this long.
-const MOMENT: Ms = 250;
-/// A delay that a step has hidden shows again within this time, if it is draining.
-const AFTERMATH: Ms = 1_500;
 /// How far the estimate rises in a round where whole seconds hide drift. It is five times a poor crystal's.
 const CREEP: Ms = 1;
 
@@ -30,16 +26,15 @@ pub(super) struct Bounds {
 
 pub(super) struct Estimate {
     pub(super) offset: Offset,
-    /// A smaller rise is drift. For a coarse clock that is as much as its whole seconds leave unknown.
-    pub(super) tolerance: Ms,
+    /// The least that it can be, unless the clock has stepped ahead.
+    floor: Offset,
     /// Since when datagrams have been late.
     pub(super) late_since: Option<Ms>,
-    /// The last time that they were late for more than a moment.
-    delayed: Span,
     /// The tightest bounds of the last rounds, and of the present one.
     ended: [Bounds; 3],
     round: Bounds,
     round_began: Ms,
+    /// The last round that was on time, or that did not agree with the two before it.
     uneven_at: Ms,
 }
 
@@ -48,9 +43,8 @@ impl Estimate {
         let (ended, round) = ([bounds; 3], bounds);
         Self {
             offset: bounds.high,
-            tolerance: STEADY,
+            floor: bounds.low,
             late_since: None,
-            delayed: Span::at(LONG_AGO),
             ended,
             round,
             round_began: now,
@@ -58,68 +52,68 @@ impl Estimate {
         }
     }
 
-    /// When a delay began, if it has not been over for long. A step ahead can make it seem over.
-    pub(super) fn delayed_since(&self, now: Ms) -> Option<Ms> {
-        (now - self.delayed.to < AFTERMATH).then_some(self.delayed.from)
-    }
-
-    /// Takes in a datagram. `stepped` is when the flows have shown a step back, if they lately did. Where they have not,
-    /// and the stream has been late by a level amount for three rounds, `is_step` says whether that is the clock's doing.
-    /// If a step is adopted, returns since when records may be misplaced.
-    pub(super) fn observe(
-        &mut self,
-        bounds: Bounds,
-        now: Ms,
-        stepped: Option<Ms>,
-        is_step: impl Fn(Ms) -> bool,
-    ) -> Option<Ms> {
+    /// Takes in a datagram. A rise of no more than `tolerance` is drift. Returns whether it proves a fall that no
+    /// better measurement explains.
+    #[inline]
+    pub(super) fn observe(&mut self, bounds: Bounds, tolerance: Ms, now: Ms) -> bool {
+        let has_fallen = self.floor - bounds.high >= STEADY && self.offset - bounds.high >= STEADY;
         self.offset = self.offset.min(bounds.high);
-        if bounds.low - self.offset > self.tolerance {
-            let from = *self.late_since.get_or_insert(now);
-            if now - from > MOMENT || bounds.low - self.offset > MOMENT {
-                let sent = now - (bounds.high - self.offset);
-                self.delayed = Span { from: self.delayed_since(now).unwrap_or(sent), to: now };
-            }
-        } else if bounds.high - self.offset <= self.tolerance {
+        self.floor =
+            if bounds.high < self.floor { bounds.low } else { self.floor.max(bounds.low).min(self.offset) };
+        if bounds.low - self.offset > tolerance {
+            self.late_since.get_or_insert(now);
+        } else if bounds.high - self.offset <= tolerance {
             self.late_since = None;
         }
         if now - self.round_began < ROUND {
             self.round =
                 Bounds { low: self.round.low.max(bounds.low), high: self.round.high.min(bounds.high) };
-            return None;
+            return has_fallen;
         }
         let Bounds { low, high } = std::mem::replace(&mut self.round, bounds);
         self.ended = [self.ended[1], self.ended[2], Bounds { low: low.min(high), high }];
         self.round_began = now;
-        self.end_round(now, stepped, is_step)
+        self.floor = self.floor + -CREEP;
+        self.end_round(tolerance, now);
+        has_fallen
     }
 
-    fn end_round(&mut self, now: Ms, stepped: Option<Ms>, is_step: impl Fn(Ms) -> bool) -> Option<Ms> {
-        let [a, b, last] = self.ended;
-        let (low, high) = (a.low.min(b.low).min(last.low), a.high.min(b.high).min(last.high));
-        let highest_low = a.low.max(b.low).max(last.low);
-        let (is_small, is_level) = (low - self.offset <= self.tolerance, highest_low - high <= LEVEL);
-        if is_small || !is_level {
+    fn end_round(&mut self, tolerance: Ms, now: Ms) {
+        let [a, b, c] = self.ended;
+        let (low, high) = (a.low.min(b.low).min(c.low), a.high.min(b.high).min(c.high));
+        let highest_low = a.low.max(b.low).max(c.low);
+        let is_small = low - self.offset <= tolerance;
+        if is_small || highest_low - high > LEVEL {
             self.uneven_at = now;
         }
         // The tail of a delay that is draining says nothing of the clock.
-        let is_late = |offset| highest_low.max(self.round.low) - offset > self.tolerance;
-        let has_risen = is_level && high.min(self.round.high) - self.offset > STEADY;
-        let stepped = stepped.filter(|_| has_risen);
-        if stepped.is_none() && is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
+        let is_late = |offset| highest_low.max(self.round.low) - offset > tolerance;
+        if is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
             let drifted = if high - low <= LEVEL { high } else { (self.offset + CREEP).clamp(low, high) };
             self.offset = drifted.min(self.round.high);
             self.late_since.take_if(|_| !is_late(self.offset));
-            return None;
         }
-        let since = self.late_since.into_iter().chain(stepped).min()?;
-        // Flows that were stamped before a step back make the earlier rounds too low.
-        let rise =
-            high.max(if stepped.is_some() { last.high } else { last.low }).min(self.round.high) - self.offset;
-        let has_lasted = now - self.uneven_at > LONGEST_LEVEL || now - since > LONGEST_DELAY;
-        (stepped.is_some() || (has_risen && is_step(rise)) || has_lasted).then(|| {
-            (self.offset, self.late_since, self.delayed) = (self.offset + rise, None, Span::at(LONG_AGO));
-            since
+    }
+
+    /// The most by which the offset can have risen, going by the last second or two.
+    pub(super) fn rise(&self) -> Ms {
+        self.ended[2].high.min(self.round.high) - self.offset
+    }
+
+    /// Whether datagrams have been late by the same amount for three rounds.
+    pub(super) fn is_level(&self) -> bool {
+        self.uneven_at < self.round_began
+    }
+
+    /// Whether they have been late for so long that the delay must count as part of the clock.
+    pub(super) fn has_lasted(&self, now: Ms) -> bool {
+        self.late_since.is_some_and(|since| {
+            (self.is_level() && now - self.uneven_at > LONGEST_LEVEL) || now - since > LONGEST_DELAY
         })
+    }
+
+    pub(super) fn raise(&mut self, rise: Ms, now: Ms) {
+        (self.offset, self.late_since, self.uneven_at) = (self.offset + rise, None, now);
+        self.ended = [Bounds { low: self.round.low.min(self.offset), high: self.offset }; 3];
     }
 }

@@ -8,12 +8,12 @@ use super::STEADY;
 use super::scale::Offset;
 use crate::span::{LONG_AGO, Ms, SECOND};
 
-/// The offset falls by a millisecond in this many, so a second holds at most 1.05 seconds of traffic.
-const SLEW: Ms = 20;
-/// It rises more slowly still, since a burst that is stretched may no longer beat chance.
-const RISING_SLEW: Ms = 40;
-/// A coarse estimate keeps improving, and that must leave room for a steady router's small steps.
-const COARSE_SLEW: Ms = 200;
+/// The offset moves by a millisecond in this many. With a steady router's own step of 99 ms, a second then holds under
+/// 1.11 seconds of traffic. A coarse estimate keeps improving for long, so it is followed more slowly still.
+pub(super) const SLEW: Ms = 90;
+pub(super) const COARSE_SLEW: Ms = 200;
+/// The same in a disturbance, and in a stream's first seconds.
+pub(super) const QUICK_SLEW: Ms = 20;
 /// A fence stands for this much longer than its exporter's lag, since a stall may hold flows from before it.
 const MEMORY: Ms = 20 * SECOND;
 
@@ -24,10 +24,12 @@ pub(crate) struct Fence {
     /// By how much steps may have shortened a flow that began before it, and how much too old they may make it.
     pub(crate) shortened: Ms,
     pub(crate) aged: Ms,
+    /// The start of the time that the last step has made partial.
+    pub(crate) earliest: Ms,
 }
 
 impl Fence {
-    pub(crate) const NONE: Self = Self { through: LONG_AGO, shortened: 0, aged: 0 };
+    pub(crate) const NONE: Self = Self { through: LONG_AGO, shortened: 0, aged: 0, earliest: LONG_AGO };
 
     pub(crate) fn stands(&self) -> bool {
         self.through > LONG_AGO
@@ -49,8 +51,8 @@ impl Placement {
         Self { offset, fence: Fence::NONE, filled: LONG_AGO, slewed_at: now, unused: 0 }
     }
 
-    /// Moves towards `target`, at once if that is further than `tolerated`. Returns whether it fenced.
-    pub(super) fn follow(&mut self, target: Offset, tolerated: Ms, lag: Ms, now: Ms) -> bool {
+    /// Moves towards `target`, at once if that is further below than `tolerated`. Returns whether it fenced.
+    pub(super) fn follow(&mut self, target: Offset, tolerated: Ms, slew: Ms, lag: Ms, now: Ms) -> bool {
         if self.fence.stands() && now - self.fence.through > lag + MEMORY {
             self.fence = Fence::NONE;
         }
@@ -63,22 +65,14 @@ impl Placement {
             self.raise(self.filled, 0);
             self.fence.aged += fall;
         }
-        let is_coarse = tolerated > STEADY && fall <= 2 * STEADY && !self.fence.stands();
-        let ratio = if is_coarse {
-            COARSE_SLEW
-        } else if fall < 0 {
-            RISING_SLEW
-        } else {
-            SLEW
-        };
-        let most = if fall.abs() > tolerated || is_idle {
+        let most = if is_jump || fall < -STEADY || is_idle {
             fall.abs()
         } else {
-            (now - self.slewed_at).max(0) / ratio
+            (now - self.slewed_at).max(0) / slew
         };
         self.offset = self.offset + -fall.clamp(-most, most);
         self.slewed_at =
-            if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * ratio };
+            if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };
         is_jump && self.filled > LONG_AGO
     }
 

@@ -8,28 +8,28 @@
 //!
 //! - **The offset falls**, because the clock stepped ahead, a delay ended or the [`estimate`] improved. The [`fence`]
 //!   makes up a small fall slowly, and takes no more evidence for the time that a large one would fill again.
-//! - **Stamps are used twice**, because the clock stepped back. The header shows that by running back, the [`front`]
-//!   by standing still, and a backlog by its [`repeats`]. Each raises the same fence. A single step that none of
-//!   them shows is too short to matter.
+//! - **Stamps are used twice**, because the clock stepped back. A header that runs back raises the same fence. Any other
+//!   step back makes the stream late, as a delay does. While it is late, the [`ceiling`] keeps each second to what the
+//!   stream carried before the overlap could begin, and the [`front`] says how long that overlap can be.
 //!
-//! A delay does neither. It leaves the offset and the stamps as they are, so its records stay evidence.
-//!
-//! This design is frozen. A new way to fool it gets a fence that rises sooner, and not another estimator.
+//! Neither rule depends on telling a step from a delay. That guess only decides when the offset rises, and so which
+//! windows are partial.
 
+mod ceiling;
 mod dial;
 mod estimate;
 mod fence;
 mod front;
-mod repeats;
 mod scale;
 
+pub(crate) use self::ceiling::Ceiling;
 use self::dial::Dial;
-use self::estimate::{Estimate, LONGEST_LEVEL};
+use self::estimate::Estimate;
 pub(crate) use self::fence::Fence;
-use self::fence::Placement;
-use self::front::{CREDIT, Front, HARMLESS};
-use self::repeats::{Finding, Repeats};
+use self::fence::{COARSE_SLEW, Placement, QUICK_SLEW, SLEW};
+use self::front::{CREDIT, Front, MEMORY};
 pub(crate) use self::scale::{Offset, Stamp};
+use crate::pace::RecentMax;
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -44,10 +44,20 @@ pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
 const PATH: Ms = 20;
 /// A whole-second clock ticks within this time, or is not going to.
 const LONGEST_TICK: Ms = 1_200;
+/// A new one's flows wait this long for the tick. If it has not come by then it is about to, which says as much.
+const FIRST_WAIT: Ms = 910;
+/// A step back that is this short cannot lift three quarters of a limit over it.
+const HARMLESS: Ms = 150;
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
-/// How long after a sign of a step, or of a delay, the estimate has decided on it.
-const DECIDED: Ms = 6 * SECOND;
+/// A step's windows are partial for this long, since it may have taken a delay into the offset.
+const FOLLOWED_IN: Ms = 4_900;
+/// A step ahead can make a delay seem over. If the delay is draining, the offset falls within this time.
+const AFTERMATH: Ms = 2 * SECOND;
+/// A step takes any delay into the offset. Windows wait this long to see whether the delay ends.
+const ABSORBED: Ms = 8_500;
+/// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
+const ODD_MEMORY: Ms = 600 * SECOND;
 
 /// When a datagram came, and what is usual for its stream.
 #[derive(Clone, Copy)]
@@ -66,6 +76,12 @@ pub(crate) struct Scale {
     pub(crate) header: Ms,
     pub(crate) lateness: Ms,
     pub(crate) fence: Fence,
+    /// The step back that may be hiding, unless it would be harmless.
+    pub(crate) hidden: Option<Ms>,
+    /// The gaps that following steps back has left in the placed time, added up.
+    pub(crate) raised: Ms,
+    /// A flow with an unbelievable end may have been stamped by a clock that has since stepped.
+    pub(crate) has_stepped: bool,
 }
 
 pub(crate) struct Clock {
@@ -73,19 +89,37 @@ pub(crate) struct Clock {
     estimate: Estimate,
     placement: Placement,
     front: Option<Front>,
-    repeats: Repeats,
     usual_pause: Ms,
     first_heard: Ms,
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
     /// The last unusual pause in arrivals.
     pause: Span,
-    /// A backlog may be draining until then, or until the front is back at this distance from arrival.
-    backlog: Option<(Ms, Option<Offset>)>,
-    /// Flows that were stamped before a step may come until then.
+    /// A step back could be hiding. That ends between these two moments, once the front is on time.
+    disturbance: Option<Span>,
+    /// How far the front is behind the arrivals outside disturbances.
+    usual_lag: Ms,
+    /// The most that it has been later than that since it was last calm.
+    lateness: Ms,
+    /// The length of the unusual pauses since the stream was last calm.
+    paused: Ms,
+    /// Windows from its start on are not yet known to be right. They are at its end, unless the offset jumps by then.
+    doubt: Span,
+    /// When a datagram last came late, and the latest that one has been since they began to be.
+    late: (Ms, Ms),
+    /// The front has been late by this much since then, and the next datagram is to follow it.
+    front_stepped: Option<(Ms, Ms)>,
+    /// The estimate has fallen by a step, and no record has been placed by it yet.
+    has_fallen: bool,
+    remainder: Ms,
+    raised: Ms,
+    /// When flows with unbelievable ends began to come, and when they last did.
+    odd: Span,
+    /// Until then the offset has only just jumped, and lateness cannot be measured against it.
     shaken_until: Ms,
-    stepped_back_at: Ms,
-    /// When the datagrams were sent that a step has affected, until the stream takes note.
+    /// The longest that stamps have lately stood still while datagrams kept their pace.
+    stood: RecentMax,
+    /// The time whose traffic a step may have misplaced, until the stream takes note.
     pub(crate) stepped: Option<Span>,
 }
 
@@ -98,14 +132,23 @@ impl Clock {
             dial,
             estimate,
             front: None,
-            repeats: Repeats::new(arrived),
             usual_pause: SECOND,
             first_heard: arrived,
-            starting_until: (header.0 % SECOND == 0).then_some(arrived + LONGEST_TICK),
+            starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
             pause: Span::at(LONG_AGO),
-            backlog: None,
+            disturbance: None,
+            usual_lag: 0,
+            lateness: 0,
+            paused: 0,
+            doubt: Span::at(LONG_AGO),
+            late: (LONG_AGO, 0),
+            front_stepped: None,
+            has_fallen: false,
+            remainder: 0,
+            raised: 0,
+            odd: Span::at(LONG_AGO),
             shaken_until: LONG_AGO,
-            stepped_back_at: LONG_AGO,
+            stood: RecentMax::new(MEMORY, arrived),
             stepped: None,
         }
     }
@@ -148,20 +191,21 @@ impl Clock {
 
     /// Since when a step back may have misplaced its records.
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
-        let suspected = self.front.as_ref().and_then(Front::suspected_since);
-        self.estimate
-            .late_since
-            .into_iter()
-            .chain(self.estimate.delayed_since(self.dial.newest_arrived))
-            .chain(suspected)
-            .min()
-            .map(|since| since - self.grain() - STEADY)
+        (self.doubt.to > self.dial.newest_arrived).then_some(self.doubt.from)
     }
 
-    /// Whether records must wait beyond the next tick.
-    pub(crate) fn is_unsure(&self, stamps_flows: bool) -> bool {
-        (stamps_flows && self.starting_until.is_some())
-            || self.front.as_ref().is_some_and(|front| front.is_unsure(self.repeats.stretched_at))
+    pub(crate) fn is_disturbed(&self) -> bool {
+        self.disturbance.is_some()
+    }
+
+    /// Whether records must wait for a new clock's first tick.
+    pub(crate) fn is_starting(&self) -> bool {
+        self.starting_until.is_some()
+    }
+
+    /// Whether the front stands still as it does after a step back that whole seconds hide.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.dial.whole_seconds && self.front.as_ref().is_some_and(Front::is_behind)
     }
 
     /// Whether a header is so far from the last that records which wait must be placed before it is observed.
@@ -170,11 +214,9 @@ impl Clock {
         self.runs_back(header, arrival) || fall > SECOND + STEADY
     }
 
-    /// A jump hides whether the front would have returned, so a step back that is suspected is taken for one.
+    /// A jump hides whether the front would have returned.
     pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
-        if let Some(through) = self.front.as_mut().and_then(Front::give_up) {
-            self.step_back_through(through, now);
-        }
+        self.disturb(now, now);
     }
 
     /// No delay makes the headers run back while the sequence runs on.
@@ -187,152 +229,225 @@ impl Clock {
         };
         ran_back
             && self.runs()
-            && Offset::between(header, arrival.at) - self.estimate.offset > self.grain() + STEADY
+            && Offset::between(header, arrival.at) - self.estimate.offset >= self.grain() + STEADY
     }
 
-    /// Takes in a datagram, with each flow's end, relative to its header, and packets. Returns whether they may be evidence.
+    /// Takes in a datagram, with each flow's end relative to its header.
     #[inline]
-    pub(crate) fn observe(
-        &mut self,
-        header: Stamp,
-        flows: impl Iterator<Item = (Ms, u64)>,
-        arrival: Arrival,
-    ) -> bool {
+    pub(crate) fn observe(&mut self, header: Stamp, ends: impl Iterator<Item = Ms>, arrival: Arrival) {
         let (now, runs_back) = (arrival.at, self.runs_back(header, arrival));
         // A backlog that comes out of order shows a step back by an older datagram with a later header.
         if arrival.order == Order::Late && self.age(header) < -STEADY && now - self.pause.to < SECOND {
-            let through = self.placement.offset.moment_of(header) + self.grain();
-            self.step_back(through.min(now), SECOND, Span { from: self.pause.from, to: now });
+            self.placement.raise((self.placement.offset.moment_of(header) + self.grain()).min(now), SECOND);
+            self.note_step(Span { from: self.pause.from, to: now });
         }
         if arrival.order == Order::Late || (header < self.dial.newest && !runs_back) {
-            return true;
+            return;
         }
-        let last_heard = self.dial.newest_arrived;
-        // The pauses that a delay makes are not usual.
-        self.usual_pause = if self.estimate.late_since.is_some() {
-            self.usual_pause.min(arrival.pause)
-        } else {
-            arrival.pause
-        };
-        let arrival = Arrival { pause: self.usual_pause, ..arrival };
-        if now - last_heard - arrival.pause > STEADY {
-            self.pause = Span { from: last_heard + arrival.pause, to: now };
-        }
-        if now - last_heard - arrival.pause * 5 / 4 > HARMLESS {
-            // A backlog that takes longer than this is too slow to hide anything.
-            let until = now + SECOND + 4 * (now - self.pause.from).min(LONGEST_REORDERING);
-            let (earlier, usual) =
-                self.backlog.unwrap_or((until, self.front.as_ref().map(Front::usual_distance)));
-            self.backlog = Some((until.max(earlier), usual));
-        }
+        let (last_heard, advance) = (self.dial.newest_arrived, header - self.dial.newest);
+        self.observe_pause(last_heard, arrival);
         self.dial.advance(header, now);
         if runs_back {
-            (self.front, self.shaken_until) = (None, now + arrival.lag + SECOND);
-            self.backlog.iter_mut().for_each(|(_, usual)| *usual = None);
-            self.repeats.restart();
+            self.front = None;
         }
-        // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
-        let ahead = if runs_back { 0 } else { now - self.estimate.offset.moment_of(header) };
-        let believable = BELIEVABLE.from..ahead.max(BELIEVABLE.to);
-        let ends = self.repeats.read(
-            flows.filter(|(end, _)| believable.contains(end)).map(|(end, packets)| (header + end, packets)),
-        );
-        let bounds = self.dial.bounds(ends.map(|ends| ends.latest));
-
-        if let Some(ends) = ends.filter(|_| self.dial.whole_seconds) {
-            let is_new = self.front.is_none()
-                && self.placement.filled == LONG_AGO
-                && self.dial.watched_for() < 2 * SECOND;
-            self.starting_until = self.starting_until.max(is_new.then_some(now + LONGEST_TICK));
-            self.front.get_or_insert_with(|| Front::new(ends.latest, now)).observe(ends, now, arrival.pause);
-        } else if !self.dial.whole_seconds {
-            self.front.get_or_insert_with(|| Front::new(header, now)).observe_header(header, now);
-        }
+        let latest_end = self.observe_flows(header, ends, runs_back, now);
         if !self.dial.whole_seconds || self.dial.ticked_at - self.dial.ticked_after <= STEADY {
             self.starting_until = None;
         }
-
-        self.estimate.tolerance = self.coarseness().max(STEADY);
-        let before = self.estimate.offset;
-        if runs_back {
-            let paused = (now - last_heard - arrival.pause > 2 * STEADY).then_some(last_heard);
-            self.note_step_in_a_delay(self.estimate.delayed_since(last_heard).or(paused), now);
-            self.estimate = Estimate::new(bounds, now);
-            let (back, affected) =
-                (self.estimate.offset - before, Span { from: last_heard - self.grain(), to: now });
-            self.step_back(now.max(self.placement.filled), 0, affected);
-            self.placement.set_back(back, arrival.lag);
-            // A second, smaller step may have come in the same pause.
-            self.placement.raise(now + if self.repeats.has_seen_flows() { SECOND } else { 0 }, 0);
-        } else if !self.runs() {
+        let (bounds, before, was_late) =
+            (self.dial.bounds(latest_end), self.estimate.offset, self.estimate.late_since);
+        if runs_back || !self.runs() {
             self.estimate = Estimate::new(bounds, now);
         } else {
-            // A delay begins with a pause, or grows by degrees. A step does neither.
-            let standing = self.front.as_ref().map_or(Ms::MAX, |front| front.longest_standing.get());
-            let since = self.estimate.late_since.unwrap_or(now);
-            let paused = if since - self.pause.to < 2 * SECOND { self.pause.to - self.pause.from } else { 0 };
-            let is_sudden = now - since < 3 * SECOND + SECOND.max(2 * arrival.pause) + STEADY;
-            let stepped = (now - self.stepped_back_at < DECIDED).then_some(self.stepped_back_at);
-            let is_step = |rise: Ms| {
-                is_sudden
-                    && rise <= SECOND + arrival.pause
-                    && 2 * paused < rise
-                    && standing >= (rise - CREDIT) / 2
-            };
-            if let Some(since) = self.estimate.observe(bounds, now, stepped, is_step) {
-                let rise = (self.estimate.offset - before).max(0);
-                self.note_step(Span { from: since - self.grain() - rise.min(SECOND), to: now });
-                self.placement.set_back(rise, arrival.lag);
-            }
+            self.has_fallen |= self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), now);
         }
-        let distance = self.front.as_ref().map(Front::distance);
-        self.backlog.take_if(|(until, usual)| {
-            now > *until || distance.zip(*usual).is_some_and(|(distance, usual)| distance - usual <= HARMLESS)
+        let front_stepped = self.front_stepped.take();
+        if runs_back {
+            self.placement.raise(now.max(self.placement.filled), 0);
+            self.placement.set_back(self.estimate.offset - before, arrival.lag);
+            return self.note_jump(SECOND / 2, now, arrival.lag);
+        }
+        if let Some(since) = self.estimate.late_since {
+            let late = bounds.low - self.estimate.offset;
+            self.late = (now, late.max(if was_late.is_some() { self.late.1 } else { 0 }));
+            self.disturb(now, now + MEMORY);
+            self.doubt((since - self.grain() - STEADY).min(now - late), now + AFTERMATH);
+            if !self.dial.whole_seconds {
+                self.note_short_advance((now - last_heard).min(self.usual_pause) - advance, now);
+            }
+        } else if was_late
+            .is_some_and(|since| now - since > SECOND / 4 && self.is_step(self.late.1, since, now))
+        {
+            // A step ahead has undone it.
+            self.note_step(Span { from: self.doubt.from - arrival.lag, to: now - self.grain() });
+        }
+        let rise = self.estimate.rise();
+        let level = self.estimate.late_since.filter(|_| self.estimate.is_level()).map(|since| (since, rise));
+        if let Some((since, late)) =
+            front_stepped.or(level).filter(|(since, late)| self.is_step(*late, *since, now))
+        {
+            self.follow_step_back(rise.clamp(0, late + STEADY), late, since, arrival.lag, now);
+        } else if self.estimate.has_lasted(now) {
+            self.follow_step_back(rise, rise, LONG_AGO, arrival.lag, now);
+        }
+    }
+
+    fn observe_pause(&mut self, last_heard: Ms, Arrival { at: now, pause, .. }: Arrival) {
+        // The pauses that a delay makes are not usual.
+        self.usual_pause =
+            if self.estimate.late_since.is_some() { self.usual_pause.min(pause) } else { pause };
+        let length = now - last_heard - self.usual_pause;
+        if self.estimate.late_since.is_none() && now - self.pause.to > 2 * SECOND {
+            self.paused = 0;
+        }
+        if length > STEADY {
+            self.paused += length;
+            self.pause = Span { from: now - length, to: now };
+            // A backlog that takes longer than this to drain is too slow to hide anything.
+            self.disturb(now, now + 2 * SECOND + 4 * length.min(MEMORY));
+        }
+    }
+
+    /// Returns the latest end of a datagram's flows.
+    #[inline]
+    fn observe_flows(
+        &mut self,
+        header: Stamp,
+        ends: impl Iterator<Item = Ms>,
+        ran_back: bool,
+        now: Ms,
+    ) -> Option<Stamp> {
+        // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
+        let ahead = if ran_back { 0 } else { now - self.estimate.offset.moment_of(header) };
+        let believable = BELIEVABLE.from..ahead.max(BELIEVABLE.to);
+        let odd = &mut self.odd;
+        let is_believable = |end: &Ms| {
+            if !believable.contains(end) {
+                *odd = Span { from: if now - odd.to < ODD_MEMORY { odd.from } else { now }, to: now };
+            }
+            believable.contains(end)
+        };
+        let mut ends = ends.filter(is_believable).map(|end| header + end).peekable();
+        let first = *ends.peek()?;
+        if self.front.is_none() && self.placement.filled == LONG_AGO && self.dial.watched_for() < 2 * SECOND {
+            self.starting_until = Some(now + FIRST_WAIT);
+        }
+        Some(self.front.get_or_insert_with(|| Front::new(first, now)).observe(ends, now, self.usual_pause))
+    }
+
+    /// A fine header has advanced by this much less than the time since the last.
+    fn note_short_advance(&mut self, short: Ms, now: Ms) {
+        self.stood.observe(short, now);
+        if short > HARMLESS && self.front.is_none() {
+            // Samples have no ends that the ceiling could go by.
+            self.placement.raise(self.placement.filled, 0);
+        }
+    }
+
+    /// Whether a lateness is the clock's doing. A delay begins with a pause, or grows by degrees, and leaves flows in
+    /// their order. A step does none of that.
+    fn is_step(&self, rise: Ms, since: Ms, now: Ms) -> bool {
+        let is_idle = self.dial.whole_seconds && self.front.is_none();
+        let has_stood = now - since < MEMORY
+            && rise <= SECOND + 2 * self.usual_pause + STEADY
+            && 2 * self.paused < rise
+            && (is_idle || self.stood.get() >= ((rise - CREDIT) / 2).max(rise * 3 / 4 - STEADY));
+        let has_receded = self.front.as_ref().is_some_and(|front| {
+            let (at, by) = front.receded;
+            at > since - 2 * SECOND && rise <= by + STEADY
         });
-        let Some(ends) = ends else { return true };
-        match self.repeats.observe(ends, now, self.backlog.is_some(), now > self.shaken_until) {
-            Finding::Nothing => true,
-            Finding::Surplus => false,
-            Finding::Repeated(through) => {
-                self.step_back_through(through, now);
-                true
-            }
+        has_stood || has_receded
+    }
+
+    fn follow_step_back(&mut self, rise: Ms, late: Ms, since: Ms, lag: Ms, now: Ms) {
+        self.estimate.raise(rise, now);
+        self.front.iter_mut().for_each(|front| front.follow(late));
+        (self.lateness, self.usual_lag) = (0, self.usual_lag + late - rise);
+        let back = (self.estimate.offset - self.placement.offset).max(0);
+        self.placement.set_back(back, lag);
+        self.raised += back;
+        // A router that turns its flows' times into times of day as they leave has moved them back by the step.
+        let moved = if self.dial.whole_seconds { rise.min(SECOND - 2 * STEADY) } else { 0 };
+        let from = self.doubted_since().unwrap_or(now) - moved - lag;
+        // Flows from before a jump make the front stand still too, and that step has been noted.
+        let to = if since > self.shaken_until { since - self.grain() + FOLLOWED_IN } else { now };
+        self.note_step(Span { from, to: to.max(now) });
+        self.doubt.to = now;
+    }
+
+    /// The offset has jumped. The step may have gone unseen for as long as `unseen`, or since a pause began.
+    fn note_jump(&mut self, unseen: Ms, now: Ms, lag: Ms) {
+        let paused = (now - self.pause.to < SECOND).then_some(self.pause.from);
+        let from = self.doubted_since().into_iter().chain(paused).fold(now - unseen, Ms::min) - lag;
+        self.note_step(Span { from, to: now - self.usual_pause - self.grain() + FOLLOWED_IN });
+        self.placement.fence.earliest = from;
+        if now - self.late.0.max(self.pause.to) < AFTERMATH {
+            self.doubt = Span { from: now, to: now + ABSORBED };
         }
+        self.shaken_until = now + lag.min(2 * SECOND) + SECOND;
+        self.disturb(self.shaken_until, self.shaken_until + MEMORY);
     }
 
-    pub(crate) fn handle_time(&mut self, now: Ms) {
-        self.starting_until.take_if(|until| now >= *until);
-        let disorder = self.dial.whole_seconds.then_some(self.repeats.disorder());
-        if let Some(through) = self.front.as_mut().and_then(|front| {
-            front.handle_time(now, disorder, self.repeats.receded_at, self.backlog.is_some())
-        }) {
-            self.step_back_through(through, now);
-        }
-    }
-
-    /// The clock was set back, by up to a second or the length of a pause, and the headers did not show it.
-    fn step_back_through(&mut self, stamp: Stamp, now: Ms) {
-        let (through, back) = (self.placement.offset.moment_of(stamp), SECOND);
-        self.step_back(through, back, Span { from: through - back, to: through.max(now - SECOND) });
-        self.stepped_back_at = now;
-    }
-
-    fn step_back(&mut self, through: Ms, back: Ms, affected: Span) {
-        self.placement.raise(through, back);
-        self.note_step(affected);
-    }
-
-    /// A step takes whatever delay there is into the offset. Records may be late by that for as long as delays last.
-    fn note_step_in_a_delay(&mut self, since: Option<Ms>, now: Ms) {
-        // A delay in a stream's first seconds is taken into the offset in any case.
-        since
-            .filter(|_| now - self.first_heard > DECIDED)
-            .into_iter()
-            .for_each(|since| self.note_step(Span { from: since - self.grain(), to: now + LONGEST_LEVEL }));
+    fn doubt(&mut self, from: Ms, to: Ms) {
+        let span = Span { from, to };
+        self.doubt = if self.doubt.to > self.dial.newest_arrived { self.doubt.cover(span) } else { span };
     }
 
     fn note_step(&mut self, affected: Span) {
         self.stepped = Some(self.stepped.map_or(affected, |earlier| earlier.cover(affected)));
+    }
+
+    /// Begins or lengthens a disturbance.
+    fn disturb(&mut self, at_least: Ms, at_most: Ms) {
+        let ends = self.disturbance.unwrap_or(Span::at(LONG_AGO));
+        self.disturbance = Some(Span { from: ends.from.max(at_least), to: ends.to.max(at_most) });
+    }
+
+    /// By how much the front is later than is usual.
+    fn lateness(&self) -> Ms {
+        self.front.as_ref().map_or(0, |front| front.distance() - self.estimate.offset - self.usual_lag)
+    }
+
+    pub(crate) fn handle_time(&mut self, now: Ms) {
+        self.starting_until.take_if(|until| now >= *until);
+        let is_waiting = self.is_waiting();
+        if is_waiting {
+            self.disturbance.iter_mut().for_each(|ends| ends.from = ends.from.max(now + EXACT));
+        }
+        let is_on_time = self.estimate.late_since.is_none() && self.lateness() <= STEADY;
+        self.disturbance.take_if(|ends| now > if is_on_time { ends.from } else { ends.to });
+        if let Some(front) =
+            self.front.as_ref().filter(|_| self.disturbance.is_none() || now < self.shaken_until)
+        {
+            self.usual_lag = front.usual_distance() - self.estimate.offset;
+            self.lateness = if is_waiting { self.lateness } else { 0 };
+        }
+        self.lateness = self.lateness.max(self.lateness());
+        // A fine header shows any step by itself, so only whole seconds go by the front.
+        let Some(front) = self.front.as_mut().filter(|_| self.dial.whole_seconds) else {
+            return self.stood.observe(0, now);
+        };
+        self.stood.observe(front.standing, now);
+        let suspicion = front.suspicion;
+        let is_heard = now - self.dial.newest_arrived <= SECOND;
+        if let Some(wait) = front.handle_time(now, is_heard) {
+            if is_heard
+                && self.estimate.late_since.is_none()
+                && front.is_thin(wait)
+                && now > self.shaken_until
+            {
+                self.disturbance = None;
+            } else {
+                self.front_stepped = front.surely_late(wait).map(|late| (wait.since, late));
+                self.disturb(now, now + 2 * SECOND);
+            }
+        }
+        if let Some(wait) = suspicion {
+            self.doubt(
+                wait.since - self.grain() - STEADY,
+                now + if self.front_stepped.is_some() { AFTERMATH } else { 0 },
+            );
+        }
     }
 
     /// Prepares to place a datagram's records.
@@ -340,32 +455,51 @@ impl Clock {
         let target = self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH);
         if !self.runs() {
             self.placement.offset = Offset::between(header, arrived);
-        } else if self.front.is_none() {
+        } else if self.dial.whole_seconds && self.front.is_none() {
             // Its whole seconds have stamped no flow, so there is nothing to keep apart.
             self.placement.offset = target;
         } else {
-            let tolerated = (2 * self.coarseness()).clamp(STEADY, SECOND + STEADY);
-            let filled = self.placement.filled;
-            if self.placement.follow(target, tolerated, lag, arrived) {
-                let from = filled.min(arrived) - self.grain();
-                self.note_step(Span { from, to: arrived.max(filled) });
-                self.note_step_in_a_delay(self.estimate.delayed_since(arrived), arrived);
-                // If a delay is ending, what follows is a backlog. If the clock stepped, old stamps follow.
-                self.backlog = Some((arrived + 4 * SECOND, None));
-                self.shaken_until = arrived + lag + SECOND;
-            } else if self.is_misplacing(self.placement.offset - target) {
-                self.note_step(Span { from: arrived - self.grain(), to: arrived });
+            let is_coarse = self.coarseness() > EXACT + PATH;
+            let has_fallen = std::mem::take(&mut self.has_fallen);
+            let tolerated = if is_coarse && !has_fallen { 2 * (self.coarseness() + STEADY) } else { STEADY };
+            let is_quick =
+                arrived < self.shaken_until + 2 * SECOND || arrived - self.first_heard < FOLLOWED_IN;
+            let slew = if is_quick {
+                QUICK_SLEW
+            } else if is_coarse {
+                COARSE_SLEW
+            } else {
+                SLEW
+            };
+            let fall = self.placement.offset - target;
+            if self.placement.follow(target, tolerated, slew, lag, arrived) {
+                // Records that a coarse clock misplaced by less than this were as exact as it allows.
+                let is_within_precision = is_coarse && fall - self.remainder <= self.coarseness() + STEADY;
+                if !is_within_precision || self.doubted_since().is_some() || arrived < self.shaken_until {
+                    self.note_jump((self.grain() - fall).max(SECOND / 2), arrived, lag);
+                } else {
+                    self.disturb(arrived + SECOND, arrived + MEMORY);
+                }
             }
+            self.remainder = self.placement.offset - target;
         }
         let Placement { offset, fence, .. } = self.placement;
-        Scale { header: offset.moment_of(header), lateness: offset - target, fence }
+        Scale {
+            header: offset.moment_of(header),
+            lateness: offset - target,
+            fence,
+            hidden: self.hidden(arrived),
+            raised: self.raised,
+            has_stepped: fence.stands() || (self.front.is_some() && arrived - self.odd.from < AFTERMATH),
+        }
     }
 
-    /// Whether records that are placed this late break the promise of a clock that is known exactly. A steady router's
-    /// small moves do not count.
-    fn is_misplacing(&self, lateness: Ms) -> bool {
-        let is_exact = self.grain() == 0 || self.dial.ticked_at - self.dial.ticked_after <= EXACT;
-        is_exact && lateness > if self.placement.fence.stands() { EXACT - PATH } else { STEADY }
+    /// A step back is no longer than the flows' disorder, nor than the front's lateness.
+    fn hidden(&self, arrived: Ms) -> Option<Ms> {
+        let front = self.front.as_ref().filter(|_| self.disturbance.is_some())?;
+        let is_unknown = arrived <= self.shaken_until || arrived - front.receded.0 < SECOND;
+        let late = if is_unknown { Ms::MAX } else { self.lateness.max(self.lateness()) };
+        (late.min(front.reach()) > HARMLESS).then(|| front.reach())
     }
 
     /// Records have been placed up to this moment.

@@ -7,6 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::Context;
+use crate::clock::Ceiling;
 use crate::gaps::{Marks, Reason};
 use crate::placer::{Placed, Placer};
 use crate::span::{LONG_AGO, Ms, Span};
@@ -19,9 +20,11 @@ pub(super) struct Batch<'a> {
     pub(super) placer: &'a Placer,
     pub(super) is_evidence: bool,
     pub(super) stall: Option<&'a mut Stall>,
-    /// The longest that is usual for this stream.
+    /// How old the traffic in a datagram can be.
     pub(super) lag: Ms,
     pub(super) marks: &'a mut Marks,
+    pub(super) steps: &'a mut Marks,
+    pub(super) ceiling: &'a mut Ceiling,
 }
 
 /// Where the records of a datagram went.
@@ -41,6 +44,11 @@ impl Extent {
     }
 }
 
+#[inline(always)]
+pub(super) fn packets(records: &[Record]) -> f32 {
+    records.iter().fold(0, |sum: u64, record| sum.wrapping_add(record.packets)) as u32 as f32
+}
+
 impl Batch<'_> {
     /// Records with the same times have the same place, unless they are a backlog, which is judged by address.
     #[inline(always)]
@@ -50,7 +58,7 @@ impl Batch<'_> {
         let mut extent = Extent { oldest: Span::at(placer.sent.to), latest_end: LONG_AGO, late: 0 };
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        let is_backlog = self.stall.is_some();
+        let (is_backlog, hidden) = (self.stall.is_some(), placer.hidden());
         let are_alike = |a: &Record, b: &Record| {
             a.times == b.times && a.sampling_rate == b.sampling_rate && a.is_suspect == b.is_suspect
         };
@@ -76,7 +84,9 @@ impl Batch<'_> {
             };
             counted += count;
             if let Some(span) = placer.place_usual(record.times).filter(|_| is_usual) {
-                extent.late += count * u64::from(cx.outlet.emit(&flows(span)));
+                let is_evidence =
+                    is_evidence && self.ceiling.admit(span.to - placer.main.raised, packets(records), hidden);
+                extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
                 extent.add(span);
             } else {
                 self.emit_unusual(flows(Span::at(0)), may_have_changed, &mut extent, cx);
@@ -116,6 +126,13 @@ impl Batch<'_> {
             flows.rate = lowest.get();
         }
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
+        if placed.span.to > placed.fence.through && !placed.is_astray {
+            flows.is_evidence &= self.ceiling.admit(
+                stamped.to - self.placer.main.raised,
+                packets(flows.records),
+                self.placer.hidden(),
+            );
+        }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);
         if is_fenced {
@@ -140,14 +157,14 @@ impl Batch<'_> {
         let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
         let part = beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
         // A step may have made the flow older than any that windows wait for.
-        let earliest = (fence.through.min(sent.from) - self.lag).max(cx.outlet.windows.next().from);
+        let earliest = fence.earliest.max(cx.outlet.windows.next().from);
         let moved = |time: Ms| {
             if is_astray { time.max(earliest) } else { time.max(earliest.min(time + fence.aged)) }
         };
         let to = if beyond > 0 { span.to } else { moved(span.to).min(sent.to) };
         let from = moved(span.from).min(to);
-        if beyond == 0 {
-            self.marks.add(Reason::ClockStep, Span::at(to), 1.0);
+        if is_astray {
+            self.steps.add(Reason::ClockStep, Span { from: from.min(to - self.lag), to }, 1.0);
         }
         let shift = cx.outlet.windows.shift();
         let rest_until = if beyond > 0 { fence.through.max(from) } else { to };

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::outflow::Waiting;
 use crate::Flows;
 use crate::backlog::Backlog;
-use crate::clock::{Arrival, STEADY};
+use crate::clock::{Arrival, Ceiling, STEADY};
 use crate::gaps::{Marks, Reason};
 use crate::lags::{LONGEST_LAG, Lags};
 use crate::numbering::Numbers;
@@ -63,8 +63,9 @@ pub(crate) struct Stream {
     /// When it last ended a silence. A backlog may follow, in any order.
     resumed_at: Ms,
     stepped_at: Ms,
-    /// The datagram last observed may repeat stamps, so its records are no evidence.
-    is_surplus: bool,
+    /// The time whose traffic steps may have misplaced.
+    steps: Marks,
+    ceiling: Ceiling,
     turns: Turns,
     backlog: Backlog,
     waiting: VecDeque<Waiting>,
@@ -96,7 +97,8 @@ impl Stream {
             sent_through: LONG_AGO,
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
-            is_surplus: false,
+            steps: Marks::default(),
+            ceiling: Ceiling::default(),
             turns: Turns::default(),
             backlog: Backlog::new(arrived),
             waiting: VecDeque::new(),
@@ -126,8 +128,12 @@ impl Stream {
         let order = self.sequence.order(&numbers, arrived);
         // Messages that use no number share one, so nothing shows whether they were overtaken.
         let proved = if order == Order::Next && numbers.step == Some(0) { Order::Unknown } else { order };
-        let arrival =
-            Arrival { at: arrived, order: proved, pause: self.pace.median_pause(), lag: self.lag(cx.router) };
+        let arrival = Arrival {
+            at: arrived,
+            order: proved,
+            pause: self.pace.median_pause(),
+            lag: self.lags.unsent(cx.router),
+        };
         if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
             self.timeline.prepare_for_jump(arrived);
             self.release(cx);
@@ -143,7 +149,7 @@ impl Stream {
         {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
-        self.is_surplus = !self.timeline.observe(datagram, arrival);
+        self.timeline.observe(datagram, arrival);
         if order == Order::Restart {
             // A restart has a reason of its own, and leaves no backlog.
             self.timeline.take_step();
@@ -175,7 +181,7 @@ impl Stream {
 
     fn note_step(&mut self, now: Ms, counters: &mut ExporterCounters) {
         let Some(affected) = self.timeline.take_step() else { return };
-        self.marks.add(Reason::ClockStep, affected, 1.0);
+        self.steps.add(Reason::ClockStep, affected, 1.0);
         // One step can show in several datagrams.
         counters.clock_steps += u64::from(now - self.stepped_at > WARM_UP);
         self.stepped_at = now;
@@ -186,6 +192,7 @@ impl Stream {
         let keep_from = now - KEPT - LONGEST_LAG;
         counters.lost += self.sequence.take_lost(now, keep_from);
         self.marks.forget_before(keep_from);
+        self.steps.forget_before(keep_from);
     }
 
     /// Up to when its traffic has been passed on, if it is sending and soon will have passed on more.

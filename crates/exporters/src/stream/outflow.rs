@@ -3,7 +3,7 @@
 use floodwall_flow::Datagram;
 use floodwall_model::Time;
 
-use super::batch::{Batch, Extent};
+use super::batch::{Batch, Extent, packets};
 use super::{Context, Stream};
 use crate::backlog::Turn;
 use crate::clock::{EXACT, STEADY};
@@ -23,7 +23,6 @@ const MAX_HELD_RECORDS: usize = 500_000;
 pub(super) struct Waiting {
     datagram: Datagram,
     pub(super) arrived: Ms,
-    is_evidence: bool,
 }
 
 impl Stream {
@@ -32,8 +31,7 @@ impl Stream {
     where
         F: FnMut(&Flows<'_>),
     {
-        let is_evidence = !std::mem::take(&mut self.is_surplus);
-        let must_wait = self.is_unsure() || self.timeline.coarseness() > STEADY;
+        let must_wait = self.is_unsure(Some(datagram)) || self.timeline.coarseness() > STEADY;
         if must_wait && *cx.outlet.held_records < MAX_HELD_RECORDS {
             *cx.outlet.held_records += datagram.records.len() + 1;
             let follows = |other: &Waiting| {
@@ -42,24 +40,28 @@ impl Stream {
                         >= 0
             };
             let place = self.waiting.iter().rposition(follows).map_or(0, |place| place + 1);
-            self.waiting.insert(place, Waiting { datagram: datagram.clone(), arrived, is_evidence });
+            self.waiting.insert(place, Waiting { datagram: datagram.clone(), arrived });
         } else {
             if !self.waiting.is_empty() {
                 self.release(cx);
             }
-            self.place(datagram, arrived, is_evidence, cx);
+            self.place(datagram, arrived, cx);
         }
     }
 
-    fn is_unsure(&self) -> bool {
-        self.reordering_until.is_some() || self.timeline.is_unsure()
+    /// Whether the datagrams that wait, and the next, must wait beyond this tick.
+    fn is_unsure(&self, next: Option<&Datagram>) -> bool {
+        let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
+        self.reordering_until.is_some()
+            || self.timeline.is_starting()
+            || (self.timeline.is_waiting() && !self.ceiling.has_room(held.map(|held| packets(&held.records))))
     }
 
     pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         self.timeline.handle_time(now);
         self.reordering_until.take_if(|until| now >= *until);
         self.note_step(now, cx.counters);
-        let until = if self.is_unsure() { now - LONGEST_HOLD } else { Ms::MAX };
+        let until = if self.is_unsure(None) { now - LONGEST_HOLD } else { Ms::MAX };
         self.release_until(until, cx);
     }
 
@@ -68,28 +70,23 @@ impl Stream {
     }
 
     fn release_until<F: FnMut(&Flows<'_>)>(&mut self, until: Ms, cx: &mut Context<'_, '_, F>) {
-        while let Some(Waiting { datagram, arrived, is_evidence }) =
+        while let Some(Waiting { datagram, arrived }) =
             self.waiting.pop_front_if(|first| first.arrived <= until)
         {
             *cx.outlet.held_records -= datagram.records.len() + 1;
-            self.place(&datagram, arrived, is_evidence, cx);
+            self.place(&datagram, arrived, cx);
         }
     }
 
-    fn place<F>(
-        &mut self,
-        datagram: &Datagram,
-        arrived: Ms,
-        mut is_evidence: bool,
-        cx: &mut Context<'_, '_, F>,
-    ) where
+    fn place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
+    where
         F: FnMut(&Flows<'_>),
     {
         let (timeout, lag, shift) =
-            (self.active_timeout(cx.router), self.lag(cx.router), cx.outlet.windows.shift());
+            (self.active_timeout(cx.router), self.lags.unsent(cx.router), cx.outlet.windows.shift());
         let placer = self.timeline.placer(datagram, arrived, timeout, lag);
         self.note_step(arrived, cx.counters);
-        let (mut stall, sent) = (None, placer.sent);
+        let (mut stall, mut is_evidence, sent) = (None, true, placer.sent);
         if !self.timeline.has_stamps() {
             let (at, sequence, numbers) =
                 (placer.datagram_time(), datagram.header.sequence, datagram.sequence_step().unwrap_or(0));
@@ -120,8 +117,9 @@ impl Stream {
             earliest: Time(sent.from + shift - self.timeline.clock_precision()),
             latest: Time(sent.to + shift),
         };
-        let marks = &mut self.marks;
-        let batch = Batch { datagram, sending, placer: &placer, is_evidence, stall, lag, marks };
+        let (marks, steps, ceiling) = (&mut self.marks, &mut self.steps, &mut self.ceiling);
+        let batch =
+            Batch { datagram, sending, placer: &placer, is_evidence, stall, lag, marks, steps, ceiling };
         let Extent { oldest, latest_end, late } = batch.emit(cx);
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
         let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;
@@ -132,6 +130,6 @@ impl Stream {
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.
         let unforeseen = late > 0 && self.sequence.is_broken() && self.timeline.doubted_since().is_none();
         let lag = if unforeseen { arrived } else { sent.to } - oldest.from;
-        self.lags.observe(lag, sent.to - oldest.to, arrived);
+        self.lags.observe(lag, sent.to - oldest.to, self.timeline.is_calm(), arrived);
     }
 }

@@ -74,6 +74,7 @@ impl Stream {
         if warm_up.overlaps(Span { from: window.from, ..self.carrying(window, router) }) {
             lack.add(Reason::WarmingUp, 1.0);
         }
+        self.steps.lack(window, lack);
         if self.lags.is_too_long(router, now) && window.from < self.expected_until {
             lack.add(Reason::TooSlow, 0.0);
         }
