@@ -10,6 +10,7 @@
 //! Only exact sums prove a flood, and each record is in at most one of them. So whatever is lost, late or not yet
 //! watched leaves the evidence under the truth. `journal/alarm-lane.md` compares this with sending everything.
 
+mod combiner;
 mod detector;
 mod forwarder;
 mod scale;

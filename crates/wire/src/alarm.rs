@@ -146,14 +146,12 @@ impl<const N: usize> Signs<N> {
     }
 }
 
-/// Exact sums that have an exporter, a sampling rate and a time of arrival in common.
+/// Exact sums that have an exporter and a sampling rate in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub source: Source,
     pub rate: u32,
-    /// How many slices before the alarm's `read_at` its records arrived.
-    pub age: i16,
-    /// How many slices before that they were sent, roughly.
+    /// How many slices before their arrival its records were sent, roughly.
     pub delay: u16,
     /// It was kept from before its hosts were watched.
     pub is_backfill: bool,
@@ -165,7 +163,9 @@ pub struct Run {
 pub struct Sum<A> {
     pub host: A,
     pub tag: Tag,
-    /// How many slices before its run's arrival its last slice is.
+    /// How many slices before the alarm's `read_at` it arrived.
+    pub age: i16,
+    /// How many slices before that its last slice is.
     pub lag: i16,
     /// How many slices it has before its last.
     pub length: u16,

@@ -40,8 +40,9 @@ impl Copies {
         one != other && !self.distinct.contains(&(source, one.min(other), one.max(other)))
     }
 
-    /// Whether sums that were sent in this slice may be kept. They may not if a rival had them seconds ago.
-    pub(super) fn admit(&mut self, source: Source, collector: CollectorId, sent: Slice) -> bool {
+    /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
+    /// seconds ago, and may have been folded.
+    pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {
         let receivers = self.receivers.entry(source).or_default();
         let place =
             receivers.iter().position(|receiver| receiver.collector == collector).unwrap_or_else(|| {
@@ -51,13 +52,12 @@ impl Copies {
         let own = &mut receivers[place];
         (own.sent[0], own.idle) = (own.sent[0].max(Some(sent)), 0);
         if receivers.len() == 1 {
-            return true;
+            return None;
         }
         self.shared.insert(source);
-        !self.receivers[&source].iter().any(|other| {
-            other.sent[2].is_some_and(|had| sent <= had + GUARD)
-                && self.are_rivals(source, collector, other.collector)
-        })
+        let rivals =
+            self.receivers[&source].iter().filter(|it| self.are_rivals(source, collector, it.collector));
+        rivals.filter_map(|rival| Some(rival.sent[2]? + GUARD)).max()
     }
 
     /// Call it every second and a half, so that what a rival had two calls ago is not yet folded.

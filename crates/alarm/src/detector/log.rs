@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
+use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
@@ -14,6 +13,7 @@ use super::copies::Copies;
 use super::series::{Age, Amount, Series, Share, Slice, second_of, slices_of};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
+use crate::combiner::Combiner;
 
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
@@ -22,6 +22,9 @@ const TENTH: Slice = SECOND / 10;
 /// That is for this long, and every so many foldings the rest is added up by the second.
 const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
+
+/// Traffic by its first slice, the one after its last, and its tag.
+pub(super) type Folded = Combiner<(Slice, Slice, Tag), Amount>;
 
 /// An exact sum, with where it came from.
 #[derive(Clone, Copy, Debug)]
@@ -97,28 +100,31 @@ impl Log {
         taken
     }
 
+    /// Whether any of the past lies in this slice or a later one.
+    pub(super) fn has_past_from(&self, slice: Slice) -> bool {
+        self.past_end.is_some_and(|end| slice < end)
+    }
+
     /// The shares of the past that reach `from`.
     pub(super) fn past_from(&self, from: Slice) -> impl Iterator<Item = &Share> {
-        let past = if self.past_end.is_some_and(|end| from < end) { &self.past[..] } else { &[] };
+        let past = if self.has_past_from(from) { &self.past[..] } else { &[] };
         past.iter().filter(move |share| share.last >= from)
     }
 
-    /// Moves the oldest of the recent pieces to the past. Call it every two seconds.
-    pub(super) fn fold(&mut self, copies: &Copies, now: Slice) {
+    /// Moves the oldest of the recent pieces to the past. Call it every two seconds. `sums` is only a buffer.
+    pub(super) fn fold(&mut self, copies: &Copies, now: Slice, sums: &mut Folded) {
         if let Some(is_rival) = copies.rivals_of_first(&self.recent, self.marks[0]) {
             self.take(is_rival);
         }
         let (due, tenth) = (self.marks[0], |slice: Slice| slice.div_euclid(TENTH) * TENTH);
-        let mut sums =
-            IndexMap::<_, Amount, FixedState>::with_capacity_and_hasher(due.min(64), FixedState::default());
         for Piece { share, .. } in self.recent.drain(..due) {
-            *sums.entry((tenth(share.first()), tenth(share.last) + TENTH, share.tag)).or_default() +=
-                share.amount();
+            *sums.entry((tenth(share.first()), tenth(share.last) + TENTH, share.tag)) += share.amount();
         }
-        for ((start, end, tag), amount) in sums {
+        for ((start, end, tag), amount) in sums.entries().iter().copied() {
             self.past.push(Share::new(start..end, tag, Age::Past, amount));
             self.past_end = self.past_end.max(Some(end));
         }
+        sums.clear();
         self.marks = [self.marks[1] - due, self.recent.len()];
         self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
         if self.folds == 0 {

@@ -10,7 +10,8 @@ use ipnet::IpNet;
 
 use super::log::{HORIZON, Piece};
 use super::series::{Age, Amount, Share, Slice};
-use super::track::{TRIAL_MS, Test};
+use super::track::{TRIAL_MS, Test, Track};
+use super::tree::{Tree, wider};
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
 use crate::{BACKFILL_MS, QUARTER, backfill_ms, slice_of};
@@ -29,19 +30,37 @@ impl Detector {
         self.add_signs(&plan, &alarm.signs.1);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
-            let arrived = read - Slice::from(run.age);
-            if self.tree.copies.admit(run.source, collector, arrived - Slice::from(run.delay)) {
-                self.add_sums((collector, run, arrived), &run.sums.v4, &mut pieces);
-                self.add_sums((collector, run, arrived), &run.sums.v6, &mut pieces);
+            let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));
+            let sent = read - Slice::from(ages.min().unwrap_or(i16::MAX)) - Slice::from(run.delay);
+            let (had, first) = (self.tree.copies.note(run.source, collector, sent), pieces.len());
+            self.add_sums((collector, run, read), &run.sums.v4, &mut pieces);
+            self.add_sums((collector, run, read), &run.sums.v6, &mut pieces);
+            if let Some(had) = had {
+                let is_new = |piece: &Piece| {
+                    let row = plan.customers.owner(piece.host).map(|id| plan.customers.row(id));
+                    run.is_backfill && row.is_some_and(|row| !self.tree.has_folded(piece, row))
+                };
+                pieces.extract_if(first.., |(piece, _)| piece.sent() <= had && !is_new(piece)).for_each(drop);
             }
         }
+        let mut places = [None; BATCH];
         for pieces in pieces.chunks(BATCH) {
-            self.tree.prefetch(pieces.iter().map(|(piece, _)| piece.host));
-            pieces.iter().for_each(|(piece, is_backfill)| self.add_piece(&plan, *piece, *is_backfill));
+            pieces
+                .iter()
+                .zip(&mut places)
+                .for_each(|((piece, _), place)| *place = self.tree.find(piece.host.into()));
+            for ((piece, is_backfill), place) in pieces.iter().zip(places) {
+                self.add_piece(&plan, piece, place, *is_backfill);
+            }
         }
         pieces.clear();
         self.pieces = pieces;
-        alarm.totals.iter().for_each(|total| self.add_total(collector, read, *total));
+        for totals in alarm.totals.chunks(BATCH) {
+            totals.iter().zip(&mut places).for_each(|(total, place)| *place = self.tree.find(total.target));
+            for (total, place) in totals.iter().zip(places) {
+                place.into_iter().for_each(|place| self.add_total((collector, read), total, place));
+            }
+        }
     }
 
     fn add_signs<const N: usize>(&mut self, plan: &Plan, signs: &Signs<N>)
@@ -100,36 +119,34 @@ impl Detector {
 
     fn add_sums<A: Copy + Into<IpAddr>>(
         &self,
-        (collector, run, arrived): (CollectorId, &Run, Slice),
+        (collector, run, read): (CollectorId, &Run, Slice),
         sums: &[Sum<A>],
         pieces: &mut Vec<(Piece, bool)>,
     ) {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
-        // A watch that is only asked to reach further back is no less whole for that.
-        let is_backfill = run.is_backfill && i64::from(run.age) * SLICE_MS <= BACKFILL_MS[0];
-        for Sum { host, tag, lag, length, packets, bytes } in sums.iter().copied() {
+        for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
+            // A watch that is only asked to reach further back is no less whole for that.
+            let is_backfill = run.is_backfill && i64::from(age) * SLICE_MS <= BACKFILL_MS[0];
             let amount = Amount([
                 Samples::of_packets(packets as f64, rate),
                 Samples::of_bytes(bytes as f64, packets as f64, rate),
             ]);
-            let share = self.share(present, (arrived - Slice::from(lag), length), tag, amount);
+            let share =
+                self.share(present, (read - Slice::from(age) - Slice::from(lag), length), tag, amount);
             pieces.extend(share.map(|share| {
                 (Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill)
             }));
         }
     }
 
-    fn add_total(
-        &mut self,
-        collector: CollectorId,
-        read: Slice,
-        Total { target, tag, lag, length, packets, bytes }: Total,
-    ) {
-        let amount = Amount([packets, bytes].map(|sum| Samples::of_packets(sum as f64, 1.0)));
-        let share =
-            self.share(self.slice(self.now), (read - Slice::from(lag), length), tag.doubted(), amount);
-        if let Some((share, node)) = share.zip(self.tree.nodes.get_mut(&target)) {
+    fn add_total(&mut self, (collector, read): (CollectorId, Slice), total: &Total, place: usize) {
+        let Total { target, tag, lag, length, packets, bytes } = *total;
+        let amount =
+            Amount([Samples::of_packets(packets as f64, 1.0), Samples::of_packets(bytes as f64, 1.0)]);
+        let last = read - Slice::from(lag);
+        if let Some(share) = self.share(self.slice(self.now), (last, length), tag.doubted(), amount) {
+            let node = &mut self.tree.nodes[place];
             node.log.push(Piece {
                 share,
                 host: target.addr(),
@@ -142,40 +159,26 @@ impl Detector {
         }
     }
 
+    /// `place` is that of the host's own node, if it has one.
     #[inline]
-    fn add_piece(&mut self, plan: &Plan, piece: Piece, is_backfill: bool) {
-        let target = IpNet::from(piece.host);
-        let node = self.tree.nodes.get_mut(&target);
-        let is_stored = node.is_some();
-        if let Some(node) = node {
-            node.log.push(piece);
-            if let Some(track) = &mut node.track {
-                if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
-                    self.agenda.add(target, track, due);
-                }
-                if track.explains(Test::Chosen) {
-                    return;
-                }
-            }
-        }
-        let Some(id) = plan.customers.owner(piece.host) else { return };
-        let row = plan.customers.row(id);
-        if !is_stored {
-            self.tree.store(piece, row);
-        }
-        let mut narrower = target;
-        for level in [Level::Subnet, Level::Prefix] {
-            let target = row.target(level, piece.host);
-            if std::mem::replace(&mut narrower, target) == target {
-                continue;
-            }
-            let Some(track) = self.tree.track(target) else { continue };
+    fn add_piece(&mut self, plan: &Plan, piece: &Piece, place: Option<usize>, is_backfill: bool) {
+        let around = |tree: &mut Tree| {
+            Some(tree.place_around(piece.host, plan.customers.row(plan.customers.owner(piece.host)?)))
+        };
+        let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
+        let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
+        node.log.push(*piece);
+        // Returns whether the piece is no part of any wider target's traffic.
+        let mut note = |target: IpNet, track: &mut Track| {
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                 self.agenda.add(target, track, due);
             }
-            if track.explains(Test::Chosen) {
-                return;
-            }
+            track.explains(Test::Chosen)
+        };
+        if node.track.as_mut().is_some_and(|track| note(*prefix, track)) || !node.has_wider {
+            return;
         }
+        _ = wider(*prefix, node.row)
+            .any(|target| self.tree.track(target).is_some_and(|track| note(target, track)));
     }
 }

@@ -88,6 +88,7 @@ pub struct Detector {
     read: BTreeSet<IpNet>,
     /// Kept from one alarm to the next for their memory.
     pieces: Vec<(log::Piece, bool)>,
+    folded: log::Folded,
     warm: Vec<warmth::Warm>,
     has_dual_export: bool,
     aged_at: Time,
@@ -110,6 +111,7 @@ impl Detector {
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
+            folded: log::Folded::default(),
             warm: Vec::new(),
             has_dual_export: false,
             aged_at: now,
@@ -165,7 +167,7 @@ impl Detector {
             {
                 strays.extend(std::mem::take(&mut node.log).recent());
             }
-            node.row = owner.map_or(node.row, |(_, row)| row.prefix);
+            (node.row, node.has_wider) = (owner.map_or(node.row, |(_, row)| row.prefix), true);
             let Some(track) = &mut node.track else { continue };
             let Some(level) = owner.and_then(|(_, row)| level_of(row, prefix)) else {
                 node.track = None;
@@ -183,7 +185,10 @@ impl Detector {
             self.agenda.add(prefix, track, self.now);
         }
         for piece in strays {
-            customers.owner(piece.host).into_iter().for_each(|id| self.tree.store(piece, customers.row(id)));
+            if let Some(id) = customers.owner(piece.host) {
+                let place = self.tree.place_around(piece.host, customers.row(id));
+                self.tree.nodes[place].log.push(piece);
+            }
         }
         self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
         self.read.clone().into_iter().for_each(|target| self.watch_ruled(target));
@@ -332,7 +337,7 @@ impl Detector {
         {
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
             work += 100 + node.log.recent().len();
-            node.log.fold(&self.tree.copies, present);
+            node.log.fold(&self.tree.copies, present, &mut self.folded);
             let is_needed = |track: &Track| {
                 now < track.warm_until
                     || track.due.is_some_and(|due| due <= now)

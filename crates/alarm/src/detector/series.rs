@@ -71,7 +71,7 @@ impl Mul<f64> for Amount {
 
     #[inline]
     fn mul(self, part: f64) -> Self {
-        Self(self.0.map(|samples| samples * part))
+        Self([self.0[0] * part, self.0[1] * part])
     }
 }
 
@@ -101,8 +101,9 @@ pub(super) struct Share {
 impl Share {
     #[inline]
     pub(super) fn new(slices: Range<Slice>, tag: Tag, age: Age, amount: Amount) -> Self {
+        let Amount([packets, bytes]) = amount;
         let (sums, squares) =
-            (amount.0.map(|each| each.sum as f32), amount.0.map(|each| each.squares as f32));
+            ([packets.sum as f32, bytes.sum as f32], [packets.squares as f32, bytes.squares as f32]);
         Self { last: slices.end - 1, length: (slices.end - 1 - slices.start) as u16, tag, age, sums, squares }
     }
 
@@ -113,7 +114,8 @@ impl Share {
 
     #[inline]
     pub(super) fn amount(&self) -> Amount {
-        Amount([0, 1].map(|unit| Samples { sum: self.sums[unit].into(), squares: self.squares[unit].into() }))
+        let of = |unit: usize| Samples { sum: self.sums[unit].into(), squares: self.squares[unit].into() };
+        Amount([of(0), of(1)])
     }
 
     /// The most of it that any one second holds, as a part of all.

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use floodwall_model::{ClassSet, Level, Row, subnet_of};
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use ipnet::IpNet;
 
 use super::copies::Copies;
@@ -23,11 +24,13 @@ pub(super) struct Node {
     pub(super) row: IpNet,
     /// It is a target that is watched and judged.
     pub(super) track: Option<Track>,
+    /// A wider target around it may be tracked.
+    pub(super) has_wider: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Tree {
-    pub(super) nodes: HashMap<IpNet, Node>,
+    pub(super) nodes: IndexMap<IpNet, Node, RandomState>,
     order: BTreeSet<IpNet>,
     /// The prefixes whose nodes have been made since this was last emptied.
     pub(super) new: Vec<IpNet>,
@@ -39,6 +42,12 @@ pub(super) struct Tree {
 fn cell_of(row: &Row, host: IpAddr) -> IpNet {
     let length = row.target(Level::Subnet, host).prefix_len().min(row.prefix.prefix_len() + CELL_BITS);
     IpNet::new_assert(host, length).trunc()
+}
+
+/// The targets of a row that are wider than a prefix inside it, the narrowest first.
+pub(super) fn wider(prefix: IpNet, row: IpNet) -> impl Iterator<Item = IpNet> {
+    let subnet = Some(subnet_of(prefix.addr())).filter(|subnet| subnet.prefix_len() > row.prefix_len());
+    subnet.into_iter().chain([row]).filter(move |target| target.prefix_len() < prefix.prefix_len())
 }
 
 impl Tree {
@@ -55,31 +64,42 @@ impl Tree {
             .is_some_and(|it| it.explains(Test::Chosen))
     }
 
-    fn node(&mut self, prefix: IpNet, row: &Row) -> &mut Node {
-        self.nodes.entry(prefix).or_insert_with(|| {
+    /// The place of a prefix's node, which is made if need be.
+    fn place(&mut self, prefix: IpNet, row: &Row) -> usize {
+        self.nodes.get_index_of(&prefix).unwrap_or_else(|| {
             self.order.insert(prefix);
             self.new.push(prefix);
-            Node { log: Log::default(), row: row.prefix, track: None }
+            let has_wider = wider(prefix, row.prefix).any(|target| self.track(target).is_some());
+            self.nodes
+                .insert_full(prefix, Node { log: Log::default(), row: row.prefix, track: None, has_wider })
+                .0
         })
     }
 
-    /// Starts to fetch the ends of the logs that these hosts' pieces will most likely go to.
-    pub(super) fn prefetch(&self, hosts: impl Iterator<Item = IpAddr>) {
-        let nodes = hosts
-            .filter_map(|host| self.nodes.get(&host.into()).or_else(|| self.nodes.get(&subnet_of(host))));
-        nodes.for_each(|node| node.log.prefetch_end());
-    }
-
-    /// Keeps a piece whose host has no log.
+    /// The place of a target's node. It starts to fetch what a new piece will touch there.
     #[inline]
-    pub(super) fn store(&mut self, piece: Piece, row: &Row) {
-        match self.nodes.get_mut(&row.target(Level::Subnet, piece.host)) {
-            Some(node) => node.log.push(piece),
-            None => self.node(cell_of(row, piece.host), row).log.push(piece),
-        }
+    pub(super) fn find(&self, target: IpNet) -> Option<usize> {
+        let (place, _, node) = self.nodes.get_full(&target)?;
+        node.log.prefetch_end();
+        Some(place)
     }
 
-    /// A target's node. A new one takes its recent pieces from the logs around it.
+    /// The place of the node for the pieces of a host that has none.
+    #[inline]
+    pub(super) fn place_around(&mut self, host: IpAddr, row: &Row) -> usize {
+        let subnet = self.nodes.get_index_of(&row.target(Level::Subnet, host));
+        subnet.unwrap_or_else(|| self.place(cell_of(row, host), row))
+    }
+
+    /// Whether a log that can hold a piece has folded any traffic of its time.
+    pub(super) fn has_folded(&self, piece: &Piece, row: &Row) -> bool {
+        let mut logs = Self::around(piece.host.into(), row)
+            .chain([piece.host.into()])
+            .filter_map(|it| self.nodes.get(&it));
+        logs.any(|node| node.log.has_past_from(piece.share.first()))
+    }
+
+    /// The node of a target that is to be tracked. A new one takes its recent pieces from the logs around it.
     pub(super) fn promote(&mut self, target: IpNet, row: &Row) -> &mut Node {
         let mut pieces = Vec::new();
         if !self.nodes.contains_key(&target) {
@@ -90,7 +110,10 @@ impl Tree {
                 );
             }
         }
-        let node = self.node(target, row);
+        let inside = self.order.range(target..).take_while(|prefix| target.contains(*prefix));
+        inside.filter(|prefix| **prefix != target).for_each(|prefix| self.nodes[prefix].has_wider = true);
+        let place = self.place(target, row);
+        let node = &mut self.nodes[place];
         pieces.into_iter().for_each(|piece| node.log.push(piece));
         node
     }
@@ -103,7 +126,7 @@ impl Tree {
     }
 
     pub(super) fn remove(&mut self, prefix: IpNet) {
-        self.nodes.remove(&prefix);
+        self.nodes.swap_remove(&prefix);
         self.order.remove(&prefix);
     }
 

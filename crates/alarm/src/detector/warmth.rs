@@ -28,7 +28,7 @@ const FEWEST_CELLS: usize = 1 << 12;
 const MOST_CELLS: usize = 1 << 20;
 /// Signs are counted this many at a time, so that their cache misses overlap.
 const BATCH: usize = 32;
-const REPORTS: usize = 1 << 12;
+const REPORTS: usize = 1 << 14;
 /// Signs are expected to come as late as any has in this time.
 const LATENESS_MS: i64 = 600_000;
 
@@ -93,13 +93,13 @@ pub(super) struct Warmth {
     /// For how many seconds signs are kept, and until when.
     kept: (u8, Time),
     /// Hashes of what has lately been found warm, so that each further sign does not say so again.
-    reports: Box<[u64; REPORTS]>,
+    reports: Box<[[u32; 2]; REPORTS]>,
 }
 
 impl Default for Warmth {
     fn default() -> Self {
         let tables = Box::new(std::array::from_fn(|_| Table::default()));
-        Self { tables, cells: FEWEST_CELLS, kept: (LEAST_KEPT, Time(0)), reports: Box::new([0; _]) }
+        Self { tables, cells: FEWEST_CELLS, kept: (LEAST_KEPT, Time(0)), reports: Box::new([[0; 2]; _]) }
     }
 }
 
@@ -125,7 +125,9 @@ impl Warmth {
             }
             for (hash, sign) in hashes[..batch].iter().zip(&mut behind).filter(|(_, sign)| counts(sign)) {
                 let quarter = newest - (newest - i64::from(sign.quarter)).rem_euclid(QUARTERS.into());
-                if self.add(*hash, quarter, sign.weight, now) && self.is_news(*hash, quarter, now) {
+                if self.add(*hash, quarter, sign.weight, now) >= NOTABLE
+                    && self.is_newly_warm(*hash, quarter, now)
+                {
                     warm.push(Warm { host: sign.host.into(), length: sign.length, quarter });
                 }
             }
@@ -135,17 +137,16 @@ impl Warmth {
         }
     }
 
-    /// Returns whether the target is warm in this quarter.
+    /// Returns the target's new weight in this quarter.
     #[inline(always)]
-    fn add(&mut self, hash: u64, quarter: i64, weight: u8, now: Time) -> bool {
+    fn add(&mut self, hash: u64, quarter: i64, weight: u8, now: Time) -> u8 {
         let table = &mut self.tables[place(quarter)];
         if table.quarter != quarter || table.signs >= SIGNS_PER_CELL * table.cells.len() {
             table.make_room(quarter, self.cells);
             self.cells = self.cells.max(table.cells.len());
         }
         table.counted_at = now;
-        let own = table.add(hash, weight);
-        own >= NOTABLE && self.is_warm(hash, quarter)
+        table.add(hash, weight)
     }
 
     fn is_warm(&self, hash: u64, quarter: i64) -> bool {
@@ -160,10 +161,15 @@ impl Warmth {
         (1..).zip(WARM).fold(false, |is_warm, (count, warm)| is_warm | (most(count) >= warm))
     }
 
-    /// Whether this has not been said in this second.
-    fn is_news(&mut self, hash: u64, quarter: i64, now: Time) -> bool {
+    /// Whether a target is warm in a quarter, and that has not been said in this second.
+    fn is_newly_warm(&mut self, hash: u64, quarter: i64, now: Time) -> bool {
         let report = FixedState::default().hash_one((hash, quarter, now.epoch()));
-        std::mem::replace(&mut self.reports[report as usize % REPORTS], report) != report
+        let (place, report) = (hash as usize % REPORTS, report as u32);
+        let is_new = self.reports[place][quarter as usize % 2] != report && self.is_warm(hash, quarter);
+        if is_new {
+            self.reports[place][quarter as usize % 2] = report;
+        }
+        is_new
     }
 
     /// Lets go of the quarters of which nothing more is expected. Returns for how many seconds it keeps them.

@@ -16,6 +16,9 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// A number for the prefix of this length that holds the address. Short of a host, neighbours' differ by one.
     fn prefix(self, length: u8) -> u64;
 
+    /// The first address of its subnet.
+    fn subnet(self) -> Self;
+
     /// Adds a sign of the prefix of this length that holds the address.
     fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8);
 
@@ -41,6 +44,11 @@ impl Address for Ipv4Addr {
     }
 
     #[inline]
+    fn subnet(self) -> Self {
+        Self::from_bits(self.to_bits() >> 8 << 8)
+    }
+
+    #[inline]
     fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8) {
         alarm.signs.0.push(Sign { host: self.octets(), length, quarter, weight });
     }
@@ -61,6 +69,11 @@ impl Address for Ipv6Addr {
     fn prefix(self, length: u8) -> u64 {
         let bits = self.to_bits() >> (128 - length);
         bits as u64 ^ spread((bits >> 64) as u64, 64) as u64
+    }
+
+    #[inline]
+    fn subnet(self) -> Self {
+        Self::from_bits(self.to_bits() >> 80 << 80)
     }
 
     #[inline]

@@ -4,69 +4,44 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_model::Time;
-use floodwall_wire::alarm::{Sum, Tag};
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
+use floodwall_wire::alarm::Sum;
 use ipnet::IpNet;
 
 use super::address::Address;
 use super::outgoing::Outgoing;
 use super::recent::{Recent, Tick};
-use super::record::Record;
+use super::record::{Origin, Record};
 use super::routes::Route;
+use super::sums::Sums;
 use super::totals::{Owner, Totals};
 use super::watched::{Filter, Watched};
-use crate::{BACKFILL_MS, is_wide};
+use crate::{BACKFILL_MS, is_wide, slice_of};
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
 const BATCH: usize = 256;
-
-/// All of a [`Sum`] but its host and its amounts, with the number of its run.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Key(u64);
-
-impl Key {
-    #[inline]
-    fn new<A>(run: u32, record: &Record<A>) -> Self {
-        let times = u64::from(record.lag.cast_unsigned()) << 16 | u64::from(record.length);
-        Self(u64::from(run) << 40 | u64::from(record.tag.0) << 32 | times)
-    }
-
-    fn unpack<A>(self, host: A, [packets, bytes]: [f64; 2]) -> (u32, Sum<A>) {
-        let (tag, lag, length) = (Tag((self.0 >> 32) as u8), (self.0 >> 16) as i16, self.0 as u16);
-        ((self.0 >> 40) as u32, Sum { host, tag, lag, length, packets: packets as u64, bytes: bytes as u64 })
-    }
-}
-
-struct Sums<A>(IndexMap<(A, Key), [f64; 2], FixedState>);
-
-impl<A: Address> Sums<A> {
-    #[inline]
-    fn add(&mut self, run: u32, record: &Record<A>) {
-        let sum = self.0.entry((record.host, Key::new(run, record))).or_default();
-        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
-    }
-}
 
 pub(super) struct Family<A> {
     /// Each with its sampling rate.
     staged: Vec<(Record<A>, f32)>,
     filter: Filter<A>,
     recent: Recent<A>,
+    /// This tick's.
     sums: Sums<A>,
+    backfills: Sums<A>,
     pub(super) totals: Totals<A>,
     found: Vec<(Route, u32)>,
 }
 
 impl<A: Address> Family<A> {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new() -> Self {
         Self {
             staged: Vec::with_capacity(BATCH),
             filter: Filter::of([].into_iter()),
             recent: Recent::new(),
-            totals: Totals::new(seed),
+            totals: Totals::new(),
             found: Vec::new(),
-            sums: Sums(IndexMap::with_hasher(FixedState::with_seed(seed))),
+            sums: Sums::default(),
+            backfills: Sums::default(),
         }
     }
 
@@ -92,7 +67,7 @@ impl<A: Address> Family<A> {
                 self.filter.may_name(record.host),
                 out.origin(record.origin.into()),
             ) {
-                None => self.sums.add(record.origin.into(), record),
+                None => self.sums.add(record, record.origin.into(), 0),
                 Some(Owner::Host) => {}
                 // One host of a blocked subnet may yet need a rule of its own.
                 Some(Owner::Subnet) => (places[count % BATCH], count) = (*place, count + 1),
@@ -129,7 +104,11 @@ impl<A: Address> Family<A> {
         for ((usual_ms, _), (prefixes, since)) in kinds {
             let usual = Duration::from_millis(usual_ms as u64);
             let reaches = |then: &Tick| tick.running - then.running < usual || then.read_at >= since;
-            let add = |record: &Record<A>, origin| self.sums.add(out.run(origin, true), record);
+            let add = |record: &Record<A>, origin: Origin| {
+                if let Ok(age) = (slice_of(tick.read_at) - origin.arrived).try_into() {
+                    self.backfills.add(record, out.run(Origin { arrived: 0, ..origin }, true), age);
+                }
+            };
             self.recent.take(&prefixes, reaches, add);
         }
     }
@@ -140,13 +119,14 @@ impl<A: Address> Family<A> {
 
     pub(super) fn write_sums(&mut self, read_at: Time, out: &mut Outgoing) {
         self.totals.poll(read_at, |total| out.add_total(total));
-        let count = self.sums.0.len();
-        for ((host, key), amounts) in self.sums.0.drain(..) {
-            let (run, sum) = key.unpack(host, amounts);
-            out.add_sum(run, sum, read_at);
-        }
-        if count < self.sums.0.capacity() / 16 {
-            self.sums.0.shrink_to(4 * count);
-        }
+        self.sums.write(&mut self.found, out, |run, sum, route, out| {
+            let arrived = out.origin(run).arrived;
+            let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
+            let Sum { host, tag, lag, length, packets, bytes, .. } = sum;
+            let (origin, amounts, draw) = (run as u16, [packets as f32, bytes as f32], out.random.f32());
+            out.add_signs(&Record { host, origin, amounts, lag, length, tag }, route, usize::MAX, draw);
+            out.add_sum(run, Sum { age, ..sum }, route);
+        });
+        self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route));
     }
 }

@@ -7,6 +7,7 @@ mod recent;
 mod record;
 mod routes;
 mod signs;
+mod sums;
 mod totals;
 mod watched;
 
@@ -69,8 +70,8 @@ impl Forwarder {
             out: Outgoing::new(Routes::new(plan.clone()), seed),
             plans,
             watched: Watched::default(),
-            v4: Family::new(seed),
-            v6: Family::new(seed),
+            v4: Family::new(),
+            v6: Family::new(),
             origin: Origin::default(),
             origin_number: 0,
             running: Duration::ZERO,

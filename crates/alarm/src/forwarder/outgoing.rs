@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{ShardId, Time};
+use floodwall_model::ShardId;
 use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
@@ -13,7 +13,6 @@ use super::address::Address;
 use super::record::{Origin, Record};
 use super::routes::{Route, Routes};
 use super::signs::Traffic;
-use crate::slice_of;
 
 pub(super) struct Outgoing {
     pub(super) routes: Routes,
@@ -22,7 +21,7 @@ pub(super) struct Outgoing {
     /// The watched prefixes that hold several pieces of a row. Their sums go to that row's home too.
     pub(super) spanning: Vec<IpNet>,
     alarms: Vec<Alarm>,
-    /// The origins of this tick, and after them those of its backfills.
+    /// The origins of this tick, and after them those of its backfills, less their times of arrival.
     runs: IndexSet<(Origin, bool), FixedState>,
     /// By shard and run, the place of that shard's part of the run in its alarm.
     places: Vec<Vec<Option<u32>>>,
@@ -61,7 +60,7 @@ impl Outgoing {
     ) {
         let Some(weights) = self.routes.weights(route) else { return };
         let Origin { rate, arrived, .. } = *self.origin(record.origin.into());
-        let amounts = record.amounts.map(|amount| amount * rate as f32);
+        let amounts = [record.amounts[0] * rate as f32, record.amounts[1] * rate as f32];
         if draw >= weights.highest_chance.load(amounts) || record.tag.is_doubted() {
             return;
         }
@@ -86,41 +85,38 @@ impl Outgoing {
         }
     }
 
-    /// Adds an exact sum, and its signs unless those went when it was new.
     #[inline]
-    pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, read_at: Time) {
-        let Sum { host, tag, lag, length, packets, bytes } = sum;
-        let (Origin { source, rate, arrived, delay }, is_backfill) = self.runs[run as usize];
-        let Some(route) = self.routes.get(host.into()) else { return };
-        let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
-        if !is_backfill {
-            let record = Record {
-                host,
-                origin: run as u16,
-                amounts: [packets as f32, bytes as f32],
-                lag,
-                length,
-                tag,
-            };
-            let draw = self.random.f32();
-            self.add_signs(&record, route, usize::MAX, draw);
-        }
-        let (routes, host) = ((&self.routes, self.former.as_ref()), host.into());
+    pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route) {
+        let (routes, host) = ((&self.routes, self.former.as_ref()), sum.host.into());
         let widest = self.spanning.iter().filter(|it| it.contains(&host)).map(IpNet::prefix_len).min();
         let (own, former) = shards(routes, route, host, u8::MAX);
-        let (home, former_home) = widest.map(|length| shards(routes, route, host, length)).unzip();
-        let all = [Some(own), former, home, former_home.flatten()];
-        for shard in (0..all.len()).filter_map(|nth| all[nth].filter(|_| !all[..nth].contains(&all[nth]))) {
-            let runs = &mut alarm_for(&mut self.alarms, shard).runs;
-            self.places.resize_with(self.places.len().max(usize::from(shard) + 1), Vec::new);
-            let places = &mut self.places[usize::from(shard)];
-            places.resize(self.runs.len(), None);
-            let place = *places[run as usize].get_or_insert_with(|| {
-                runs.push(Run { source, rate, age, delay, is_backfill, sums: Default::default() });
-                runs.len() as u32 - 1
-            }) as usize;
-            A::sums(&mut runs[place].sums).push(sum);
+        self.push_sum(own, run, sum);
+        if former.is_some() || widest.is_some() {
+            let routes = (&self.routes, self.former.as_ref());
+            let (home, former_home) = widest.map(|length| shards(routes, route, host, length)).unzip();
+            let all = [Some(own), former, home, former_home.flatten()];
+            let others =
+                (1..all.len()).filter_map(|nth| all[nth].filter(|_| !all[..nth].contains(&all[nth])));
+            others.for_each(|shard| self.push_sum(shard, run, sum));
         }
+    }
+
+    #[inline(always)]
+    fn push_sum<A: Address>(&mut self, shard: ShardId, run: u32, sum: Sum<A>) {
+        let runs = &mut alarm_for(&mut self.alarms, shard).runs;
+        if self.places.len() <= shard.into() {
+            self.places.resize_with(usize::from(shard) + 1, Vec::new);
+        }
+        let places = &mut self.places[usize::from(shard)];
+        if places.len() < self.runs.len() {
+            places.resize(self.runs.len(), None);
+        }
+        let place = *places[run as usize].get_or_insert_with(|| {
+            let (Origin { source, rate, delay, .. }, is_backfill) = self.runs[run as usize];
+            runs.push(Run { source, rate, delay, is_backfill, sums: Default::default() });
+            runs.len() as u32 - 1
+        });
+        A::sums(&mut runs[place as usize].sums).push(sum);
     }
 
     /// One for each shard, in order.

@@ -22,6 +22,13 @@ pub(super) struct Route {
 /// The route of an address that no row owns.
 const NOWHERE: Route = Route { home: ShardId::MAX, cut: u16::MAX, weights: u32::MAX };
 
+impl Route {
+    #[inline]
+    pub(super) fn exists(&self) -> bool {
+        self.weights != NOWHERE.weights
+    }
+}
+
 pub(super) struct Routes {
     pub(super) plan: Arc<Plan>,
     pub(super) all: Ranges<Route>,
@@ -55,7 +62,7 @@ impl Routes {
 
     #[inline]
     pub(super) fn get(&self, host: IpAddr) -> Option<Route> {
-        Some(self.all.get(host)).filter(|route| route.weights != NOWHERE.weights)
+        Some(self.all.get(host)).filter(Route::exists)
     }
 
     /// The shard that judges the prefix of this length around a host.

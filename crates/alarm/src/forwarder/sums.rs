@@ -1,0 +1,55 @@
+//! Adds up a tick's watched records that differ only in their amounts.
+
+use floodwall_wire::alarm::{Sum, Tag};
+
+use super::address::Address;
+use super::outgoing::Outgoing;
+use super::record::Record;
+use super::routes::Route;
+use crate::combiner::Combiner;
+
+/// Routes are looked up this many at a time.
+const BATCH: usize = 256;
+
+/// A host, the number of a run, and a sum's tag, age, lag and length.
+type Key<A> = (A, u32, u64);
+
+pub(super) struct Sums<A>(Combiner<Key<A>, [f64; 2]>);
+
+impl<A> Default for Sums<A> {
+    fn default() -> Self {
+        Self(Combiner::default())
+    }
+}
+
+impl<A: Address> Sums<A> {
+    #[inline(always)]
+    pub(super) fn add(&mut self, record: &Record<A>, run: u32, age: i16) {
+        let fields = [record.tag.0.into(), age.cast_unsigned(), record.lag.cast_unsigned(), record.length];
+        let fields = fields.into_iter().fold(0, |all, field| all << 16 | u64::from(field));
+        let sum = self.0.entry((record.host, run, fields));
+        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
+    }
+
+    /// Gives out each sum that some row owns, with its run and its route. `found` is only a buffer.
+    #[inline]
+    pub(super) fn write(
+        &mut self,
+        found: &mut Vec<(Route, u32)>,
+        out: &mut Outgoing,
+        mut each: impl FnMut(u32, Sum<A>, Route, &mut Outgoing),
+    ) {
+        for sums in self.0.entries().chunks(BATCH) {
+            out.routes.all.find(sums, |((host, ..), _)| (*host).into(), found);
+            for (((host, run, fields), [packets, bytes]), (route, _)) in sums.iter().copied().zip(&*found) {
+                let (tag, age, lag) =
+                    (Tag((fields >> 48) as u8), (fields >> 32) as i16, (fields >> 16) as i16);
+                let (length, packets, bytes) = (fields as u16, packets as u64, bytes as u64);
+                if route.exists() {
+                    each(run, Sum { host, tag, age, lag, length, packets, bytes }, *route, out);
+                }
+            }
+        }
+        self.0.clear();
+    }
+}
