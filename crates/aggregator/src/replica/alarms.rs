@@ -18,6 +18,7 @@ impl Replica {
         let answered =
             alarm.answered.iter().find(|(replica, _)| *replica == self.me).map(|(_, number)| *number);
         self.detector.handle_time(now.time);
+        self.detector.set_behind(self.is_behind());
         self.detector.handle_alarm(self.streams.id(from), alarm, answered);
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
         self.metrics.signs.inc_by(alarm.sign_count() as u64);

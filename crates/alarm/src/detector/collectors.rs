@@ -32,6 +32,15 @@ struct Stream {
     whole_from: Time,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
+    /// The same for the alarms that were taken in only in part.
+    skipped: VecDeque<Range<Time>>,
+}
+
+fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
+    breaks.retain(|earlier| now.ms_since(earlier.end) < BREAKS.0);
+    let is_full = breaks.len() >= BREAKS.1;
+    let joined = breaks.pop_back_if(|last| is_full || last.end == new.start);
+    breaks.push_back(joined.map_or(new.start, |earlier| earlier.start)..new.end);
 }
 
 pub(super) struct Collectors {
@@ -48,20 +57,25 @@ impl Collectors {
     }
 
     /// `answered` is the number of this replica's last watch that the alarm answers.
-    pub(super) fn handle(&mut self, id: CollectorId, alarm: &Alarm, answered: Option<u32>, now: Time) {
+    pub(super) fn handle(
+        &mut self,
+        id: CollectorId,
+        alarm: &Alarm,
+        answered: Option<u32>,
+        is_skipped: bool,
+        now: Time,
+    ) {
         if self.streams.len() <= id.into() {
             self.streams.resize_with(usize::from(id) + 1, Stream::default);
         }
         let stream = &mut self.streams[usize::from(id)];
         if stream.sequence.replace(alarm.sequence) != Some(alarm.sequence.wrapping_sub(1)) {
-            stream.breaks.retain(|earlier| now.ms_since(earlier.end) < BREAKS.0);
-            let joined = stream.breaks.pop_back_if({
-                let is_full = stream.breaks.len() >= BREAKS.1;
-                move |_| is_full
-            });
-            stream.breaks.push_back(joined.map_or(stream.read_at, |earlier| earlier.start)..alarm.read_at);
+            note_break(&mut stream.breaks, stream.read_at..alarm.read_at, now);
             stream.whole_from = alarm.read_at.min(now);
             self.whole_from = self.whole_from.max(stream.whole_from);
+        }
+        if is_skipped {
+            note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
         stream.answered = answered.unwrap_or(stream.answered);
@@ -86,7 +100,11 @@ impl Collectors {
     /// Whether all that a collector read in some stretch of time has come. `None` if the rest may yet.
     pub(super) fn has_all(&self, id: CollectorId, stretch: Range<Time>) -> Option<bool> {
         let stream = self.streams.get(usize::from(id))?;
-        let is_lost = stream.breaks.iter().any(|lost| lost.start < stretch.end && stretch.start < lost.end);
+        let is_lost = stream
+            .breaks
+            .iter()
+            .chain(&stream.skipped)
+            .any(|lost| lost.start < stretch.end && stretch.start < lost.end);
         (is_lost || stream.read_at >= stretch.end).then_some(!is_lost)
     }
 }

@@ -18,6 +18,9 @@ use crate::{BACKFILL_MS, QUARTER, backfill_ms, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
+/// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
+/// blocked, and their rules are held for as long as their readings lack anything.
+const STALE_MS: i64 = 250;
 /// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -25,7 +28,8 @@ impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
-        self.collectors.handle(collector, alarm, answered, self.now);
+        self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
+        self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         self.add_signs(&plan, &alarm.signs.0);
         self.add_signs(&plan, &alarm.signs.1);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
@@ -147,6 +151,10 @@ impl Detector {
         let last = read - Slice::from(lag);
         if let Some(share) = self.share(self.slice(self.now), (last, length), tag.doubted(), amount) {
             let node = &mut self.tree.nodes[place];
+            node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
+            if self.is_skipping {
+                return;
+            }
             node.log.push(Piece {
                 share,
                 host: target.addr(),
@@ -155,7 +163,6 @@ impl Detector {
                 lag,
                 delay: 0,
             });
-            node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
         }
     }
 
@@ -167,7 +174,15 @@ impl Detector {
         };
         let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
         let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
-        node.log.push(*piece);
+        let is_covered = |track: &Track| {
+            track.level == Level::Host
+                && piece.share.tag.needs().without(track.covered(Test::Chosen)).is_empty()
+        };
+        if !(self.is_skipping
+            && node.track.as_ref().is_some_and(|track| !track.is_quiet && is_covered(track)))
+        {
+            node.log.push(*piece);
+        }
         // Returns whether the piece is no part of any wider target's traffic.
         let mut note = |target: IpNet, track: &mut Track| {
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {

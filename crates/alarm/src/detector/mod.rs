@@ -91,6 +91,9 @@ pub struct Detector {
     folded: log::Folded,
     warm: Vec<warmth::Warm>,
     has_dual_export: bool,
+    is_behind: bool,
+    /// The alarm in hand is stale, so the floods that are proved already are not logged.
+    is_skipping: bool,
     aged_at: Time,
 }
 
@@ -114,6 +117,8 @@ impl Detector {
             folded: log::Folded::default(),
             warm: Vec::new(),
             has_dual_export: false,
+            is_behind: false,
+            is_skipping: false,
             aged_at: now,
         }
     }
@@ -131,6 +136,11 @@ impl Detector {
 
     pub fn set_plans(&mut self, plans: Plans) {
         self.plans = plans;
+    }
+
+    /// Says whether the replica gets less processor time than it needs.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
     }
 
     pub fn handle_time(&mut self, now: Time) {

@@ -413,3 +413,19 @@ fn a_mixed_flood_that_starts_as_a_collector_comes_back_is_stopped_at_once() {
     five.into_iter().for_each(|class| shard.send(&victim(), class, 40, 4900..8000));
     assert_eq!(shard.play()[0].classes, five.into_iter().collect::<ClassSet>().as_matched());
 }
+
+#[test]
+fn a_replica_that_is_behind_proves_new_floods_and_says_that_it_has_not_heard_all_of_the_old() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 200, 0..9000);
+    shard.send(&victim(), Icmp, 200, 4000..9000);
+    shard.send(&hosts("10.1.9.9/32"), Udp, 150, 4000..5000);
+    assert_eq!(targets(&shard.play_until(3000)), ["10.1.2.3/32"]);
+    shard.stale_ms = 400;
+    shard.detector.set_behind(true);
+    assert_eq!(targets(&shard.play_until(6000)), ["10.1.2.3/32", "10.1.9.9/32"]);
+    shard.detector.set_behind(false);
+    shard.play_until(9000);
+    let heard = [1, 4, 7].map(|second| shard.detector.has_heard(0, START.epoch() + second));
+    assert_eq!(heard, [Some(true), Some(false), Some(true)]);
+}

@@ -73,6 +73,8 @@ pub(crate) struct Shard {
     pub(crate) commits: bool,
     /// How long a watch takes to reach each collector.
     pub(crate) watch_ms: Vec<i64>,
+    /// How long alarms wait for the replica.
+    pub(crate) stale_ms: i64,
     /// When the first collector dies.
     pub(crate) dead_from: Time,
     pub(crate) dead_until: Time,
@@ -112,6 +114,7 @@ impl Shard {
             rules: BTreeMap::new(),
             commits: true,
             watch_ms: vec![0; collectors],
+            stale_ms: 0,
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
             restarts: Vec::new(),
@@ -227,7 +230,7 @@ impl Shard {
 
     fn tick(&mut self) -> Vec<Crossing> {
         let now = self.now;
-        self.detector.handle_time(now);
+        self.detector.handle_time(now.plus_ms(self.stale_ms));
         for (collector, (forwarder, watches)) in (0..).zip(self.forwarders.iter_mut().zip(&mut self.watches))
         {
             if collector == 0 && (self.dead_from..self.dead_until).contains(&now) {
