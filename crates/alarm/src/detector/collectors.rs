@@ -12,6 +12,8 @@ use crate::LEAST_KEPT;
 
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
+/// A collector whose reading jumps this far was held up, and its socket may have overflowed meanwhile.
+const HOLE_MS: i64 = 1000;
 /// How long a break in a collector's alarms is remembered, and how many are.
 const BREAKS: (i64, usize) = (180_000, 16);
 /// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
@@ -28,7 +30,7 @@ struct Stream {
     read_at: Time,
     heard_at: Time,
     answered: u32,
-    /// When its alarms began, or last had a break.
+    /// When its alarms began, or last had a break or a hole.
     whole_from: Time,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
@@ -69,8 +71,11 @@ impl Collectors {
             self.streams.resize_with(usize::from(id) + 1, Stream::default);
         }
         let stream = &mut self.streams[usize::from(id)];
-        if stream.sequence.replace(alarm.sequence) != Some(alarm.sequence.wrapping_sub(1)) {
+        let has_break = stream.sequence.replace(alarm.sequence) != Some(alarm.sequence.wrapping_sub(1));
+        if has_break {
             note_break(&mut stream.breaks, stream.read_at..alarm.read_at, now);
+        }
+        if has_break || alarm.read_at.ms_since(stream.read_at) > HOLE_MS {
             stream.whole_from = alarm.read_at.min(now);
             self.whole_from = self.whole_from.max(stream.whole_from);
         }

@@ -103,6 +103,15 @@ fn a_hole_in_the_export_before_a_flood_does_not_make_the_hosts_own_traffic_rise(
     assert!(shard.play().iter().map(|crossing| crossing.classes).eq([ClassSet::from(Udp).as_matched()]));
 }
 
+#[test]
+fn what_a_paused_collector_lost_is_not_taken_for_a_quiet_past() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [1000, 1 << 20, 1 << 20])]);
+    shard.paused = 1000..7000;
+    shard.send(&victim(), Tcp, 300, 7000..9000);
+    shard.send(&victim(), Udp, 2000, 7000..9000);
+    assert!(shard.play().iter().map(|crossing| crossing.classes).eq([ClassSet::from(Udp).as_matched()]));
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
 #[test]
 #[ignore = "a measurement, which takes minutes"]

@@ -80,6 +80,8 @@ pub(crate) struct Shard {
     pub(crate) dead_until: Time,
     /// Collectors that are down for some milliseconds after `START`, and then start afresh.
     pub(crate) restarts: Vec<(usize, Range<i64>)>,
+    /// When no collector ticks.
+    pub(crate) paused: Range<i64>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     pub(crate) bytes: usize,
     pub(crate) random: StdRng,
@@ -118,6 +120,7 @@ impl Shard {
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
             restarts: Vec::new(),
+            paused: 0..0,
             all_crossings: Vec::new(),
             bytes: 0,
             random: StdRng::seed_from_u64(1),
@@ -235,6 +238,9 @@ impl Shard {
         {
             if collector == 0 && (self.dead_from..self.dead_until).contains(&now) {
                 forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, _| {});
+                continue;
+            }
+            if self.paused.contains(&now.ms_since(START)) {
                 continue;
             }
             let is_down = |(which, during): &(usize, Range<i64>)| {
