@@ -10,9 +10,9 @@ trap 'rm -r "$work"' EXIT
 target/release/floodwall bench "$@" > "$work/out" 2>&1 &
 bench=$!
 until grep -q '^Playing' "$work/out"; do kill -0 $bench; sleep 0.2; done
+# The benchmark starts the nodes itself, or through `floodwall up`.
+ps -o pid=,args= --ppid "$bench,$(pgrep -d, -P $bench)" > "$work/nodes"
 sleep "$delay"
-descendants() { for child in $(pgrep -P "$1"); do echo "$child"; descendants "$child"; done; }
-ps -o pid=,args= -p "$(descendants $bench | paste -sd,)" > "$work/nodes"
 roles=${ROLES:-aggregator collector controller enforcer}
 for role in $roles; do
   pids=$(awk -v role="$role" 'index($NF, role) == 1 { print $1 }' "$work/nodes" | head -12 | paste -sd,)
