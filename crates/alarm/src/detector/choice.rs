@@ -17,7 +17,8 @@ use crate::{SECOND, backfill_ms};
 const OPEN_MS: i64 = 8000;
 /// A crossing waits this long at most while its choice is in doubt.
 const DOUBT_MS: i64 = 750;
-/// For so long a choice is made again even if nothing crosses, while it leaves a second over this part of the limit.
+/// For so long a choice is made again even if nothing crosses, while it leaves a rising class or a second over this
+/// part of the limit.
 const AGAIN: (i64, f64) = (1000, 0.5);
 
 /// The choice of one flood's classes.
@@ -38,9 +39,9 @@ impl Choice {
 
     /// Whether it is worth making again soon, given the verdict on what it leaves.
     pub(super) fn is_unsettled(&self, left: &Verdict, now: Time) -> bool {
-        self.waits
-            || (now.ms_since(self.proved_at) <= AGAIN.0
-                && (self.taken.may_leave_flood || left.highest > AGAIN.1))
+        let Taken { classes, may_leave_flood, rising, .. } = self.taken;
+        let may_grow = may_leave_flood || !rising.without(classes).is_empty() || left.highest > AGAIN.1;
+        self.waits || (may_grow && now.ms_since(self.proved_at) <= AGAIN.0)
     }
 }
 

@@ -141,6 +141,8 @@ pub(super) struct Taken {
     pub(super) has_guess: bool,
     /// What they leave seems to be over the limit, but that is not plain.
     pub(super) may_leave_flood: bool,
+    /// The classes that had begun to rise by the time of the proof. Each is taken once its rise is plain.
+    pub(super) rising: ClassSet,
 }
 
 /// The traffic of a flood over one limit, by class, the most suspect first.
@@ -205,7 +207,11 @@ impl Suspects {
     pub(super) fn take(&self, mut taken: Taken, is_proved: bool) -> Taken {
         let matched = taken.classes;
         for suspect in &self.all {
-            let is_owed = is_proved && (taken.classes == matched || suspect.rise >= PLAIN);
+            if is_proved && suspect.rise >= POSSIBLE {
+                taken.rising = taken.rising | suspect.classes;
+            }
+            let has_risen = suspect.rise >= PLAIN && suspect.classes.without(taken.rising).is_empty();
+            let is_owed = has_risen || (is_proved && taken.classes == matched);
             let leaves_flood = self.flood_left(taken.classes) >= if taken.has_guess { LIKELY } else { PLAIN };
             if (is_owed || leaves_flood) && !suspect.classes.without(taken.classes).is_empty() {
                 taken.classes = (taken.classes | suspect.classes).as_matched();

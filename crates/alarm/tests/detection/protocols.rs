@@ -112,6 +112,18 @@ fn what_a_paused_collector_lost_is_not_taken_for_a_quiet_past() {
     assert!(shard.play().iter().map(|crossing| crossing.classes).eq([ClassSet::from(Udp).as_matched()]));
 }
 
+#[test]
+fn a_protocol_that_began_with_the_flood_is_added_as_soon_as_its_rise_is_plain() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [30, 1 << 20, 1 << 20])]);
+    shard.send(&victim(), Udp, 180, 6000..9000);
+    shard.send(&victim(), Icmp, 12, 6000..9000);
+    let crossings = shard.play();
+    assert!(
+        crossings.last().is_some_and(|it| it.classes.contains(Icmp) && delay(it, 6000) < 1000),
+        "{crossings:?}"
+    );
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
