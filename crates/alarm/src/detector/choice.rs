@@ -1,6 +1,6 @@
 //! Gives [`classes`] a target's traffic with what is known of its past, and keeps a flood's choice of classes open.
 
-use floodwall_model::{ClassSet, Time};
+use floodwall_model::{ClassSet, Level, Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 use itertools::Itertools;
 
@@ -82,8 +82,17 @@ impl Detector {
             pieces.iter().filter(|piece| resumed(piece) > from && piece.share.last >= resumed(piece));
         let heard =
             since_break.map(|it| ((it.collector, it.source), it.share.first())).into_grouping_map().min();
+        // What a subnet's rule matches came as totals until the host was watched.
+        let totalled =
+            self.tree.rules.get(&subnet_of(case.target.addr())).filter(|_| case.track.level == Level::Host);
+        let totalled = totalled.copied().unwrap_or_default().as_matched();
         let recent = pieces.iter().map(|piece| {
             let heard = heard.get(&(piece.collector, piece.source)).copied();
+            let from = if totalled.contains(piece.share.tag.class()) {
+                self.slice(case.track.filled_at)
+            } else {
+                from
+            };
             Known { share: piece.share, from: from.max(resumed(piece)).max(heard.unwrap_or(from)) }
         });
         let from = from.max(self.slice(self.collectors.whole_from));
