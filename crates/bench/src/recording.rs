@@ -51,7 +51,7 @@ pub(crate) struct Observations {
     pub(crate) random_breakdown_ms: Vec<Option<f64>>,
     pub(crate) lanes: Lanes,
     /// What was done to which node, and when the floods began that count as near it.
-    pub(crate) fault: Option<(String, Range<Time>)>,
+    pub(crate) faults: Vec<(String, Range<Time>)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -120,6 +120,8 @@ pub(crate) struct Cost {
     pub(crate) cores: f64,
     pub(crate) records_per_cpu_second: f64,
     pub(crate) roles: BTreeMap<String, RoleCost>,
+    /// What the benchmark itself took, which is nearly all for playing the routers. It is no part of `cores`.
+    pub(crate) own_cores: Option<f64>,
     /// The cores of each shard's three replicas together, the busiest first.
     pub(crate) shard_cores: Vec<f64>,
     /// All nodes together, second by second.
@@ -136,7 +138,8 @@ pub struct Report {
     pub(crate) enforcers: usize,
     pub(crate) records: u64,
     pub(crate) pace: Pace,
-    pub(crate) fault: Option<String>,
+    /// What was done to which node, with the time to block of the floods near it.
+    pub(crate) faults: Vec<(String, Option<Spread>)>,
     pub(crate) detect_ms: Option<Spread>,
     pub(crate) block_ms: Option<Spread>,
     pub(crate) block_by_kind_ms: BTreeMap<FloodKind, Option<Spread>>,
@@ -172,8 +175,12 @@ impl Report {
         let rate = self.records as f64 / f64::from(seconds) / 1e6;
         write!(f, "load: {rate:.2} M records/s for {seconds} s; ")?;
         writeln!(f, "{routers} routers, {collectors} collectors, {shards} shards, {enforcers} enforcers")?;
-        writeln!(f, "generator: {pace}")?;
-        self.fault.iter().try_for_each(|fault| writeln!(f, "fault: {fault}"))
+        let own = self.cost.as_ref().and_then(|cost| cost.own_cores);
+        writeln!(f, "generator: {pace}{}", own.map_or(String::new(), |cores| format!(", {cores:.2} cores")))?;
+        self.faults.iter().try_for_each(|(fault, near)| match near.filter(|_| self.faults.len() > 1) {
+            Some(near) => writeln!(f, "fault: {fault}, {near}"),
+            None => writeln!(f, "fault: {fault}"),
+        })
     }
 
     fn write_answers(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -239,6 +246,7 @@ impl Report {
             cores,
             records_per_cpu_second,
             roles,
+            own_cores: _,
             shard_cores,
             resident_mib,
             proportional_mib,

@@ -69,7 +69,8 @@ pub struct Run<'a> {
     /// The one address from which they all export, in place of the scenario's.
     pub from: Option<Ipv4Addr>,
     pub dashboards: u32,
-    pub fault: Option<Fault>,
+    /// In order, and one at a time.
+    pub faults: Vec<Fault>,
     pub interrupted: &'a AtomicBool,
 }
 
@@ -77,8 +78,8 @@ impl Run<'_> {
     /// Plays the whole scenario. Faults need a `cluster` of our own.
     pub fn record(&self, cluster: Option<&mut LocalCluster>) -> Result<Recording> {
         let (api, start) = (self.api, self.start);
-        let faulted = self.fault.as_ref().and_then(|fault| self.find(fault.node()?));
-        let is_spared = |node: &&Node| faulted.is_none_or(|faulted| faulted.name != node.name);
+        let faulted: Vec<&Node> = self.faults.iter().filter_map(|fault| self.find(fault.node()?)).collect();
+        let is_spared = |node: &&Node| faulted.iter().all(|faulted| faulted.name != node.name);
         let enforcers: Vec<&Node> = api.with_role(Role::Enforcer).filter(is_spared).collect();
         let obeyed = *enforcers.first().context("the benchmark needs an enforcer that stays up")?;
         let mut traffic =
@@ -112,7 +113,7 @@ impl Run<'_> {
                     let pids: Vec<Pid> = pids.map(|pid| Pid::from_raw(pid as i32)).collect();
                     let held = scope.spawn(move || self.hold(&pids, deadline));
                     let supervised = self.supervise(cluster, deadline, &mut seen);
-                    supervised.and_then(|()| joined(held)).map(|held| seen.fault = seen.fault.take().or(held))
+                    supervised.and_then(|()| joined(held)).map(|held| seen.faults.extend(held))
                 }
                 None => {
                     seen.usage = self.scrape(steady, deadline);
@@ -157,9 +158,9 @@ impl Run<'_> {
         self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
     }
 
-    /// Holds the aggregators back, if that is the run's fault, and returns what was done and when.
+    /// Holds the aggregators back, if that is the run's first fault, and returns what was done and when.
     fn hold(&self, aggregators: &[Pid], deadline: &Deadline) -> Result<Option<(String, Range<Time>)>> {
-        let Some(Fault { kind: FaultKind::HoldAggregators(part), during }) = &self.fault else {
+        let Some(Fault { kind: FaultKind::HoldAggregators(part), during }) = self.faults.first() else {
             return Ok(None);
         };
         let during = self.start.plus_ms(during.start)..self.start.plus_ms(during.end);
@@ -184,7 +185,7 @@ impl Run<'_> {
         usage
     }
 
-    /// Samples the nodes' use of the machine each second, and makes the fault.
+    /// Samples the nodes' use of the machine each second, and makes the faults.
     fn supervise(
         &self,
         cluster: &mut LocalCluster,
@@ -206,8 +207,11 @@ impl Run<'_> {
                     wall_clock(),
                     nodes.filter_map(|node| Some((&*node.name, node.role, read(node)?))),
                 );
+                usage.sample_own();
             }
-            let Some((fault, node)) = self.fault.as_ref().and_then(|fault| Some((fault, fault.node()?)))
+            let is_due = |fault: &&Fault| fault.during.start < ms + 1000 && ms <= fault.during.end;
+            let Some((fault, node)) =
+                self.faults.iter().find(is_due).and_then(|fault| Some((fault, fault.node()?)))
             else {
                 continue;
             };
@@ -224,7 +228,7 @@ impl Run<'_> {
                     false => cluster.signal(&victim, Signal::SIGSTOP).map(|()| "paused"),
                 };
                 let near = wall_clock().plus_ms(-NEAR_FAULT_MS)..wall_clock().plus_ms(NEAR_FAULT_MS);
-                seen.fault = Some((format!("{victim} {}", done?), near));
+                seen.faults.push((format!("{victim} {}", done?), near));
             }
             if (ms..ms + 1000).contains(&during.end) {
                 match is_kill {

@@ -72,9 +72,16 @@ pub(crate) struct Usage {
     pub(crate) resident: BTreeMap<Epoch, u64>,
     /// The same at the end of the load, with each shared page counted once. It is known only of our own cluster.
     pub(crate) proportional_bytes: Option<u64>,
+    /// This process's own CPU time at the first sample and the last.
+    pub(crate) own_cpu_seconds: Option<(f64, f64)>,
 }
 
 impl Usage {
+    pub(crate) fn sample_own(&mut self) {
+        let first = self.own_cpu_seconds.map(|(first, _)| first);
+        self.own_cpu_seconds = cpu_seconds(std::process::id()).map(|now| (first.unwrap_or(now), now));
+    }
+
     pub(crate) fn sample<'a>(&mut self, now: Time, readings: impl Iterator<Item = (&'a str, Role, Reading)>) {
         let mut resident = 0;
         for (name, role, reading) in readings {

@@ -13,7 +13,7 @@ use crate::load::{self, Load, Part};
 
 /// How long a killed or paused node stays away.
 const FAULT_MS: i64 = 5000;
-/// The floods that are added around a fault, as a share of the customers, and at most.
+/// The floods that are added around a fault, as a share of the customers, and at most. Many faults share twice as many.
 const FAULT_FLOODS: (u32, u32) = (10, 200);
 
 #[derive(clap::Args)]
@@ -30,12 +30,12 @@ pub(crate) struct Args {
     /// How many dashboards are open [default: the scenario's, or none]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1000))]
     dashboards: Option<u32>,
-    /// Kill a node half way, among extra floods, and restart it 5 s later: a name, a role, or `leader`
-    #[arg(long, value_name = "NODE")]
-    kill: Option<String>,
-    /// The same, but pause the node and continue it
-    #[arg(long, value_name = "NODE", conflicts_with = "kill")]
-    pause: Option<String>,
+    /// Kill these nodes in turn, among extra floods, and restart each 5 s later: names, roles, or `leader`
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    kill: Vec<String>,
+    /// The same, but pause each node and continue it
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    pause: Vec<String>,
     /// For the middle third of the run, hold each aggregator to this part of the CPU that it was using
     #[arg(long, value_name = "PART", conflicts_with_all = ["kill", "pause"])]
     hold_aggregators: Option<f64>,
@@ -84,9 +84,12 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         args.hold_aggregators.is_none_or(|part| (0.01..=1.0).contains(&part)),
         "--hold-aggregators must be 0.01 to 1"
     );
-    let fault = args.kill.map(FaultKind::Kill).or(args.pause.map(FaultKind::Pause));
-    let fault = fault.or(args.hold_aggregators.map(FaultKind::HoldAggregators));
-    let fault = fault.map(|kind| plan_fault(&mut scenario, kind));
+    let kinds =
+        args.kill.into_iter().map(FaultKind::Kill).chain(args.pause.into_iter().map(FaultKind::Pause));
+    let mut faults = plan_faults(&mut scenario, kinds.collect())?;
+    let third_ms = i64::from(scenario.seconds) * 1000 / 3;
+    let held = args.hold_aggregators.map(FaultKind::HoldAggregators);
+    faults.extend(held.map(|kind| Fault { kind, during: third_ms..2 * third_ms }));
     let dashboards = args.dashboards.unwrap_or(scenario.cluster.dashboards);
     let world = Arc::new(World::new(scenario)?);
     let interrupted = &*load::interruption()?;
@@ -123,25 +126,32 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
         collectors,
         from: args.part.from,
         dashboards,
-        fault,
+        faults,
         interrupted,
     };
     let recording = run.record(cluster.as_mut())?;
     Ok((world, recording))
 }
 
-/// Puts a node's fault half way through, with more floods like the first that start within a second of it.
-fn plan_fault(scenario: &mut Scenario, kind: FaultKind) -> Fault {
-    if let FaultKind::HoldAggregators(_) = kind {
-        let third_ms = i64::from(scenario.seconds) * 1000 / 3;
-        return Fault { kind, during: third_ms..2 * third_ms };
-    }
-    let at_ms = i64::from(scenario.seconds) * 500;
-    let like = scenario.floods.first().cloned().unwrap_or_default();
-    let count = (scenario.network.customers / FAULT_FLOODS.0).min(FAULT_FLOODS.1);
-    let start = (at_ms as f64 / 1000.0 - 1.0).max(0.0);
-    scenario.floods.push(FloodSpec { count, target: None, start, start_within: 2.0, ..like });
-    Fault { kind, during: at_ms..at_ms + FAULT_MS }
+/// Spreads nodes' faults evenly over the run, with more floods like the first that start within a second of each.
+fn plan_faults(scenario: &mut Scenario, kinds: Vec<FaultKind>) -> Result<Vec<Fault>> {
+    let (faults, like) = (kinds.len() as u32, scenario.floods.first().cloned().unwrap_or_default());
+    let between_ms = i64::from(scenario.seconds) * 1000 / i64::from(faults + 1);
+    let least = FAULT_MS / 1000 + 2;
+    ensure!(
+        faults < 2 || between_ms >= least * 1000,
+        "{faults} faults need --seconds {}",
+        least * i64::from(faults + 1)
+    );
+    let plan = |(kind, turn): (FaultKind, i64)| {
+        let count =
+            (scenario.network.customers / FAULT_FLOODS.0).min(FAULT_FLOODS.1).div_ceil(faults.div_ceil(2));
+        let (at_ms, like) = (turn * between_ms, like.clone());
+        let start = (at_ms as f64 / 1000.0 - 1.0).max(0.0);
+        scenario.floods.push(FloodSpec { count, target: None, start, start_within: 2.0, ..like });
+        Fault { kind, during: at_ms..at_ms + FAULT_MS }
+    };
+    Ok(kinds.into_iter().zip(1..).map(plan).collect())
 }
 
 fn conclude(world: &World, recording: &Recording, outages: &[Outage], json: Option<&Path>) -> Result<()> {

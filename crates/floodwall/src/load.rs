@@ -105,6 +105,9 @@ pub(crate) struct Load {
     /// What an ordinary host's limit is worth, in records a second
     #[arg(long, value_name = "N")]
     limit_records: Option<u32>,
+    /// Multiply the hosts' limits by this, and divide the number of floods and innocent targets by it
+    #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    raise_limits: Option<u32>,
     /// How many floods
     #[arg(long, value_name = "N")]
     floods: Option<u32>,
@@ -171,6 +174,11 @@ impl Load {
         set(&mut network.host_pps, self.limit_records.map(|_| Vec::new()));
         set(&mut network.broadband_share, self.broadband_share);
         network.scattered |= self.scattered;
+        if let Some(factor) = self.raise_limits {
+            network.limit_records = network.limit_records.saturating_mul(factor);
+            network.host_pps.iter_mut().for_each(|pps| *pps = pps.saturating_mul(factor.into()));
+            scenario.floods.iter_mut().for_each(|floods| floods.count = floods.count.div_ceil(factor));
+        }
         if scenario.floods.is_empty() && self.floods.is_some() {
             scenario.floods.push(FloodSpec::default());
         }

@@ -106,7 +106,7 @@ pub(super) fn judge(
     if score.windows == 0 && world.scenario().longest_flow() > 0 {
         wrong.push("the run is too short for any window to outlast its longest flow".to_owned());
     }
-    if seen.fault.is_none() {
+    if seen.faults.is_empty() {
         let unexcused = seen
             .unanswered
             .iter()

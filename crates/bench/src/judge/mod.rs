@@ -6,6 +6,7 @@ mod counts;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result};
 use floodwall_model::{Epoch, Role, Time};
@@ -26,8 +27,11 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     let totals = truth.totals(world);
     let counts = counts::judge(world, *start, truth, &totals, seen, outages, &mut wrong);
 
-    let near_fault = |onset: Time| seen.fault.as_ref().is_some_and(|(_, near)| near.contains(&onset));
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
+    let near = |faults: &[(String, Range<Time>)]| {
+        let is_near = |onset: Time| faults.iter().any(|(_, near)| near.contains(&onset));
+        Spread::of(blocked().filter(|(flood, _)| is_near(flood.onset)).map(|(_, ms)| ms))
+    };
     let took_ms = |counts: bool| {
         let answers =
             seen.answers.iter().filter(|answer| matches!(answer.question, Question::Counts(_)) == counts);
@@ -47,15 +51,13 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         enforcers: seen.enforcers.len(),
         records,
         pace: *pace,
-        fault: seen.fault.as_ref().map(|(what, _)| what.clone()),
+        faults: seen.faults.chunks(1).map(|fault| (fault[0].0.clone(), near(fault))).collect(),
         detect_ms: Spread::of(floods.iter().filter_map(|flood| Some(flood.detect_ms? as f64))),
         block_ms: Spread::of(blocked().map(|(_, ms)| ms)),
         block_by_kind_ms: FloodKind::ALL.map(of_kind).into(),
         ideal_ms: Spread::of(floods.iter().filter_map(|flood| Some(flood.ideal_ms? as f64))),
         lag_ms: Spread::of(blocked().filter_map(|(flood, ms)| Some(ms - flood.ideal_ms? as f64))),
-        block_near_fault_ms: Spread::of(
-            blocked().filter(|(flood, _)| near_fault(flood.onset)).map(|(_, ms)| ms),
-        ),
+        block_near_fault_ms: near(&seen.faults),
         block_in_outages_ms: outages.iter().map(during).collect(),
         dashboard_ms: Spread::of(seen.dashboard_ms.iter().copied()),
         dashboard_failures: seen.dashboard_failures,
@@ -98,6 +100,7 @@ fn cost(totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) -> Option<Cost> {
         cores,
         records_per_cpu_second: records_per_second / cores,
         roles,
+        own_cores: seen.usage.own_cpu_seconds.map(|(first, last)| (last - first) / seconds),
         shard_cores: shard_cores(&seen.usage, seconds),
         resident_mib,
         proportional_mib: seen.usage.proportional_bytes.map(mebibytes),
