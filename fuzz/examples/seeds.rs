@@ -25,7 +25,7 @@ fn main() {
     write("stored", [saved].into_iter().chain(datagrams.last().cloned()).map(|bytes| (3, bytes)));
 
     let sketch = sketch();
-    let summary = Summary::of_sketches(plans().newest(), [&sketch]).encode();
+    let summary = Summary::of(plans().newest(), &sketch, None).encode();
     write("sketches", [(0, postcard::to_stdvec(&sketch).unwrap())]);
     write("stored", [(0, summary.to_vec())]);
     write("stored", [(2, postcard::to_stdvec(plans().newest()).unwrap())]);

@@ -88,9 +88,4 @@ pub fn question(summary: &Summary) {
     let targets = vec![wide, narrow, narrow.network().into()];
     summary.answer(&Question { classes: targets.clone(), ..Question::counts(targets, None) });
     summary.rows().count();
-    summary.peaks().count();
-    let mut minute = summary.clone();
-    minute.add(summary);
-    let minute = minute.for_archive();
-    assert_eq!(Summary::decode(&minute.encode()), Ok(minute));
 }

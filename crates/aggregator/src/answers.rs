@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use floodwall_model::Plan;
 use floodwall_sketch::{Findings, Question, Snapshot};
 
 /// The most questions at work at once: as many as three controllers put.
@@ -24,7 +23,6 @@ impl Answers {
         &mut self,
         counts: Snapshot,
         question: Question,
-        plan: Arc<Plan>,
     ) -> Option<impl FnOnce() -> Findings + Send + use<>> {
         let turn = (Arc::strong_count(&self.turns) <= AT_ONCE).then(|| self.turns.clone())?;
         let known = self.recent.iter().find(|(of, asked, _)| of.is(&counts) && *asked == question);
@@ -34,8 +32,7 @@ impl Answers {
             self.recent.push_front((counts.clone(), question.clone(), findings.clone()));
         }
         Some(move || {
-            let find = || counts.frozen().thaw_for(&question).find(&question, Some(&plan));
-            let found = findings.get_or_init(find).clone();
+            let found = findings.get_or_init(|| counts.find(&question)).clone();
             drop(turn);
             found
         })
@@ -44,16 +41,12 @@ impl Answers {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::Policy;
-
     use super::*;
 
     #[test]
     fn those_who_ask_the_same_of_the_same_counts_share_one_answer_and_too_many_are_refused() {
-        let (customers, policy) = (Vec::new().into(), Policy::default());
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
         let (mut answers, counts) = (Answers::default(), Snapshot::default());
-        let mut ask = |counts: &Snapshot| answers.begin(counts.clone(), Question::default(), plan.clone());
+        let mut ask = |counts: &Snapshot| answers.begin(counts.clone(), Question::default());
         let at_work: Vec<_> = (0..50).filter_map(|_| ask(&counts)).collect();
         assert_eq!(at_work.into_iter().map(|work| work()).collect::<Vec<_>>().len(), AT_ONCE);
         assert!(ask(&Snapshot::default()).is_some());

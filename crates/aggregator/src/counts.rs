@@ -1,4 +1,4 @@
-//! One window's counts: a summary, and the sketches that have yet to be added to it.
+//! One window's counts: a sum, and the sketches that have yet to be added to it.
 //!
 //! Taking a sketch costs a pointer. They are added up in batches on another thread, when somebody asks or the
 //! replica has time, so counting never stands in the way of an alarm.
@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use floodwall_model::{Count, Epoch, Plan};
-use floodwall_sketch::{Frozen, Sketch, Snapshot, Summary};
+use floodwall_model::{Epoch, Plan};
+use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::dual::Source;
 
 use crate::streams::StreamId;
@@ -28,7 +28,7 @@ const OVERHEAD_BYTES: usize = 256;
 /// Some sketches that have the same windows and plan, and their sum once it has been needed.
 struct Batch {
     parts: Vec<Arc<Delivered>>,
-    sum: OnceLock<Option<Sketch>>,
+    sum: OnceLock<Sketch>,
 }
 
 impl Batch {
@@ -36,7 +36,7 @@ impl Batch {
         let parts = self.parts.iter().map(|delivered| &delivered.sketch);
         match &self.parts[..] {
             [first, _, ..] if first.sketch.epochs.clone().nth(1).is_some() => {
-                self.sum.get_or_init(|| Sketch::sum(parts)).iter().collect()
+                vec![self.sum.get_or_init(|| Sketch::sum(&Vec::from_iter(parts)))]
             }
             _ => parts.collect(),
         }
@@ -73,14 +73,14 @@ impl Batches {
 
 #[derive(Default)]
 pub(crate) struct Counts {
-    summary: Snapshot,
+    sum: Snapshot,
     waiting: Vec<Arc<Delivered>>,
     waiting_bytes: usize,
 }
 
 impl Counts {
-    pub(crate) fn copied(summary: Frozen) -> Self {
-        Self { summary: Snapshot::ready(summary), ..Self::default() }
+    pub(crate) fn copied(sum: Sketch) -> Self {
+        Self { sum: Snapshot::ready(sum), ..Self::default() }
     }
 
     pub(crate) fn push(&mut self, delivered: Arc<Delivered>) {
@@ -102,32 +102,27 @@ impl Counts {
 
     /// Whether a snapshot has been taken that nobody has needed yet. It holds on to its sketches until it is made.
     pub(crate) fn is_unmade(&self) -> bool {
-        !self.summary.is_ready()
+        !self.sum.is_ready()
     }
 
-    /// Whether a waiting sketch was counted under a newer plan than this one. It may name rows that are unknown here.
-    pub(crate) fn awaits_plan_after(&self, plan: &Plan) -> bool {
-        self.waiting.iter().any(|delivered| delivered.sketch.plan > plan.version)
+    pub(crate) fn plan(&self) -> Option<&Arc<Plan>> {
+        self.sum.plan()
     }
 
-    /// The summary of everything so far. `plan` is the window's, and `newest` the newest that this replica has.
-    pub(crate) fn snapshot(&mut self, plan: &Arc<Plan>, newest: &Plan, batches: &mut Batches) -> Snapshot {
-        if self.waiting.is_empty() {
-            return self.summary.clone();
+    pub(crate) fn read_under(&mut self, plan: Arc<Plan>) {
+        self.sum = self.sum.clone().under(plan);
+    }
+
+    /// The sum of everything so far.
+    pub(crate) fn snapshot(&mut self, plan: Arc<Plan>, batches: &mut Batches) -> Snapshot {
+        self.read_under(plan.clone());
+        if !self.waiting.is_empty() {
+            let (earlier, waiting) = (self.sum.clone(), batches.of(&self.waiting));
+            let sum = Snapshot::new(move || {
+                earlier.plus(&Vec::from_iter(waiting.iter().flat_map(|batch| batch.sketches())))
+            });
+            *self = Self { sum: sum.under(plan), ..Self::default() };
         }
-        let (earlier, waiting, plan) = (self.summary.clone(), batches.of(&self.waiting), plan.clone());
-        let snapshot = Snapshot::new(move || {
-            let new = Summary::of_sketches(&plan, waiting.iter().flat_map(|batch| batch.sketches()));
-            if earlier.frozen().total() == Count::ZERO {
-                return Frozen::new(&new);
-            }
-            let mut summary = earlier.frozen().thaw();
-            summary.add(&new);
-            Frozen::new(&summary)
-        });
-        if !self.awaits_plan_after(newest) {
-            *self = Self { summary: snapshot.clone(), ..Self::default() };
-        }
-        snapshot
+        self.sum.clone()
     }
 }

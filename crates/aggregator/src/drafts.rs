@@ -1,7 +1,7 @@
 //! Answers for minutes that have not settled, which must be added up from their windows.
 //!
 //! That is the dearest thing that can be asked of a replica. So it makes one such answer at a time, for all who
-//! were waiting when it began. The archive adds the newest windows to its running sum, on another thread.
+//! were waiting when it began. The archive does the work, on another thread.
 
 use std::collections::VecDeque;
 

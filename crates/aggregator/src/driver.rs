@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwall_archive::{Archive, Inquiry, Surroundings};
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
-use floodwall_sketch::Snapshot;
 use floodwall_wire::Message;
 use floodwall_wire::query::{Answer, Query, Reply, Request};
 use floodwall_wire::replica::Exchange;
@@ -17,7 +15,6 @@ use serde::Serialize;
 
 use crate::answers::Answers;
 use crate::drafts::Drafts;
-use crate::unpacker::Unpacker;
 use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
@@ -50,7 +47,6 @@ struct Driver {
     replica: Replica,
     archive: Archive,
     drafts: Drafts,
-    unpacker: Unpacker,
     answers: Answers,
     /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
@@ -85,20 +81,9 @@ pub async fn run(env: Env) {
         let env = &uplink.env;
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
-        let (drafts, unpacker) = (Drafts::default(), Unpacker::new(env.disk.clone()));
-        let (answers, summarising, rosters) = Default::default();
-        let mut driver = Driver {
-            uplink,
-            replica,
-            archive,
-            drafts,
-            unpacker,
-            answers,
-            summarising,
-            rosters,
-            started,
-            metrics,
-        };
+        let (drafts, answers, summarising, rosters) = Default::default();
+        let mut driver =
+            Driver { uplink, replica, archive, drafts, answers, summarising, rosters, started, metrics };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -164,10 +149,6 @@ impl Driver {
             self.replica.set_behind(busy_for >= BEHIND);
             tokio::select! {
                 biased;
-                copies = self.unpacker.next() => {
-                    let now = self.now();
-                    copies.into_iter().for_each(|copy| self.replica.handle_copy(copy, now));
-                }
                 input = self.uplink.next() => self.handle(input),
                 // Yielding lets the connections read, so an inbox that is empty after it means time to spare.
                 () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
@@ -209,7 +190,7 @@ impl Driver {
             let (snapshots, turn) = (self.replica.poll_summaries(self.now()), self.summarising.clone());
             if !snapshots.is_empty() {
                 drop(self.uplink.env.disk.offload(move || {
-                    snapshots.iter().for_each(|snapshot| _ = snapshot.frozen());
+                    snapshots.iter().for_each(|snapshot| _ = snapshot.sum());
                     drop(turn);
                 }));
             }
@@ -271,15 +252,13 @@ impl Driver {
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::MarkReplicated(epoch) => respond(self.replica.mark_replicated(epoch, now)),
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {
-                Ok((standing, counts)) => {
-                    match self.answers.begin(counts, question, self.uplink.plans().at(epoch).clone()) {
-                        Some(find) => {
-                            let work = move || respond(Reply::Part(standing.into_part(find())));
-                            drop(self.uplink.env.disk.offload(work));
-                        }
-                        None => respond(Reply::Unavailable("the replica is busy with other queries".into())),
+                Ok((standing, counts)) => match self.answers.begin(counts, question) {
+                    Some(find) => {
+                        let work = move || respond(Reply::Part(standing.into_part(find())));
+                        drop(self.uplink.env.disk.offload(work));
                     }
-                }
+                    None => respond(Reply::Unavailable("the replica is busy with other queries".into())),
+                },
                 Err(excuse) => respond(excuse),
             },
             Request::Saving(start) => respond(self.archive.saving(start)),
@@ -290,13 +269,6 @@ impl Driver {
             Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
             Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
         }
-    }
-
-    /// Has the summary made on another thread, unless it has been made already.
-    fn with_summary(&self, counts: Snapshot, then: impl FnOnce(Bytes) + Send + 'static) {
-        let is_ready = counts.is_ready();
-        let work = move || then(counts.summary());
-        if is_ready { work() } else { drop(self.uplink.env.disk.offload(work)) }
     }
 
     fn flush(&mut self) {
@@ -313,12 +285,11 @@ impl Driver {
                 }
                 Output::Donate { to, epoch, copy, counts } => {
                     let net = net.clone();
-                    self.with_summary(counts, move |summary| {
-                        let window = Exchange::Window(epoch, Some((copy, summary)));
+                    drop(self.uplink.env.disk.offload(move || {
+                        let window = Exchange::Window(epoch, Some((copy, counts.sum().clone()).into()));
                         net.send_bulk(&to, &Frame::new(&Message::Replica(window)));
-                    });
+                    }));
                 }
-                Output::Unpack(received) => self.unpacker.push(received),
                 Output::Sibling(to, exchange @ Exchange::Shares(_)) => {
                     net.send_bulk(&to, &Frame::new(&Message::Replica(exchange)));
                 }

@@ -13,7 +13,6 @@ mod replica;
 mod routes;
 mod siblings;
 mod streams;
-mod unpacker;
 mod watch;
 mod window;
 mod windows;
@@ -23,7 +22,6 @@ use floodwall_model::{Epoch, Instant, Time};
 pub use driver::run;
 pub use metrics::Metrics;
 pub use replica::{Output, Replica};
-pub use unpacker::{Received, Unpacked};
 
 /// One moment on both clocks.
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, ShardId};
-use floodwall_sketch::{Findings, Summary};
+use floodwall_sketch::{Findings, Snapshot, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
@@ -13,8 +13,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::peaks::{RunningPeaks, Second};
 use crate::sealed::{seal_extended, unseal_extended};
-use crate::sums::{Second, Sum, Sums};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
@@ -77,11 +77,26 @@ impl Draft {
             complete_seconds: complete as u8,
         }
     }
+
+    pub(crate) fn summary(&self) -> Summary {
+        Snapshot::minute(self.seconds.iter().map(|(_, second)| &second.counts))
+    }
 }
 
 impl Minute {
-    pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
-        let Sum { summary, peaks, .. } = sums.of(draft.start, draft.seconds.iter().map(|(_, second)| second));
+    pub(crate) fn render(draft: &Draft, peaks: &RunningPeaks) -> Self {
+        let peaks = peaks.of(draft.start, draft.seconds.iter().map(|(_, second)| second));
+        Self { peaks, ..Self::outline(draft).with_summary(&draft.summary()) }
+    }
+
+    pub(crate) fn with_summary(self, summary: &Summary) -> Self {
+        let packed =
+            zstd::encode_all(&*summary.encode(), COMPRESSION).expect("writing to memory cannot fail");
+        Self { summary: packed.into(), ..self }
+    }
+
+    /// All but its counts and its peaks.
+    pub(crate) fn outline(draft: &Draft) -> Self {
         let seconds = || draft.seconds.iter().map(|(standing, _)| standing);
         let mut missing: Vec<_> = seconds().flat_map(|part| &part.missing).chain(&draft.absent).collect();
         missing.sort_by_key(|missing| (missing.kind, &missing.name));
@@ -100,10 +115,8 @@ impl Minute {
             revised: seconds().any(|part| part.revised),
             shards: seconds().map(|part| part.shards).max().unwrap_or_default(),
             merit,
-            peaks: peaks.into_values().collect(),
-            summary: zstd::encode_all(&*summary.for_archive().encode(), COMPRESSION)
-                .expect("writing to memory cannot fail")
-                .into(),
+            peaks: Vec::new(),
+            summary: Bytes::new(),
             routing,
         }
     }

@@ -12,8 +12,8 @@ use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
+use crate::peaks::{RunningPeaks, Second};
 use crate::store::Store;
-use crate::sums::{Second, Sums};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -35,7 +35,7 @@ fn minute(start: Epoch) -> Minute {
         Second { epoch: start, version: 0, total: Count::ZERO, at_rest: true, counts: Snapshot::default() };
     Minute::render(
         &Draft { start, open: false, seconds: vec![(second, counts)], absent: None },
-        &Sums::default(),
+        &RunningPeaks::default(),
     )
 }
 

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 use floodwall_model::{Class, Plans, Time};
-use floodwall_sketch::{Breakdown, By, Frozen, Question, Sample, Scope, Sketch, Sketcher, Summary};
+use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketch, Sketcher, Snapshot};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -96,11 +96,15 @@ fn main() {
         let mut sums = Vec::new();
         for length in (1..12).map(|power| 1 << power) {
             let began = Instant::now();
-            sums.extend(Sketch::sum(rates.iter().copied().filter(|it| it.epochs.clone().count() == length)));
+            sums.push(Sketch::sum(&Vec::from_iter(
+                rates.iter().copied().filter(|it| it.epochs.clone().count() == length),
+            )));
             merging += began.elapsed() / length as u32;
         }
         let began = Instant::now();
-        let frozen = Frozen::new(&Summary::of_sketches(&plan, seconds.into_iter().chain(&sums)));
+        let sum =
+            Snapshot::default().under(plan.clone()).plus(&Vec::from_iter(seconds.into_iter().chain(&sums)));
+        let window = Snapshot::ready(sum).under(plan.clone());
         merging += began.elapsed();
         let question = Question::rows(Breakdown {
             by: By::Subnet,
@@ -109,8 +113,8 @@ fn main() {
             limit: usize::MAX,
         });
         let began = Instant::now();
-        std::hint::black_box(frozen.thaw_for(&question).find(&question, Some(&plan)));
-        (answering, kept) = (answering.max(began.elapsed()), kept + frozen.bytes().len());
+        std::hint::black_box(window.find(&question));
+        (answering, kept) = (answering.max(began.elapsed()), kept + window.sum().size());
     }
     let merging = merging.as_nanos() as f64 / (rate as usize * COLLECTORS) as f64;
     println!(

@@ -6,64 +6,21 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use floodwall_model::{Class, Count, Epoch, Plan, ShardId};
+use floodwall_model::{Count, Epoch, Plan, ShardId};
 
 use crate::address::Address;
-use crate::log::{Amounts, Log, Piece};
+use crate::by_class::ByClass;
+use crate::log::{Log, Piece};
 use crate::routes::{Route, Routes};
-use crate::sketch::Writer;
+use crate::sketch::{Key, Writer};
 use crate::{COLLECTOR_BOUND, Sketch};
-
-/// A sum for each class, which costs nothing for the classes that do not occur.
-#[derive(Default)]
-#[repr(C)]
-pub(crate) struct ByClass {
-    present: u16,
-    counts: [Count; Class::ALL.len()],
-}
-
-impl ByClass {
-    #[inline(always)]
-    pub(crate) fn add(&mut self, class: usize, count: Count) {
-        self.counts[class] += count;
-        self.present |= 1 << class;
-    }
-
-    /// Takes out the sums in order of class. The iterator must be run to its end.
-    #[inline(always)]
-    pub(crate) fn drain(&mut self) -> impl Iterator<Item = (Class, Count)> {
-        (0..self.present.count_ones()).map(move |_| {
-            let class = self.present.trailing_zeros() as usize % Class::ALL.len();
-            self.present &= self.present - 1;
-            (Class::ALL[class], std::mem::take(&mut self.counts[class]))
-        })
-    }
-}
-
-/// The sums of the pieces that share a range and a subnet.
-struct Counter {
-    pieces: Range<u32>,
-    lines: Range<u32>,
-    shard: ShardId,
-    starts_subnet: bool,
-    /// The most that any one host has.
-    most: Count,
-}
 
 #[derive(Default)]
 pub(crate) struct Encoder {
     /// Of the plan that was last used.
     routes: Option<Routes>,
     sorting: Log,
-    sums: Sums,
     writers: Vec<Writer>,
-}
-
-#[derive(Default)]
-struct Sums {
-    /// By family.
-    counters: [Vec<Counter>; 2],
-    lines: Vec<(Class, Count)>,
 }
 
 impl Encoder {
@@ -79,15 +36,14 @@ impl Encoder {
         self.routes.take_if(|routes| routes.plan != plan.version);
         let routes = self.routes.get_or_insert_with(|| Routes::of(plan));
         log.sort(&mut self.sorting);
-        self.sums.lines.clear();
-        self.sums.add_up(&log.v4, &log.amounts, &routes.v4);
-        self.sums.add_up(&log.v6, &log.amounts, &routes.v6);
-
-        let total: Count = self.sums.lines.iter().map(|(_, count)| *count).sum();
+        let total = owned(&log.v4, &log.large, &routes.v4) + owned(&log.v6, &log.large, &routes.v6);
         let allowance = unspent + total.map(|amount| amount / COLLECTOR_BOUND);
+
         self.writers.resize_with(plan.shards.into(), Writer::default);
-        self.sums.write(&log.v4, &log.amounts, allowance.map(spend), &mut self.writers);
-        self.sums.write(&log.v6, &log.amounts, allowance.map(spend), &mut self.writers);
+        self.writers.iter_mut().for_each(|writer| writer.layout.unit = log.unit.max(1));
+        let pass = Pass { large: &log.large, floor: allowance.map(spend) };
+        pass.write(&log.v4, &routes.v4, &mut self.writers);
+        pass.write(&log.v6, &routes.v6, &mut self.writers);
 
         let spent = self.writers.iter().fold(Count::ZERO, |most, writer| most.zip(writer.floor(), u64::max));
         for (shard, writer) in (0..).zip(&mut self.writers).filter(|(_, writer)| !writer.is_empty()) {
@@ -97,85 +53,116 @@ impl Encoder {
     }
 }
 
-impl Sums {
-    /// Makes the counters of one family's sorted pieces, as if no host were listed.
-    fn add_up<A: Address>(&mut self, pieces: &[(A, Piece)], amounts: &Amounts, mut routes: &[Route<A>]) {
-        self.counters[A::FAMILY].clear();
-        let (mut by_class, mut from) = (ByClass::default(), 0);
-        while let Some(&(host, _)) = pieces.get(from) {
-            let (route, first) = (Route::seek(&mut routes, host), A::first_of(host.subnet()));
-            let rest = &pieces[from..];
-            let (most, len) = sum(rest, route.last.min(host.last_of_subnet()), amounts, &mut by_class);
-            let first_line = self.lines.len();
-            self.lines.extend(by_class.drain());
-            match route.shard {
-                Some(shard) => self.counters[A::FAMILY].push(Counter {
-                    pieces: from as u32..(from + len) as u32,
-                    lines: first_line as u32..self.lines.len() as u32,
-                    shard,
-                    starts_subnet: route.first <= first,
-                    most,
-                }),
-                None => self.lines.truncate(first_line),
-            }
-            from += len;
+/// The sum of the sorted pieces that are for customers.
+fn owned<A: Address>(mut pieces: &[(A, Piece)], large: &[Count], mut routes: &[Route<A>]) -> Count {
+    let mut total = Count::ZERO;
+    while let Some(&(host, _)) = pieces.first() {
+        let route = Route::seek(&mut routes, host);
+        let (run, rest) = pieces.split_at(through(pieces, route.last_alike));
+        if route.shard.is_some() {
+            total += run.iter().map(|(_, piece)| piece.count(large)).sum();
         }
+        pieces = rest;
     }
+    total
+}
 
-    /// Only the few counters that hold a host over the floor have their pieces read again.
-    fn write<A: Address>(
-        &self,
-        pieces: &[(A, Piece)],
-        amounts: &Amounts,
-        floor: Count,
-        writers: &mut [Writer],
-    ) {
-        let span = |range: &Range<u32>| range.start as usize..range.end as usize;
-        let (mut listed, mut unlisted, mut lines) = (ByClass::default(), ByClass::default(), Vec::new());
-        for counter in &self.counters[A::FAMILY] {
-            let (pieces, writer) = (&pieces[span(&counter.pieces)], &mut writers[usize::from(counter.shard)]);
-            let address = if counter.starts_subnet { A::first_of(pieces[0].0.subnet()) } else { pieces[0].0 };
-            if counter.most.within(floor) {
-                writer.push(address, Some(counter.most), &self.lines[span(&counter.lines)]);
-                continue;
-            }
-            let mut most = Count::ZERO;
-            let mut rest = pieces;
-            while let Some(&(host, _)) = rest.first() {
-                let (whole, len) = sum(rest, host, amounts, &mut listed);
-                if whole.within(floor) {
-                    most = most.zip(whole, u64::max);
-                    listed.drain().for_each(|(class, count)| unlisted.add(class as usize, count));
-                } else {
-                    lines.splice(.., listed.drain());
-                    writer.push(host, None, &lines);
-                }
-                rest = &rest[len..];
-            }
-            lines.splice(.., unlisted.drain());
-            writer.push(address, Some(most), &lines);
-        }
+/// How many of some sorted pieces are for addresses up to `last`. It costs the logarithm of the answer.
+fn through<A: Address>(pieces: &[(A, Piece)], last: A) -> usize {
+    let mut reach = 2;
+    while pieces.get(reach).is_some_and(|(host, _)| *host <= last) {
+        reach *= 4;
+    }
+    pieces[..reach.min(pieces.len())].partition_point(|(host, _)| *host <= last)
+}
+
+/// The unlisted hosts of one row in one subnet.
+#[derive(Default)]
+struct Counter {
+    by_class: ByClass,
+    /// The most that any one host has.
+    most: Count,
+}
+
+impl Counter {
+    #[inline]
+    fn write<A: Address>(&mut self, key: Key<A>, writer: &mut Writer) {
+        writer.push(key, std::mem::take(&mut self.most), self.by_class.drain());
     }
 }
 
-/// Adds sorted pieces up by class, through those of `last`. Returns the most that any one host has, and how many
-/// pieces those were. No processor could predict where one host's end, so this has no branch for that.
-#[inline(always)]
-fn sum<A: Address>(
-    pieces: &[(A, Piece)],
-    last: A,
-    amounts: &Amounts,
-    by_class: &mut ByClass,
-) -> (Count, usize) {
-    let (mut before, mut of_host, mut most) = (A::default(), Count::ZERO, Count::ZERO);
-    for (at, &(host, piece)) in pieces.iter().enumerate() {
-        if host > last {
-            return (most, at);
+/// One pass over a sorted log.
+#[derive(Clone, Copy)]
+struct Pass<'a> {
+    large: &'a [Count],
+    /// A host with more than this is listed.
+    floor: Count,
+}
+
+impl Pass<'_> {
+    /// The row that is at least as wide as a subnet has one counter there, however many narrower rows cut it up.
+    fn write<A: Address>(self, mut pieces: &[(A, Piece)], mut routes: &[Route<A>], writers: &mut [Writer]) {
+        let (mut wide, mut narrow, mut listed) = <(Counter, Counter, ByClass)>::default();
+        while let Some(&(first, _)) = pieces.first() {
+            let (end, mut wide_shard) = (first.last_of_subnet(), None);
+            while let Some(&(host, _)) = pieces.first().filter(|(host, _)| *host <= end) {
+                let Route { last, shard, prefix_len, .. } = Route::seek(&mut routes, host);
+                let Some(shard) = shard.map(usize::from) else {
+                    pieces = &pieces[through(pieces, last)..];
+                    continue;
+                };
+                let is_narrow = prefix_len > A::SUBNET_BITS;
+                let counter = if is_narrow { &mut narrow } else { &mut wide };
+                while let Some(heavy) = self.count(&mut pieces, last.min(end), counter) {
+                    let (own, rest) = pieces.split_at(through(pieces, heavy));
+                    own.iter().for_each(|(_, piece)| listed.add(piece.class(), piece.count(self.large)));
+                    writers[shard].push(
+                        Key { address: heavy, len: Key::<A>::LISTED },
+                        Count::ZERO,
+                        listed.drain(),
+                    );
+                    pieces = rest;
+                }
+                if is_narrow {
+                    narrow.write(
+                        Key { address: host.truncated(prefix_len), len: prefix_len },
+                        &mut writers[shard],
+                    );
+                } else {
+                    wide_shard = Some(shard);
+                }
+            }
+            if let Some(shard) = wide_shard {
+                wide.write(
+                    Key { address: A::first_of(first.subnet()), len: A::SUBNET_BITS },
+                    &mut writers[shard],
+                );
+            }
         }
-        let (count, goes_on) = (amounts.count(piece), std::mem::replace(&mut before, host) == host);
-        by_class.add(piece.class(), count);
-        of_host = of_host.map(|amount| select_unpredictable(goes_on, amount, 0)) + count;
-        most = most.zip(of_host, u64::max);
     }
-    (most, pieces.len())
+
+    /// Moves pieces into a counter, through those of `last`. It stops before a host that must be listed, and returns it.
+    /// No processor could predict where one host's pieces end, so this has no branch for that.
+    #[inline(always)]
+    fn count<A: Address>(self, pieces: &mut &[(A, Piece)], last: A, counter: &mut Counter) -> Option<A> {
+        let (all, mut taken, mut heavy) = (*pieces, 0, None);
+        let (mut before, mut of_host, mut most) = (A::default(), Count::ZERO, counter.most);
+        while let Some(&(host, piece)) = all.get(taken).filter(|(host, _)| *host <= last) {
+            let (count, goes_on) = (piece.count(self.large), std::mem::replace(&mut before, host) == host);
+            most = most.zip(of_host, |most, ended| most.max(select_unpredictable(goes_on, 0, ended)));
+            of_host = of_host.map(|amount| select_unpredictable(goes_on, amount, 0)) + count;
+            if !of_host.within(self.floor) {
+                for (_, piece) in all[..taken].iter().rev().take_while(|(earlier, _)| *earlier == host) {
+                    counter.by_class.remove(piece.class(), piece.count(self.large));
+                    taken -= 1;
+                }
+                (heavy, of_host) = (Some(host), Count::ZERO);
+                break;
+            }
+            counter.by_class.add(piece.class(), count);
+            taken += 1;
+        }
+        (*pieces, counter.most) = (&all[taken..], most.zip(of_host, u64::max));
+        heavy
+    }
 }

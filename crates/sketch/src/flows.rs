@@ -148,7 +148,7 @@ impl Flows {
             self.seconds -= 1 << power;
             if packets | bytes != 0 {
                 let class = Class::ALL[usize::from(flow.head) % Class::ALL.len()];
-                runs[power as usize].add(flow.host.ip(), class, Count { records: 0, packets, bytes });
+                runs[power as usize].add(flow.host.ip(), class, Count { records: 0, packets, bytes }, 1);
             }
             if flow.seconds > 0 {
                 later[power as usize].push(flow);

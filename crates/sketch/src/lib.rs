@@ -2,29 +2,33 @@
 //!
 //! Every packet is counted in exactly one place: on the list, under its host, or in the counter of its
 //! subnet. So totals, rows and subnets are exact, a host's listed traffic is a lower bound, and that plus a
-//! floor is an upper bound. A [`Sketcher`] makes [`Sketch`]es at a collector; an aggregator adds them up and
-//! answers with a [`Summary`]. `docs/sketches.md` has the proof.
+//! floor is an upper bound. A [`Sketcher`] makes [`Sketch`]es at a collector; an aggregator keeps their sum as a
+//! [`Snapshot`], and answers from its [`Summary`]. `docs/sketches.md` has the proof.
 
 mod address;
+mod by_class;
 mod encoder;
 mod flows;
 mod log;
 mod old_blocks;
+mod peaks;
 mod radix;
 mod routes;
 mod sample;
 mod sketch;
 mod sketcher;
+mod snapshot;
 mod summary;
 mod varint;
 
 pub use old_blocks::OldBlock;
+pub use peaks::{Peak, Peaks};
 pub use sample::{Sample, Treatment};
 pub use sketch::{Entry, Sketch};
 pub use sketcher::Sketcher;
+pub use snapshot::Snapshot;
 pub use summary::{
-    Answer, Bounds, Breakdown, By, Cell, Findings, Frozen, Key, Line, MalformedSummary, Peak, Question,
-    Scope, Snapshot, Summary,
+    Answer, Bounds, Breakdown, By, Cell, Findings, Key, Line, MalformedSummary, Question, Scope, Summary,
 };
 
 /// The promised error is one part in this many of a window's total. Three stages share it.

@@ -1,76 +1,45 @@
 //! The traffic of one second as it came, until it is sketched.
 //!
-//! Adding only appends, because counters that are touched at every tick are cold at every tick. Nearly every
-//! record is a few packets at one of a few sampling rates, and such an IPv4 record takes eight bytes.
+//! Adding only appends, because counters that are touched at every tick are cold at every tick. Nearly every piece
+//! of IPv4 traffic takes twelve bytes.
 
 use std::net::IpAddr;
 
 use floodwall_model::{Class, Count};
 
-use crate::Sample;
 use crate::address::{Address, V6};
 use crate::radix;
+use crate::varint::gcd;
 
-/// Some traffic to one host. From the top: 4 bits of class, and one that marks a large piece. The other 27 are then
-/// the index of its count. In a small piece they are a rate's slot, and one record's packets and bytes before scaling.
+/// Some traffic to one host. From the top: 4 bits of class, one that marks a large piece, one for a record, packets
+/// and bytes. A large piece has the index of its count in place of the last three.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Piece(u32);
+#[repr(C, packed(4))]
+pub(crate) struct Piece(u64);
 
-const CLASS_SHIFT: u32 = 28;
-const LARGE: u32 = 1 << 27;
-const RATE_SLOTS: usize = 16;
-const PACKET_BITS: u32 = 7;
-const BYTE_BITS: u32 = 16;
+const CLASS_SHIFT: u32 = 60;
+const LARGE: u64 = 1 << 59;
+const PACKET_BITS: u32 = 24;
+const BYTE_BITS: u32 = 34;
 
 impl Piece {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn class(self) -> usize {
         (self.0 >> CLASS_SHIFT) as usize
     }
-}
 
-/// What pieces refer to.
-#[derive(Default)]
-pub(crate) struct Amounts {
-    /// Zero marks a free slot.
-    rates: [u32; RATE_SLOTS],
-    /// The slot of the last piece, which is nearly always that of the next.
-    slot: usize,
-    large: Vec<Count>,
-}
-
-impl Amounts {
+    /// `large` is that of its log.
     #[inline(always)]
-    fn small(&mut self, sample: &Sample) -> Option<Piece> {
-        if sample.packets >> PACKET_BITS | sample.bytes >> BYTE_BITS != 0
-            || sample.rate == 0
-            || sample.is_rest
-        {
-            return None;
-        }
-        if self.rates[self.slot % RATE_SLOTS] != sample.rate {
-            self.slot = self.rates.iter().position(|rate| *rate == sample.rate || *rate == 0)?;
-            self.rates[self.slot] = sample.rate;
-        }
-        let amounts =
-            ((self.slot as u32) << PACKET_BITS | sample.packets as u32) << BYTE_BITS | sample.bytes as u32;
-        Some(Piece((sample.class as u32) << CLASS_SHIFT | amounts))
-    }
-
-    #[inline]
-    fn large(&mut self, class: Class, count: Count) -> Piece {
-        self.large.push(count);
-        Piece((class as u32) << CLASS_SHIFT | LARGE | (self.large.len() as u32 - 1))
-    }
-
-    #[inline(always)]
-    pub(crate) fn count(&self, Piece(bits): Piece) -> Count {
+    pub(crate) fn count(self, large: &[Count]) -> Count {
+        let bits = self.0;
         if bits & LARGE != 0 {
-            return self.large[(bits % LARGE) as usize];
+            return large[(bits % LARGE) as usize];
         }
-        let rate = u64::from(self.rates[(bits >> (PACKET_BITS + BYTE_BITS)) as usize % RATE_SLOTS]);
-        let (packets, bytes) = ((bits >> BYTE_BITS) % (1 << PACKET_BITS), bits % (1 << BYTE_BITS));
-        Count { records: 1, packets: u64::from(packets) * rate, bytes: u64::from(bytes) * rate }
+        Count {
+            records: bits >> (PACKET_BITS + BYTE_BITS) & 1,
+            packets: (bits >> BYTE_BITS) % (1 << PACKET_BITS),
+            bytes: bits % (1 << BYTE_BITS),
+        }
     }
 }
 
@@ -78,7 +47,9 @@ impl Amounts {
 pub(crate) struct Log {
     pub(crate) v4: Vec<(u32, Piece)>,
     pub(crate) v6: Vec<(V6, Piece)>,
-    pub(crate) amounts: Amounts,
+    pub(crate) large: Vec<Count>,
+    /// It divides all the packets and bytes. Zero while there are none.
+    pub(crate) unit: u64,
 }
 
 impl Log {
@@ -86,27 +57,33 @@ impl Log {
         self.v4.len() + self.v6.len()
     }
 
-    /// Adds all of a sample.
+    /// `unit` divides the packets and the bytes.
     #[inline(always)]
-    pub(crate) fn add_sample(&mut self, sample: &Sample) {
-        match self.amounts.small(sample) {
-            Some(piece) => self.push(sample.dst, piece),
-            None => self.add(sample.dst, sample.class, sample.count()),
+    pub(crate) fn add(&mut self, host: IpAddr, class: Class, count: Count, unit: u32) {
+        if self.unit != 1 && self.unit != unit.into() {
+            self.unit = gcd(unit.into(), self.unit);
         }
-    }
-
-    #[inline]
-    pub(crate) fn add(&mut self, host: IpAddr, class: Class, count: Count) {
-        let piece = self.amounts.large(class, count);
-        self.push(host, piece);
-    }
-
-    #[inline(always)]
-    fn push(&mut self, host: IpAddr, piece: Piece) {
+        let Count { records, packets, bytes } = count;
+        let amounts = if records >> 1 | packets >> PACKET_BITS | bytes >> BYTE_BITS == 0 {
+            (records << PACKET_BITS | packets) << BYTE_BITS | bytes
+        } else {
+            self.add_large(count)
+        };
+        let piece = Piece((class as u64) << CLASS_SHIFT | amounts);
         match host {
             IpAddr::V4(host) => self.v4.push((host.to_bits(), piece)),
             IpAddr::V6(host) => self.v6.push((host.into(), piece)),
         }
+    }
+
+    #[cold]
+    fn add_large(&mut self, count: Count) -> u64 {
+        // Sums of pieces this large may saturate, and then nothing divides them.
+        if count.packets.max(count.bytes) >> 40 != 0 {
+            self.unit = 1;
+        }
+        self.large.push(count);
+        LARGE | (self.large.len() as u64 - 1)
     }
 
     /// Puts the pieces in order of address. `buffer` is only that.
@@ -122,7 +99,7 @@ impl Log {
     pub(crate) fn clear(&mut self) {
         self.v4.clear();
         self.v6.clear();
-        self.amounts.large.clear();
-        self.amounts.rates = [0; RATE_SLOTS];
+        self.large.clear();
+        self.unit = 0;
     }
 }

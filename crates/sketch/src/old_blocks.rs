@@ -3,14 +3,13 @@
 //! Entries come in runs of one address family. Each starts with a byte that has a form in its high half and a class
 //! in its low half, and its address follows as a gap.
 
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
 use floodwall_model::{Class, Count, Epoch};
 use serde::Deserialize;
 
 use crate::Sketch;
-use crate::address::V6;
 use crate::sketch::Writer;
 use crate::varint::{take, take_or};
 
@@ -30,7 +29,7 @@ pub struct OldBlock {
     epoch: Epoch,
     plan: u64,
     total: Count,
-    floor: Count,
+    _floor: Count,
     entries: Bytes,
 }
 
@@ -63,14 +62,16 @@ impl OldBlock {
             } else {
                 Count { records, packets: take(input)?, bytes: take(input)? }
             };
-            // Each class has a counter of its own here, and their floors add up. An answer is capped at the bound.
-            let floor = (step & 1 == 1).then(|| self.floor.zip(count, u64::min));
-            let lines = [(Class::ALL[usize::from(head & 15)], count)];
-            if is_v6 {
-                writer.push(V6::from(Ipv6Addr::from_bits(u128::from(position) << 80 | low)), floor, &lines);
-            } else {
-                writer.push(position as u32, floor, &lines);
-            }
+            // A counter is named by one address of its row. Its floor is then its sum, and an answer caps that at the bound.
+            let host = match is_v6 {
+                true => IpAddr::from(Ipv6Addr::from_bits(u128::from(position) << 80 | low)),
+                false => Ipv4Addr::from_bits(position as u32).into(),
+            };
+            writer.push_any(
+                host.into(),
+                (step & 1 == 1).then_some(count),
+                &[(Class::ALL[usize::from(head & 15)], count)],
+            );
         }
         let sketch = writer.finish(self.epoch..self.epoch.checked_add(1)?, self.plan);
         (self.plan != ECHO && sketch.total == self.total).then_some(sketch)

@@ -9,10 +9,13 @@ use crate::address::{Address, V6};
 /// A run of addresses that have one row and one shard, or no row.
 #[derive(Clone, Copy)]
 pub(crate) struct Route<A> {
-    pub(crate) first: A,
     pub(crate) last: A,
+    /// The end of the routes from here on that all have a customer, or all have none.
+    pub(crate) last_alike: A,
     /// `None` if no customer has them.
     pub(crate) shard: Option<ShardId>,
+    /// Of their row.
+    pub(crate) prefix_len: u8,
 }
 
 impl<A: Address> Route<A> {
@@ -40,7 +43,7 @@ pub(crate) struct Routes {
 impl Routes {
     pub(crate) fn of(plan: &Plan) -> Self {
         let places: Vec<_> = plan.customers.rows().iter().map(|row| plan.place(row)).collect();
-        let shard = |address| plan.customers.owner(address).map(|row| places[row as usize].shard_at(address));
+        let place = |address| plan.customers.owner(address).map(|row| &places[row as usize]);
         let (mut v4, mut v6) = (vec![u32::MAX.into()], vec![u128::MAX]);
         for (piece, _) in places.iter().flat_map(Place::pieces) {
             let ends = if piece.addr().is_ipv4() { &mut v4 } else { &mut v6 };
@@ -52,20 +55,28 @@ impl Routes {
         }
         Self {
             plan: plan.version,
-            v4: between(v4, |bits| bits as u32, shard),
-            v6: between(v6, |bits| Ipv6Addr::from_bits(bits).into(), shard),
+            v4: between(v4, |bits| bits as u32, place),
+            v6: between(v6, |bits| Ipv6Addr::from_bits(bits).into(), place),
         }
     }
 }
 
-fn between<A: Address>(
+fn between<'a, A: Address>(
     mut ends: Vec<u128>,
     address: fn(u128) -> A,
-    shard: impl Fn(IpAddr) -> Option<ShardId>,
+    place: impl Fn(IpAddr) -> Option<&'a Place>,
 ) -> Vec<Route<A>> {
     ends.sort_unstable();
     ends.dedup();
-    let firsts = [0].into_iter().chain(ends.iter().map(|end| end.wrapping_add(1)));
-    let each = firsts.zip(&ends).map(|(first, last)| (address(first), address(*last)));
-    each.map(|(first, last)| Route { first, last, shard: shard(last.ip()) }).collect()
+    let route = |last: A| {
+        let place = place(last.ip());
+        let prefix_len = place.map_or(0, |place| place.row().prefix_len());
+        Route { last, last_alike: last, shard: place.map(|place| place.shard_at(last.ip())), prefix_len }
+    };
+    let mut routes: Vec<_> = ends.into_iter().map(address).map(route).collect();
+    for alike in routes.chunk_by_mut(|a, b| a.shard.is_some() == b.shard.is_some()) {
+        let last = alike[alike.len() - 1].last;
+        alike.iter_mut().for_each(|route| route.last_alike = last);
+    }
+    routes
 }

@@ -86,7 +86,7 @@ impl Sketcher {
     pub fn add(&mut self, sample: &Sample) {
         let epoch = sample.end.epoch();
         if sample.start >= Time::start_of(epoch) {
-            self.log(epoch).add_sample(sample);
+            self.log(epoch).add(sample.dst, sample.class, sample.count(), sample.rate);
         } else {
             self.spread(sample);
         }
@@ -122,14 +122,14 @@ impl Sketcher {
     fn spread(&mut self, sample: &Sample) {
         let (&Sample { dst, class, .. }, last) = (sample, sample.end.epoch());
         let before_last = sample.before(Time::start_of(last));
-        self.log(last).add(dst, class, sample.count().zip(before_last, u64::wrapping_sub));
+        self.log(last).add(dst, class, sample.count().zip(before_last, u64::wrapping_sub), 1);
         if sample.start.epoch() + 1 == last {
             self.pieces += 1;
             return match self.seconds.get_mut(&(last - 1)) {
                 Some(second) => &mut second.log,
                 None => self.log(last - 1),
             }
-            .add(dst, class, before_last);
+            .add(dst, class, before_last, 1);
         }
         let [start, shown_from] =
             [LONGEST_FLOW, SHOWN].map(|back| sample.start.max(Time::start_of(last - back)));

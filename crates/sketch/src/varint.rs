@@ -37,11 +37,18 @@ pub(crate) fn put_word(out: &mut Vec<u8>, (word, length): (u64, u32)) {
     out.truncate(end);
 }
 
+/// Makes odd the integer under 2^56 with which `spelled` starts.
 #[inline]
+pub(crate) fn set_lowest_bit(spelled: &mut [u8]) {
+    let bit = spelled[0].trailing_zeros() + 1;
+    spelled[bit as usize / 8] |= 1 << (bit % 8);
+}
+
+#[inline(always)]
 pub(crate) fn take(input: &mut &[u8]) -> Option<u64> {
     let word = u64::from_le_bytes(match input.first_chunk() {
         Some(word) => *word,
-        None => std::array::from_fn(|at| input.get(at).copied().unwrap_or(0)),
+        None => padded(input),
     });
     if word as u8 == 0 {
         let (value, rest) = input.get(1..)?.split_first_chunk()?;
@@ -53,8 +60,13 @@ pub(crate) fn take(input: &mut &[u8]) -> Option<u64> {
     Some(word >> length & ((1 << (7 * length)) - 1))
 }
 
+#[cold]
+fn padded(input: &[u8]) -> [u8; 8] {
+    std::array::from_fn(|at| input.get(at).copied().unwrap_or(0))
+}
+
 /// The next integer if it `is_there`, and else `default`. Which of the two may vary at random too.
-#[inline]
+#[inline(always)]
 pub(crate) fn take_or(input: &mut &[u8], is_there: bool, default: u64) -> Option<u64> {
     let mut rest = *input;
     match take(&mut rest) {
@@ -64,6 +76,14 @@ pub(crate) fn take_or(input: &mut &[u8], is_there: bool, default: u64) -> Option
         }
         None => (!is_there).then_some(default),
     }
+}
+
+/// The greatest common divisor. That of zero and another number is the other.
+pub(crate) fn gcd(mut a: u64, mut b: u64) -> u64 {
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
 }
 
 #[cfg(test)]

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Class, Count, Epoch, Place, Plan, Plans, Time};
-use floodwall_sketch::{Answer, Breakdown, By, Key, Question, Sample, Scope, Sketch, Sketcher, Summary};
+use floodwall_model::{Class, Count, Epoch, Place, Plan, Plans, Protocol, Time};
+use floodwall_sketch::{
+    Answer, Breakdown, By, Key, Peak, Peaks, Question, Sample, Scope, Sketch, Sketcher, Snapshot, Summary,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,9 +22,12 @@ fn answer(plan: &Plan, sketches: &[(u16, Sketch)], epoch: Epoch, question: &Ques
         let own = sketches.iter().filter(|(to, sketch)| *to == shard && sketch.epochs.contains(&epoch));
         let own: Vec<_> = own.map(|(_, sketch)| sketch).collect();
         let (early, late) = own.split_at(own.len() / 2);
-        let mut summary = Summary::of_sketches(plan, &Sketch::sum(early.iter().copied()));
-        summary.add(&Summary::of_sketches(plan, late.iter().copied()));
-        Summary::decode(&summary.for_archive().encode()).unwrap().find(question, Some(plan))
+        let early = Snapshot::default().under(plan.clone().into()).plus(&[&Sketch::sum(early)]);
+        let window = Snapshot::ready(early).under(plan.clone().into()).plus(late);
+        let window = Snapshot::ready(window).under(plan.clone().into());
+        assert_eq!(window.find(question), Summary::of(plan, window.sum(), None).find(question, Some(plan)));
+        let minute = Snapshot::minute([&window]);
+        Summary::decode(&minute.encode()).unwrap().find(question, Some(plan))
     };
     let parts: Vec<_> = (0..plan.shards).map(of_shard).collect();
     Answer::add_up(question, &[], &parts.iter().collect::<Vec<_>>())
@@ -132,6 +137,10 @@ fn assert_bound_is_kept(plan: Arc<Plan>) {
                 truth.packets <= slack.packets || found.rows.iter().any(|(key, _)| *key == Key::Host(*host))
             );
         }
+        for by in [By::Customer, By::Prefix, By::Subnet, By::Protocol] {
+            let rows = Breakdown { by, protocol: Some(Protocol::Udp), scope: Scope::All, limit: 2 };
+            assert!(!answer(&plan, &sketches, epoch, &Question::rows(rows)).rows.is_empty());
+        }
         let mut by_row = BTreeMap::<_, Count>::new();
         for (host, count) in &hosts {
             *by_row
@@ -240,4 +249,58 @@ fn a_subnet_that_two_shards_share_can_be_the_heaviest_though_it_is_on_neither() 
     let question = Question::rows(Breakdown { limit: 1, ..rows(By::Subnet).breakdown.unwrap() });
     let [(key, bounds)] = &answer(&plan, &sketcher.take_all(), START, &question).rows[..] else { panic!() };
     assert_eq!((key.to_string(), bounds.upper.packets), ("10.0.0.0/24".to_owned(), 12));
+}
+
+#[test]
+fn light_hosts_of_many_small_collectors_leave_the_list_and_keep_the_bound() {
+    let (plan, at) = (plan(["10.0.0.0/16", "10.0.3.0/28", "10.0.3.77/32"], 1), Time::start_of(START));
+    let host = |n: u16| IpAddr::from([10, 0, (n >> 8) as u8, n as u8]);
+    let of_collector = |collector: u16| {
+        let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
+        for n in (0..1000).map(|n| n * 20 + collector).chain([0; 100]) {
+            sketcher.add(&sample(host(n), at, at, 1, 100));
+        }
+        sketcher.take_all()
+    };
+    let sketches: Vec<_> = (0..20).flat_map(of_collector).collect();
+    let question = Question {
+        breakdown: rows(By::Host).breakdown,
+        ..Question::counts((0..20_000).map(|n| host(n).into()), None)
+    };
+    let found = answer(&plan, &sketches, START, &question);
+    assert_eq!((found.total.packets, found.rows.len(), &found.rows[0].0), (22_000, 1, &Key::Host(host(0))));
+    for (n, bounds) in found.counts.iter().enumerate() {
+        let truth = if n == 0 { 2001 } else { 1 };
+        assert!((truth..=truth + 22).contains(&bounds.unwrap().upper.packets), "{n}: {bounds:?}");
+    }
+}
+
+#[test]
+fn amounts_too_large_to_add_saturate_alike_in_the_lines_and_the_total() {
+    let (plan, at) = (plan(["10.0.0.0/24"], 1), Time::start_of(START));
+    let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
+    let huge = Sample { rate: 1000, ..sample([10, 0, 0, 1].into(), at, at, u64::MAX / 1500, 1 << 50) };
+    (0..2).for_each(|_| sketcher.add(&huge));
+    let found = answer(&plan, &sketcher.take_all(), START, &rows(By::Host));
+    assert_eq!(
+        [found.total, found.rows[0].1.upper],
+        [Count { records: 2, packets: u64::MAX, bytes: 2000 << 50 }; 2]
+    );
+}
+
+#[test]
+fn a_rows_peaks_are_those_of_its_own_hosts_subnets_and_seconds() {
+    let plan = plan(["10.0.0.0/22", "10.0.0.16/28"], 1);
+    let mut peaks = Peaks::new(plan.clone());
+    let first: &[_] = &[([10, 0, 0, 1], 5), ([10, 0, 0, 17], 50), ([10, 0, 0, 99], 6), ([10, 0, 1, 1], 7)];
+    for second in [first, &[([10, 0, 1, 1], 9), ([10, 0, 0, 17], 20), ([10, 0, 0, 18], 40)]] {
+        let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
+        second
+            .iter()
+            .for_each(|(host, packets)| sketcher.add(&sample((*host).into(), Time(0), Time(0), *packets, 0)));
+        peaks.add(&Sketch::sum(&[&sketcher.take_all()[0].1]));
+    }
+    let packets = |Peak { host, subnet, prefix }| [host.packets, subnet.packets, prefix.packets];
+    let found: BTreeMap<_, _> = peaks.iter().map(|(row, peak)| (row.prefix, packets(peak))).collect();
+    assert_eq!(Vec::from_iter(found.into_values()), [[9, 11, 18], [50, 60, 60]]);
 }

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use floodwall_model::{Count, Epoch, NodeName, Volume};
+use floodwall_sketch::Sketch;
 use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,8 @@ use crate::dual::Source;
 pub enum Exchange {
     Beat(Beat),
     FetchWindow(Epoch),
-    /// With its counts as an encoded `floodwall_sketch::Summary`. `None` if the sender does not have the window.
-    Window(Epoch, Option<(WindowCopy, Bytes)>),
+    /// With the sum of its sketches. `None` if the sender does not have the window.
+    Window(Epoch, Option<Box<(WindowCopy, Sketch)>>),
     FetchShares(Vec<IpNet>),
     /// One of the answers to `FetchShares`.
     Shares(Vec<FloodShares>),

@@ -47,7 +47,7 @@ impl Outcome {
     fn count(&mut self, sketches: &[Sketch], from: CollectorId, now: i64) {
         for sketch in sketches {
             sketch.for_each(|entry| {
-                let IpAddr::V6(host) = entry.address else { unreachable!() };
+                let IpAddr::V6(host) = entry.target.addr() else { unreachable!() };
                 let number = host.to_bits() as i64;
                 assert!(self.counted.insert(number, (now, from)).is_none(), "record {number} counted twice");
             });

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
-use floodwall_sketch::Frozen;
+use floodwall_sketch::Sketch;
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 
 use super::{Output, Replica};
+use crate::Now;
 use crate::window::Window;
-use crate::{Now, Received, Unpacked};
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
@@ -35,8 +35,10 @@ impl Replica {
             }
             Exchange::Window(epoch, _) if !self.siblings.was_asked(from, epoch) => {}
             Exchange::Window(epoch, None) => self.siblings.handle_refusal(from, epoch),
-            Exchange::Window(epoch, Some((copy, counts))) => {
-                self.outputs.push_back(Output::Unpack(Received { from: from.clone(), epoch, copy, counts }));
+            Exchange::Window(epoch, Some(window)) => {
+                let has_restarted = self.siblings.uncopied().contains(&epoch);
+                self.siblings.handle_copy(from, epoch, now.instant);
+                self.adopt(epoch, *window, has_restarted, now);
             }
             Exchange::FetchShares(targets) => {
                 for shares in self.readings.export_shares(&targets, &self.streams).chunks(SHARES_PER_MESSAGE)
@@ -53,21 +55,13 @@ impl Replica {
         self.siblings.handle_down(peer);
     }
 
-    pub fn handle_copy(&mut self, Received { from, epoch, copy, counts }: Unpacked, now: Now) {
-        if self.siblings.was_asked(&from, epoch) {
-            let has_restarted = self.siblings.uncopied().contains(&epoch);
-            self.siblings.handle_copy(&from, epoch, now.instant);
-            if let Some(counts) = counts {
-                self.adopt(epoch, (copy, counts), has_restarted, now);
-            }
-            self.fetch(now);
-        }
-    }
-
-    fn adopt(&mut self, epoch: Epoch, (copy, counts): (WindowCopy, Frozen), has_restarted: bool, now: Now) {
-        // Under a plan that this replica lacks, the window may be one shard's part of more than it knows of.
+    fn adopt(&mut self, epoch: Epoch, (copy, counts): (WindowCopy, Sketch), has_restarted: bool, now: Now) {
+        // Under a plan that this replica has yet to get, the window may be one shard's part of more than it knows of.
+        // Without an old one, it could not name the rows of a complete window.
+        let is_known = |plan| self.plans.iter().any(|known| known.version == plan);
         let mut closes = copy.streams.iter().filter_map(|stream| stream.contribution.close.as_ref());
-        if closes.any(|(_, close)| close.plan > self.plans.newest().version) {
+        let is_unreadable = |plan| plan > self.plans.newest().version || (copy.complete && !is_known(plan));
+        if closes.any(|(_, close)| is_unreadable(close.plan)) || !counts.is_sound() {
             return;
         }
         if self.windows.adopt(epoch, (copy, counts), has_restarted, &mut self.streams, now) {

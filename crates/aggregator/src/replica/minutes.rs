@@ -17,7 +17,7 @@ const REDRAFT: Duration = Duration::from_secs(2);
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
 
 impl Replica {
-    /// Whether a window may go into its minute's running sum, which has to start over if it then changes.
+    /// Whether a window may go into its minute's running peaks, which have to start over if it then changes.
     fn is_at_rest(window: &Window, now: Now) -> bool {
         window.status == Status::Complete
             || (!window.is_pending() && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
@@ -59,7 +59,7 @@ impl Replica {
         Second { epoch, version, total: window.total, at_rest, counts: self.windows.snapshot(epoch) }
     }
 
-    /// Lets the archive add up, ahead of time, the two minutes that will settle next.
+    /// Lets the archive find, ahead of time, the peaks of the two minutes that will settle next.
     pub(super) fn offer_rested(&mut self, now: Now) {
         if self.is_behind {
             return;

@@ -10,7 +10,6 @@ mod tick;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use floodwall_alarm::Detector;
 use floodwall_archive::{Draft, Second};
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
@@ -26,7 +25,7 @@ use crate::readings::Readings;
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, SILENCE, Streams};
 use crate::windows::Windows;
-use crate::{Metrics, Now, Received};
+use crate::{Metrics, Now};
 
 /// What a replica wants done.
 #[derive(Debug)]
@@ -37,15 +36,13 @@ pub enum Output {
     Watch(Option<NodeName>, Watch),
     Ack(NodeName, Ack),
     Sibling(NodeName, Exchange),
-    /// For another thread: a sibling has asked for this window, whose summary may have yet to be made.
+    /// For another thread: a sibling has asked for this window, whose sum may have yet to be made.
     Donate {
         to: NodeName,
         epoch: Epoch,
         copy: WindowCopy,
         counts: Snapshot,
     },
-    /// For another thread, and then [`Replica::handle_copy`].
-    Unpack(Received<Bytes>),
     /// For the archive: by minute, windows that are not expected to change again.
     Rested(Vec<(Epoch, Vec<Second>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.

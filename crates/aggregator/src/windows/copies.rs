@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 
 use floodwall_model::{Count, Epoch};
-use floodwall_sketch::{Frozen, Snapshot};
+use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Contribution, StreamCopy, WindowCopy};
 
-use super::{Windows, has_strays};
+use super::{Windows, has_strays, plan_of};
 use crate::Now;
 use crate::counts::Counts;
 use crate::dual::Arbiter;
@@ -50,7 +50,7 @@ impl Windows {
     pub(crate) fn adopt(
         &mut self,
         epoch: Epoch,
-        (copy, summary): (WindowCopy, Frozen),
+        (copy, sum): (WindowCopy, Sketch),
         has_restarted: bool,
         streams: &mut Streams,
         now: Now,
@@ -69,8 +69,7 @@ impl Windows {
             theirs.contributions.insert(stream, contribution);
             copied.deltas.insert(stream, included);
         }
-        (theirs.counts, theirs.copied, theirs.revised) =
-            (Counts::copied(summary), Some(copied), copy.revised);
+        (theirs.counts, theirs.copied, theirs.revised) = (Counts::copied(sum), Some(copied), copy.revised);
         if copy.complete {
             theirs.status = Status::Complete;
         }
@@ -96,6 +95,8 @@ impl Windows {
                 own.back(Backing::Replicated);
             }
             own.touch(now.instant);
+            let plan = plan_of(&self.plans, epoch, own);
+            own.counts.read_under(plan);
         }
         is_better
     }

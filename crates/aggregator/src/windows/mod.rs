@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, Plans, Time};
+use floodwall_model::{Count, Epoch, Instant, Plan, Plans, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
@@ -34,7 +34,7 @@ const WORTH_ADDING_BYTES: usize = 256 << 10;
 /// With prompt exporters, its last ones have come by then.
 const SETTLES_BY: Duration = Duration::from_secs(3);
 /// Or else when they take this much.
-const MOST_WAITING_BYTES: usize = 16 << 20;
+const MOST_WAITING_BYTES: usize = 2 << 20;
 
 pub(crate) struct Windows {
     plans: Plans,
@@ -148,7 +148,7 @@ impl Windows {
 
     pub(crate) fn snapshot(&mut self, epoch: Epoch) -> Snapshot {
         let snapshot = |window: &mut Window| {
-            window.counts.snapshot(self.plans.at(epoch), self.plans.newest(), &mut self.batches)
+            window.counts.snapshot(plan_of(&self.plans, epoch, window), &mut self.batches)
         };
         self.ledgers.get_mut(&epoch).map(snapshot).unwrap_or_default()
     }
@@ -164,8 +164,7 @@ impl Windows {
             let bytes = window.counts.waiting_bytes();
             let least = if window.is_pending() { WORTH_ADDING_BYTES } else { 1 };
             let is_at_rest = now - window.changed_at.max(window.ends_at + SETTLES_BY) >= LULL;
-            (window.counts.is_unmade() || bytes >= MOST_WAITING_BYTES || (bytes >= least && is_at_rest))
-                && !window.counts.awaits_plan_after(self.plans.newest())
+            window.counts.is_unmade() || bytes >= MOST_WAITING_BYTES || (bytes >= least && is_at_rest)
         };
         self.ledgers.iter().filter(is_due).map(|(epoch, _)| *epoch)
     }
@@ -187,6 +186,13 @@ impl Windows {
             self.ledgers = self.ledgers.split_off(&next_minute);
         }
     }
+}
+
+/// The plan that names a window's rows: the one under which all of it was counted, or else that of its second.
+/// A window can outlive that plan here, and then keeps it.
+fn plan_of(plans: &Plans, epoch: Epoch, window: &Window) -> Arc<Plan> {
+    let is_only_one = |plan: &&Arc<Plan>| window.plans() == Some((plan.version, plan.version));
+    window.counts.plan().into_iter().chain(plans.iter()).find(is_only_one).unwrap_or(plans.at(epoch)).clone()
 }
 
 fn has_strays(routes: &Routes, epoch: Epoch, contribution: &Contribution) -> bool {

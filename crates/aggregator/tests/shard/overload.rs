@@ -2,7 +2,7 @@
 
 use floodwall_aggregator::{Metrics, Now, Output, Replica};
 use floodwall_model::{Class, Count, Epoch, Instant, Plans, Time};
-use floodwall_sketch::{Frozen, Sample, Sketcher, Summary, Treatment};
+use floodwall_sketch::{Sample, Sketch, Sketcher, Treatment};
 use floodwall_wire::delta::{Ack, Close, Delta};
 use floodwall_wire::query::{Reply, Standing, Status};
 use floodwall_wire::replica::{self, Beat, Exchange, WindowCopy};
@@ -111,7 +111,7 @@ impl Rig {
             self.replica.handle_sibling(&"b".into(), Exchange::Beat(self.beat()), now);
             self.replica.handle_tick(now);
             for snapshot in self.replica.poll_summaries(now) {
-                snapshot.frozen();
+                snapshot.sum();
                 self.summaries += 1;
             }
             while let Some(output) = self.replica.poll_output() {
@@ -121,14 +121,13 @@ impl Rig {
                         self.fetches += 1;
                         let copy =
                             WindowCopy { complete: false, revised: false, streams: vec![], sources: vec![] };
-                        let empty = Frozen::new(&Summary::default()).bytes().clone();
+                        let empty = Sketch::default();
                         self.replica.handle_sibling(
                             &sibling,
-                            Exchange::Window(epoch, Some((copy, empty))),
+                            Exchange::Window(epoch, Some((copy, empty).into())),
                             now,
                         );
                     }
-                    Output::Unpack(copy) => self.replica.handle_copy(copy.unpack(), now),
                     Output::Rested(minutes) => {
                         self.rested =
                             minutes.iter().map(|(_, seconds)| seconds.len()).fold(self.rested, usize::max);
@@ -156,7 +155,7 @@ impl Rig {
 
     /// The sum of a window's rows, unless it is refused.
     fn counted(&mut self, epoch: Epoch) -> Option<Count> {
-        self.replica.window(epoch, at(self.ms)).ok().map(|(_, counts)| counts.frozen().thaw().total())
+        self.replica.window(epoch, at(self.ms)).ok().map(|(_, counts)| counts.sum().total)
     }
 }
 

@@ -1,12 +1,12 @@
 //! Series from the index, and from the buckets of version 0.3.0.
 
 use floodwall_model::Class;
-use floodwall_sketch::{Cell, Frozen, Line, Snapshot, Summary};
+use floodwall_sketch::{Cell, Line, Snapshot, Summary};
 use floodwall_wire::query::{Backing, Standing};
 
 use super::*;
 use crate::minute::Draft;
-use crate::sums::{Second, Sums};
+use crate::peaks::Second;
 
 type Rows = Vec<(String, IpNet, u64)>;
 
@@ -20,7 +20,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         cell
     };
     let summary = Summary::new(1, rows.iter().map(cell).collect());
-    let (total, counts) = (summary.total(), Snapshot::ready(Frozen::new(&summary)));
+    let (total, counts) = (summary.total(), Snapshot::default());
     let standing = Standing {
         backing: Backing::Confirmed,
         status: Status::Complete,
@@ -31,7 +31,8 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         total,
     };
     let seconds = vec![(standing, Second { epoch: start, version: 0, total, at_rest: true, counts })];
-    Minute::render(&Draft { start, open: false, seconds, absent: None }, &Sums::default())
+    Minute::outline(&Draft { start, open: false, seconds, absent: None })
+        .with_summary(&summary)
         .into_candidate()
         .value
 }

@@ -4,19 +4,10 @@ use std::collections::BTreeMap;
 
 use floodwall_model::{Class, ClassSet, Count, Plan, Protocol, subnet_of};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 
 use super::cell::count;
 use super::question::{heaviest, sums};
 use super::{Answer, Bounds, Breakdown, By, Cell, Findings, Key, Question, Scope, Summary};
-
-/// The most that any one host, and any one subnet, of a row received, unit by unit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peak {
-    pub host: Count,
-    pub subnet: Count,
-    pub prefix: Count,
-}
 
 /// A cell, and the part of it that is asked about.
 type Part<'a> = (&'a Cell, IpNet);
@@ -61,28 +52,6 @@ impl Summary {
             cell.lines.iter().for_each(|line| row[line.class.protocol() as usize] += line.count);
         }
         rows.into_iter().map(|((prefix, customer), counts)| (customer, prefix, counts))
-    }
-
-    /// Each row's customer and prefix with its busiest host and subnet, in order of prefix.
-    pub fn peaks(&self) -> impl Iterator<Item = (&str, IpNet, Peak)> {
-        let peak = |cell: &Cell| {
-            let (whole, unlisted) = (cell.total(), count(cell.unlisted(), ClassSet::ALL));
-            let listed = cell.hosts().map(|(host, _)| part_bounds((cell, host.into()), ClassSet::ALL).upper);
-            let host = listed.fold(cell.floor.zip(unlisted, u64::min), |a, b| a.zip(b, u64::max));
-            Peak { host, subnet: if cell.is_spray() { cell.floor } else { whole }, prefix: whole }
-        };
-        let mut rows: Vec<_> =
-            self.cells.iter().map(|cell| (&*cell.customer, cell.prefix(), peak(cell))).collect();
-        rows.sort_by_key(|(_, prefix, _)| *prefix);
-        rows.dedup_by(|(_, prefix, later), (_, same, peak)| {
-            if prefix == same {
-                (peak.host, peak.subnet) =
-                    (peak.host.zip(later.host, u64::max), peak.subnet.zip(later.subnet, u64::max));
-                peak.prefix += later.prefix;
-            }
-            prefix == same
-        });
-        rows.into_iter()
     }
 
     fn has_spray(&self) -> bool {
@@ -131,7 +100,7 @@ fn part_bounds((cell, part): Part<'_>, classes: ClassSet) -> Bounds {
     Bounds { upper: count(listed, classes) + doubt, doubt }
 }
 
-fn classes_of(protocol: Option<Protocol>) -> ClassSet {
+pub(super) fn classes_of(protocol: Option<Protocol>) -> ClassSet {
     protocol.map_or(ClassSet::ALL, Protocol::classes)
 }
 
@@ -143,7 +112,8 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     /// The rows, and all the traffic in the scope.
-    fn breakdown(self, Breakdown { by, protocol, scope, limit }: &Breakdown) -> (Vec<(Key, Bounds)>, Bounds) {
+    fn breakdown(self, breakdown: &Breakdown) -> (Vec<(Key, Bounds)>, Bounds) {
+        let Breakdown { by, protocol, scope, .. } = breakdown;
         let (summary, classes) = (self.summary, classes_of(*protocol));
         let all = summary.cells.iter().map(|cell| (cell, cell.subnet));
         let parts: Vec<_> = match scope {
@@ -170,34 +140,7 @@ impl<'a> Search<'a> {
                 wanted.map(|each| (Key::Protocol(each), sum_of(parts(), each.classes()))).collect()
             }
         };
-        let rows = match by {
-            _ if rows.len() <= *limit => rows,
-            By::Subnet => self.heaviest_and_shared(rows, *limit),
-            By::Prefix => self.heaviest_and_cut(rows, *limit),
-            _ => heaviest(rows, *limit),
-        };
-        (rows, sum_of(parts(), classes))
-    }
-
-    /// A subnet that holds a narrower row may have more traffic on another shard, so it is never cut off here.
-    fn heaviest_and_shared(self, rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
-        let Some(plan) = self.plan.filter(|_| !self.summary.has_spray()) else { return rows };
-        let prefixes = plan.customers.rows().iter().map(|row| (row.prefix, subnet_of(row.prefix.addr())));
-        let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
-        let shared: Vec<_> = narrow.map(|(_, subnet)| Key::Network(subnet)).collect();
-        let (mut rows, own): (Vec<_>, _) =
-            rows.into_iter().partition(|(key, _)| shared.binary_search(key).is_ok());
-        rows.extend(heaviest(own, limit));
-        rows
-    }
-
-    /// A row that is cut into pieces has more traffic on other shards, so it is never left out here.
-    fn heaviest_and_cut(self, rows: Vec<(Key, Bounds)>, limit: usize) -> Vec<(Key, Bounds)> {
-        let Some(plan) = self.plan else { return rows };
-        let is_cut = |key: &Key| matches!(key, Key::Network(prefix) if plan.is_cut(*prefix));
-        let (mut rows, whole): (Vec<_>, _) = rows.into_iter().partition(|(key, _)| is_cut(key));
-        rows.extend(heaviest(whole, limit));
-        rows
+        (shortened(rows, breakdown, self.plan, summary.has_spray()), sum_of(parts(), classes))
     }
 
     /// A spray's light subnets show as one row under their prefix, and add their floor to the others.
@@ -233,6 +176,34 @@ impl<'a> Search<'a> {
         });
         inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))
     }
+}
+
+/// The rows that can be among the heaviest of all shards'. One that may have more traffic on another shard is never left
+/// out: a subnet that holds a narrower row, a row that is cut into pieces, and any at all if the plan is not known.
+pub(super) fn shortened(
+    rows: Vec<(Key, Bounds)>,
+    &Breakdown { by, limit, .. }: &Breakdown,
+    plan: Option<&Plan>,
+    has_spray: bool,
+) -> Vec<(Key, Bounds)> {
+    let shared: Vec<_> = match (by, plan) {
+        _ if rows.len() <= limit => return rows,
+        (By::Subnet, Some(plan)) if !has_spray => {
+            let prefixes = plan.customers.rows().iter().map(|row| (row.prefix, subnet_of(row.prefix.addr())));
+            let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
+            narrow.map(|(_, subnet)| subnet).collect()
+        }
+        (By::Subnet, _) | (By::Prefix, None) => return rows,
+        _ => Vec::new(),
+    };
+    let is_shared = |key: &Key| match (key, plan) {
+        (Key::Network(prefix), Some(plan)) if by == By::Prefix => plan.is_cut(*prefix),
+        (Key::Network(subnet), _) => shared.binary_search(subnet).is_ok(),
+        _ => false,
+    };
+    let (mut rows, own): (Vec<_>, _) = rows.into_iter().partition(|(key, _)| is_shared(key));
+    rows.extend(heaviest(own, limit));
+    rows
 }
 
 fn subnet_key(cell: &Cell) -> Key {

@@ -70,11 +70,6 @@ impl Cell {
         &self.lines[from..self.lines.partition_point(|line| line.host <= Some(target.broadcast()))]
     }
 
-    /// Each listed host with its lines.
-    pub(super) fn hosts(&self) -> impl Iterator<Item = (IpAddr, &[Line])> {
-        self.lines.chunk_by(|a, b| a.host == b.host).filter_map(|lines| Some((lines[0].host?, lines)))
-    }
-
     /// Takes in a floor that holds for its whole summary.
     pub(super) fn raise(&mut self, floor: Count) {
         let rise = floor.zip(count(self.unlisted(), ClassSet::ALL), u64::min);
@@ -82,7 +77,7 @@ impl Cell {
         self.listed_whole &= rise == Count::ZERO;
     }
 
-    /// Adds the same cell of another second, or a later part of the same second.
+    /// Adds the same cell of other seconds, or more of its lines.
     pub(super) fn merge(&mut self, other: &Self) {
         self.floor += other.floor;
         self.listed_whole = self.floor == Count::ZERO;
@@ -99,33 +94,7 @@ impl Cell {
         }
     }
 
-    /// Moves the hosts within `allowed` off the list. The lines may be in any order before, and repeat.
-    pub(super) fn unlist_within(&mut self, allowed: Count) {
-        self.sum_equal_lines();
-        let mut most = Count::ZERO;
-        for lines in self.lines.chunk_by_mut(|a, b| a.host == b.host).filter(|lines| lines[0].host.is_some())
-        {
-            let host = count(lines, ClassSet::ALL);
-            if host.within(allowed) && host != Count::ZERO {
-                most = most.zip(host, u64::max);
-                lines.iter_mut().for_each(|line| line.host = None);
-            }
-        }
-        if most != Count::ZERO {
-            self.floor += most;
-            self.sum_equal_lines();
-        }
-    }
-
-    /// Counts a light subnet in this spray's cell.
-    pub(super) fn swallow(&mut self, subnet: Self) {
-        self.floor = self.floor.zip(subnet.total(), u64::max);
-        self.listed_whole = false;
-        self.lines.extend(subnet.lines.into_iter().map(|line| Line { host: None, ..line }));
-        self.sum_equal_lines();
-    }
-
-    pub(super) fn sum_equal_lines(&mut self) {
+    fn sum_equal_lines(&mut self) {
         self.lines.sort_by_key(Line::key);
         self.lines.dedup_by(|later, earlier| {
             let same = later.key() == earlier.key();

@@ -1,30 +1,22 @@
-//! A window or a minute after merging: what is kept of it, questioned, and saved.
+//! A window or a minute by row and subnet, as it is questioned and saved.
 
 mod answer;
 mod cell;
-mod frozen;
-mod merge;
+mod encoding;
+pub(crate) mod plain;
 mod question;
-mod snapshot;
 mod stored;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::Count;
+use floodwall_model::{Count, Level, Plan};
 
-pub use answer::Peak;
 pub use cell::{Cell, Line};
-pub use frozen::{Frozen, MalformedSummary};
+pub use encoding::MalformedSummary;
 pub use question::{Answer, Bounds, Breakdown, By, Findings, Key, Question, Scope};
-pub use snapshot::Snapshot;
 
-use crate::MINUTE_BOUND;
-
-/// The most subnets of one row that are kept apart: all those of an IPv6 /32 or an IPv4 /8. In a wider spray
-/// the light ones are counted together.
-const ROW_SUBNETS: usize = 1 << 16;
+use crate::{Entry, Sketch};
 
 /// Exact counts for every subnet, and bounds for every host.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,54 +35,41 @@ impl Summary {
         Self { plan: Some(plan), total: cells.iter().map(|cell| cell.total()).sum(), cells }
     }
 
-    /// Adds the summary of another second, or of more of the same. Most of one second's cells are in the next, so both are
-    /// walked together and added in place.
-    pub fn add(&mut self, part: &Self) {
+    /// The cells of a sketch: all, or only those that one question needs. It leaves out what no row has, which takes
+    /// a sketch that was counted under another plan.
+    pub fn of(plan: &Plan, sketch: &Sketch, only_for: Option<&Question>) -> Self {
+        let (mut cells, mut total) =
+            (Vec::<Cell>::with_capacity(only_for.map_or(sketch.entries(), |_| 0)), Count::ZERO);
+        sketch.for_each(|entry @ Entry { target, floor, lines, sum }| {
+            let Some(row) = plan.customers.covering(target).map(|row| plan.customers.row(row)) else {
+                return;
+            };
+            let subnet =
+                row.target(if entry.is_spray() { Level::Prefix } else { Level::Subnet }, target.addr());
+            total += sum;
+            if only_for.is_some_and(|question| !question.concerns(subnet, &row.customer)) {
+                return;
+            }
+            let neighbour = cells.last().map(|cell| &cell.customer).filter(|name| ***name == *row.customer);
+            let customer = neighbour.cloned().unwrap_or_else(|| Arc::from(&*row.customer));
+            let host = floor.is_none().then(|| target.addr());
+            let lines = lines.iter().map(|&(class, count)| Line { host, class, count }).collect();
+            let (floor, listed_whole) = (floor.unwrap_or_default(), floor.is_none());
+            cells.push(Cell { floor, listed_whole, lines, ..Cell::new(customer, row.prefix, subnet) });
+        });
+        merge_equals(&mut cells);
+        Self { plan: Some(plan.version), total, cells }
+    }
+
+    /// Adds the summary of other seconds.
+    pub fn add(&mut self, part: Self) {
         if part.cells.is_empty() {
             return;
         }
         self.plan = part.plan.filter(|_| self.cells.is_empty() || self.plan == part.plan);
         self.total += part.total;
-        let (known, mut place) = (self.cells.len(), 0);
-        for cell in &part.cells {
-            place += self.cells[place..known].iter().take_while(|own| own.key() < cell.key()).count();
-            match self.cells[place..known].first_mut().filter(|own| own.key() == cell.key()) {
-                Some(own) => own.merge(cell),
-                None => self.cells.push(cell.clone()),
-            }
-        }
-        if self.cells.len() > known {
-            self.cells.sort_by(|a, b| a.key().cmp(&b.key()));
-        }
-    }
-
-    /// Drops from the list the hosts that are too light to matter in a minute.
-    pub fn for_archive(mut self) -> Self {
-        let allowed = self.total.map(|amount| amount / MINUTE_BOUND);
-        self.cells.iter_mut().for_each(|cell| cell.unlist_within(allowed));
-        self.with_sprays_folded(allowed)
-    }
-
-    /// In each row with too many subnets, counts those within `allowed` together.
-    fn with_sprays_folded(mut self, allowed: Count) -> Self {
-        if self.cells.len() <= ROW_SUBNETS {
-            return self;
-        }
-        let mut subnets = BTreeMap::<_, usize>::new();
-        self.cells.iter().for_each(|cell| *subnets.entry(cell.prefix()).or_default() += 1);
-        let mut sprays = BTreeMap::<(_, Arc<str>), Cell>::new();
-        let light = |cell: &mut Cell| {
-            subnets[&cell.prefix()] > ROW_SUBNETS && !cell.is_spray() && cell.total().within(allowed)
-        };
-        for cell in self.cells.extract_if(.., light) {
-            let spray = sprays.entry((cell.prefix(), cell.customer.clone()));
-            spray
-                .or_insert_with(|| Cell::new(cell.customer.clone(), cell.prefix(), cell.prefix()))
-                .swallow(cell);
-        }
-        self.cells.extend(sprays.into_values());
+        self.cells.extend(part.cells);
         merge_equals(&mut self.cells);
-        self
     }
 
     /// All protocols together. It is exact.
@@ -98,16 +77,12 @@ impl Summary {
         self.total
     }
 
-    pub fn into_cells(self) -> Vec<Cell> {
-        self.cells
-    }
-
     pub fn encode(&self) -> Bytes {
-        Frozen::new(self).bytes().clone()
+        encoding::encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MalformedSummary> {
-        frozen::decode(bytes)
+        encoding::decode(bytes)
     }
 }
 

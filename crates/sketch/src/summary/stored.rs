@@ -15,7 +15,7 @@ use floodwall_model::{Class, Count};
 use ipnet::IpNet;
 
 use super::{Cell, Line};
-use crate::varint::{put, take};
+use crate::varint::{gcd, put, take};
 
 const NEW_HOST: u8 = 1 << 5;
 const IN_FULL: u8 = 1 << 6;
@@ -51,12 +51,6 @@ pub(super) fn write(cell: &Cell, customer: u32, out: &mut Vec<u8>) {
     }
 }
 
-/// A cell's subnet, and the number of its customer.
-pub(super) fn peek(input: &[u8]) -> Option<(IpNet, usize)> {
-    let ((subnet, _), mut rest) = postcard::take_from_bytes::<(IpNet, u8)>(input).ok()?;
-    Some((subnet, usize::try_from(take(&mut rest)? >> 1).ok()?))
-}
-
 /// `customer` gives the name that a number stands for.
 pub(super) fn read(input: &mut &[u8], customer: impl Fn(usize) -> Option<Arc<str>>) -> Option<Cell> {
     let (subnet, prefix_len): (IpNet, u8);
@@ -90,11 +84,4 @@ fn bits(address: IpAddr) -> u128 {
         IpAddr::V4(address) => address.to_bits().into(),
         IpAddr::V6(address) => address.to_bits(),
     }
-}
-
-fn gcd(mut a: u64, mut b: u64) -> u64 {
-    while b != 0 {
-        (a, b) = (b, a % b);
-    }
-    a
 }

@@ -1,7 +1,6 @@
-//! A summary's encoding, in memory, on the wire and on disk.
+//! A summary's encoding on disk.
 //!
-//! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]). Each
-//! cell can be read alone, so a question about one customer or address decodes no other's.
+//! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use floodwall_model::Count;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, Question, Summary, stored};
+use super::{Cell, Summary, stored};
 
 const VERSION: u8 = 2;
 
@@ -35,65 +34,23 @@ struct Header<'a> {
     customers: Vec<&'a str>,
 }
 
-/// An encoded summary whose cells can be looked up.
-#[derive(Clone, Debug)]
-pub struct Frozen {
-    bytes: Bytes,
-    offsets: Vec<u32>,
-    total: Count,
-}
-
-impl Frozen {
-    pub fn new(summary: &Summary) -> Self {
-        let mut customers = Vec::new();
-        let mut numbers = HashMap::<&str, u32, FixedState>::default();
-        let mut number = |name| {
-            *numbers.entry(name).or_insert_with(|| {
-                customers.push(name);
-                customers.len() as u32 - 1
-            })
-        };
-        let neighbours = summary.cells.chunk_by(|a, b| Arc::ptr_eq(&a.customer, &b.customer));
-        let owners: Vec<u32> = neighbours
-            .flat_map(|cells| std::iter::repeat_n(number(&*cells[0].customer), cells.len()))
-            .collect();
-        let (plan, total, floor) = (summary.plan, summary.total, Count::ZERO);
-        let mut bytes = postcard::to_extend(&Header { plan, total, floor, customers }, vec![VERSION])
-            .expect("a vector has room");
-        let mut offsets = Vec::with_capacity(owners.len());
-        for (cell, customer) in summary.cells.iter().zip(owners) {
-            offsets.push(bytes.len() as u32);
-            stored::write(cell, customer, &mut bytes);
-        }
-        Self { bytes: bytes.into_boxed_slice().into(), offsets, total }
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-
-    pub fn total(&self) -> Count {
-        self.total
-    }
-
-    pub fn thaw(&self) -> Summary {
-        decode(&self.bytes).expect("a frozen summary was encoded here")
-    }
-
-    /// Only the cells of a window that a question needs, under the total of them all.
-    pub fn thaw_for(&self, question: &Question) -> Summary {
-        let Header { plan, total, customers, .. } =
-            postcard::from_bytes(&self.bytes[1..]).expect("a frozen summary was encoded here");
-        let mut shared = vec![None::<Arc<str>>; customers.len()];
-        let cells = self.offsets.iter().filter_map(|offset| {
-            let mut bytes = &self.bytes[*offset as usize..];
-            let (subnet, number) = stored::peek(bytes)?;
-            question.concerns(subnet, customers[number]).then_some(())?;
-            let customer = shared[number].get_or_insert_with(|| customers[number].into());
-            stored::read(&mut bytes, |_| Some(customer.clone()))
-        });
-        Summary { plan, total, cells: cells.collect() }
-    }
+pub(super) fn encode(summary: &Summary) -> Bytes {
+    let mut customers = Vec::new();
+    let mut numbers = HashMap::<&str, u32, FixedState>::default();
+    let mut number = |name| {
+        *numbers.entry(name).or_insert_with(|| {
+            customers.push(name);
+            customers.len() as u32 - 1
+        })
+    };
+    let neighbours = summary.cells.chunk_by(|a, b| Arc::ptr_eq(&a.customer, &b.customer));
+    let owners: Vec<u32> =
+        neighbours.flat_map(|cells| std::iter::repeat_n(number(&*cells[0].customer), cells.len())).collect();
+    let (plan, total, floor) = (summary.plan, summary.total, Count::ZERO);
+    let mut bytes = postcard::to_extend(&Header { plan, total, floor, customers }, vec![VERSION])
+        .expect("a vector has room");
+    summary.cells.iter().zip(owners).for_each(|(cell, customer)| stored::write(cell, customer, &mut bytes));
+    bytes.into()
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {

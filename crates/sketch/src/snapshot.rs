@@ -1,0 +1,95 @@
+//! A window's sum, to be made when and where it suits.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use floodwall_model::{Count, Plan};
+
+use crate::summary::plain;
+use crate::{Findings, MINUTE_BOUND, Question, Sketch, Summary, WINDOW_BOUND};
+
+type Making = Box<dyn FnOnce() -> Sketch + Send>;
+
+/// A window as it was at one moment. Taking one is quick. Its sum takes milliseconds to make on a busy
+/// shard, so that is done once, by the first thread that asks any clone for it.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    sum: Arc<LazyLock<Sketch, Making>>,
+    /// The plan that names its rows. An empty window needs none.
+    plan: Option<Arc<Plan>>,
+}
+
+impl Default for Snapshot {
+    fn default() -> Self {
+        Self::ready(Sketch::default())
+    }
+}
+
+impl Snapshot {
+    pub fn new(make: impl FnOnce() -> Sketch + Send + 'static) -> Self {
+        Self { sum: Arc::new(LazyLock::new(Box::new(make))), plan: None }
+    }
+
+    pub fn ready(sum: Sketch) -> Self {
+        let snapshot = Self::new(|| sum);
+        snapshot.sum();
+        snapshot
+    }
+
+    /// The same counts, with the rows of this plan.
+    pub fn under(self, plan: Arc<Plan>) -> Self {
+        Self { plan: Some(plan), ..self }
+    }
+
+    /// The sum of this and more sketches. Hosts that were heavy only for their own sketches may be unlisted.
+    pub fn plus(&self, more: &[&Sketch]) -> Sketch {
+        let allowed =
+            more.iter().map(|sketch| sketch.total).sum::<Count>().map(|amount| amount / WINDOW_BOUND);
+        let sum = Sketch::sum(&[&[self.sum()], more].concat());
+        match &self.plan {
+            Some(plan) => sum.thinned(plan, allowed, 1),
+            None => sum,
+        }
+    }
+
+    /// Whether the two are clones of one.
+    pub fn is(&self, other: &Self) -> bool {
+        let version = |snapshot: &Self| snapshot.plan().map(|plan| plan.version);
+        Arc::ptr_eq(&self.sum, &other.sum) && version(self) == version(other)
+    }
+
+    /// Whether the sum has been made.
+    pub fn is_ready(&self) -> bool {
+        LazyLock::get(&self.sum).is_some()
+    }
+
+    pub fn sum(&self) -> &Sketch {
+        &self.sum
+    }
+
+    pub fn plan(&self) -> Option<&Arc<Plan>> {
+        self.plan.as_ref()
+    }
+
+    /// This shard's part of the answer.
+    pub fn find(&self, question: &Question) -> Findings {
+        let Some(plan) = self.plan() else { return Summary::default().find(question, None) };
+        plain::find(self.sum(), question, plan)
+            .unwrap_or_else(|| Summary::of(plan, self.sum(), Some(question)).find(question, Some(plan)))
+    }
+
+    /// The summary of a minute's windows, without the hosts that are too light to matter in it.
+    pub fn minute<'a>(windows: impl IntoIterator<Item = &'a Self>) -> Summary {
+        let mut by_plan = BTreeMap::new();
+        for (plan, sum) in windows.into_iter().filter_map(|window| Some((window.plan()?, window.sum()))) {
+            by_plan.entry(plan.version).or_insert((plan, Vec::new())).1.push(sum);
+        }
+        let mut minute = Summary::default();
+        for (plan, windows) in by_plan.into_values() {
+            let sum = Sketch::sum(&windows);
+            let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
+            minute.add(Summary::of(plan, &sum.thinned(plan, allowed, windows.len() as u64), None));
+        }
+        minute
+    }
+}
