@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwall_archive::{Archive, Inquiry, Surroundings};
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_node::{Env, Frame, Input, Net, RuleSet, Uplink};
