@@ -52,7 +52,7 @@ fn main() {
         WindowCopy { complete: true, revised: false, streams: Vec::new(), sources: Default::default() };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
-        Message::Replica(Exchange::Window(START.epoch(), Some((copy, summary)))),
+        Message::Replica(Exchange::Window(START.epoch(), Some((copy, sketch.clone()).into()))),
         Message::Delta(delta(sketch.clone())),
         Message::Delta(delta(sketch)),
         Message::Alarm(alarms()[0].clone()),

@@ -1,7 +1,7 @@
 //! Frames as a peer sends them, or as a collector's spool holds them. Those for a replica are given to one.
 #![no_main]
 
-use floodwall_aggregator::{Metrics, Now, Output, Replica};
+use floodwall_aggregator::{Metrics, Now, Replica};
 use floodwall_fuzz::{START, plans, prefixes, steps};
 use floodwall_model::{ClassSet, Epoch, Instant};
 use floodwall_wire::Message;
@@ -32,17 +32,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         now = Now { instant: Instant(now.instant.0 + pause * 1000), time: now.time.plus_ms(pause) };
         replica.detect(now);
         replica.handle_tick(now);
-        while let Some(output) = replica.poll_output() {
-            if let Output::Unpack(copy) = output {
-                replica.handle_copy(copy.unpack(), now);
-            }
-        }
+        while replica.poll_output().is_some() {}
     }
     ask_for_window(&mut replica, START.epoch(), now);
 });
 
 fn ask_for_window(replica: &mut Replica, epoch: Epoch, now: Now) {
     if let Ok((_, counts)) = replica.window(epoch, now) {
-        counts.summary();
+        counts.sum();
     }
 }
