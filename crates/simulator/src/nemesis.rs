@@ -18,7 +18,7 @@ use rand::seq::SliceRandom;
 use crate::cluster::Cluster;
 use crate::fault::{DatagramFaults, Disk, Fault};
 use crate::record::Span;
-use crate::script::{Climate, Script, pick, replicas};
+use crate::script::{Climate, Script, pick, places, replicas};
 
 /// How long a group must have been whole since it lost a disk, before it may lose another.
 const REPAIR_MS: i64 = 8000;
@@ -71,6 +71,7 @@ impl Nemesis {
         kinds.extend([Weather, Datagrams, BadDisk, Clock, Reload, TornWrite]);
         kinds.shuffle(&mut rng);
         kinds.truncate(rng.random_range(2..=kinds.len()));
+        kinds.extend([Reload; 2].into_iter().filter(|_| script.climate == Climate::Pieces));
         let bad_clock = pick(&mut rng, &cluster.names(|member| member.role == Role::Controller));
         for name in cluster.names(|member| member.role != Role::Controller || member.name == bad_clock) {
             let error_ms = pick(&mut rng, &[0, 0, 300, -300, 7_200_000, -7_200_000]);
@@ -252,6 +253,14 @@ impl Nemesis {
                 cluster.world.restore_disk(&nodes[0], image.unwrap_or_default());
             }
             Fault::ClockJump(name, by_ms) => cluster.world.step_clock(name, *by_ms),
+            Fault::Reload { add_shard: false } if self.climate == Climate::Pieces => {
+                let (controller, places) =
+                    (self.any(cluster, Role::Controller), places(&self.plan, &mut self.rng));
+                cluster.request(&controller, |api| async move {
+                    let Some(plans) = api.controller.plans() else { return };
+                    drop(api.controller.move_rows(plans.newest().version, places).await);
+                });
+            }
             Fault::Reload { add_shard } => {
                 let mut rows = self.plan.customers.rows().to_vec();
                 let prefix = format!("100.64.{}.0/24", rows.len()).parse().expect("there are few rows");
@@ -310,7 +319,11 @@ impl Nemesis {
 /// When faults begin, the last one first.
 fn moments(script: &Script, rng: &mut StdRng) -> Vec<Time> {
     let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-LAST_FAULT_MS).0;
-    let count = if script.climate == Climate::Mixed { pick(rng, &[0, 1, 3, 6, 12, 24]) } else { 24 };
+    let count = if matches!(script.climate, Climate::Mixed | Climate::Pieces) {
+        pick(rng, &[0, 1, 3, 6, 12, 24])
+    } else {
+        24
+    };
     let mut moments: Vec<_> = (0..count).map(|_| Time(rng.random_range(stormy.clone()))).collect();
     for (_, flood) in script.attacks() {
         if rng.random_bool(0.3) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_fakes::{Conditions, member};
 use floodwall_model::routers::Router;
-use floodwall_model::{Class, Member, Plan, Policy, Role, ShardId, Time};
+use floodwall_model::{Class, Member, Place, Plan, Policy, Role, Row, ShardId, Time};
 use floodwall_traffic::{
     Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, VectorUse, World,
 };
@@ -35,6 +35,8 @@ pub(crate) enum Climate {
     Storm,
     /// A storm aimed at the collectors, whose routers stall often, and often export twice or in long records.
     RoughExport,
+    /// Rows are cut into pieces on several shards, and moves of rows take the place of plain reloads.
+    Pieces,
 }
 
 impl Climate {
@@ -42,7 +44,8 @@ impl Climate {
         match seed / 1_000_000_000 {
             0 => Self::Mixed,
             1 => Self::Storm,
-            _ => Self::RoughExport,
+            2 => Self::RoughExport,
+            _ => Self::Pieces,
         }
     }
 }
@@ -64,6 +67,7 @@ pub(crate) struct Script {
 impl Script {
     pub(crate) fn draw(climate: Climate, rng: &mut StdRng) -> Self {
         let (shards, collectors) = (pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 2, 3]));
+        let shards = shards + ShardId::from(climate == Climate::Pieces);
         let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
         let members = named(Role::Controller, pick(rng, &[3, 3, 3, 3, 3, 3, 3, 5]))
             .chain((0..shards).flat_map(replicas))
@@ -78,8 +82,12 @@ impl Script {
         let [delay, jitter] = [delay, jitter].map(Duration::from_millis);
         let boot = floodwall_fakes::World::START.plus_ms(rng.random_range(0..60_000));
         let routers_start = boot.plus_ms(ROUTERS_START_MS);
+        let mut plan = Plan { version: 0, from: 0, customers, shards, members, policy };
+        if climate == Climate::Pieces {
+            plan.move_rows(places(&plan, rng));
+        }
         Self {
-            plan: Plan { version: 0, from: 0, customers, shards, members, policy },
+            plan,
             network: Conditions { delay, jitter, loss },
             datagram_loss: pick(rng, &[0.0, 0.0, 0.0, 0.0, 0.001]),
             traffic,
@@ -143,6 +151,16 @@ impl fmt::Display for Script {
 
 pub(crate) fn replicas(shard: ShardId) -> [Member; 3] {
     [0, 1, 2].map(|n| member(&format!("aggregator-{shard}-{n}"), Role::Aggregator, Some(shard)))
+}
+
+/// New places for most rows: whole, or in up to 256 pieces.
+pub(crate) fn places(plan: &Plan, rng: &mut StdRng) -> Vec<Place> {
+    let place = |row: &Row| {
+        let (whole, bits) =
+            (Place::whole(row.prefix, rng.random_range(0..plan.shards)), pick(rng, &[0, 1, 4, 8]));
+        rng.random_bool(0.7).then(|| whole.cut(bits, |_| rng.random_range(0..plan.shards)))
+    };
+    plan.customers.rows().iter().filter_map(place).collect()
 }
 
 pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
