@@ -12,7 +12,7 @@ use crate::clients::spare_targets;
 use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
-use crate::script::Script;
+use crate::script::{Climate, Script};
 
 const BLOCK_MS: i64 = 3000;
 const PROMPT_MS: i64 = 1000;
@@ -227,9 +227,14 @@ impl Case<'_> {
 
         // While a shard is being added, the row may be on the old one or the new one.
         let shard = |plan: Plan| plan.shard_for(flood.target).expect("floods are aimed at customers");
+        // Once rows have moved, it may be on any.
+        let mut so_far = record.faults_in(Span { from: script.boot, to: span.to });
+        let may_have_moved =
+            script.climate == Climate::Pieces && so_far.any(|it| matches!(it, Fault::Reload { .. }));
         let mut plans = (script.plan.shards..=record.shards(span.to))
             .map(|shards| Plan { shards, ..script.plan.clone() });
         let has_majorities = record.has_controllers_in_touch(span)
+            && (!may_have_moved || record.has_every_shard(span))
             && plans.all(|plan| record.has_majority(shard(plan), |name| record.is_reachable(name, span)));
         match has_majorities && !may_be_lost {
             true => flood.times_limit * heard * (1.0 - losses.fold(0.0, f64::max)),
