@@ -59,3 +59,6 @@ would have to restart along with the collector to lose it.
 An open window that has not ended takes its silences from the last one. It now takes a warming router too, since a router that was heard for
 a moment has no usual pause yet (2007000154 and 2005001289). A saved lag was rounded up to a second, so one lost datagram made a window too
 many partial (6005983). It is rounded to 100 ms.
+
+A collector that restarted just before a stall, or in it, had no usual rate for the agent and took its backlog at its word. That blocked 0.75 times a limit in simulator
+seed 8000880. The roster now says which agents were busy. If one of those is silent for 300 ms after the restart, it is stalled, and perhaps was for three seconds before.

@@ -18,6 +18,11 @@ const DRAINED: Ms = 30;
 /// A clock that steps, or a delay that ends, can hide this much of a silence.
 const LONGEST_HIDDEN: Ms = 5 * SECOND;
 
+/// A busy stream sends this many samples a millisecond, and never pauses for this long.
+const BUSY: (f32, Ms) = (0.03, 300);
+/// How long a stream that is silent when the collector starts is taken to have been so already.
+const UNSEEN: Ms = 3 * SECOND;
+
 /// One datagram's times and counts.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
@@ -57,6 +62,8 @@ pub(crate) struct Backlog {
     stalling: Span,
     /// Whether the last datagram that moved the stamps counted towards the rates.
     is_learning: bool,
+    /// It was busy before the collector restarted, and has been listened for since then.
+    pub(crate) expected_since: Option<Ms>,
     suspicion: Option<Suspicion>,
     stall: Option<Box<Stall>>,
     /// The last long stall, some of whose datagrams may have been overtaken.
@@ -72,6 +79,7 @@ impl Backlog {
             numbers: Rate::default(),
             stalling: Span::at(LONG_AGO),
             is_learning: true,
+            expected_since: None,
             suspicion: None,
             stall: None,
             past: None,
@@ -83,6 +91,27 @@ impl Backlog {
         self.stall.as_ref().filter(|stall| stall.is_long).map(|stall| stall.began)
     }
 
+    pub(crate) fn is_busy(&self) -> bool {
+        self.rate() >= BUSY.0 && self.pause.get() < BUSY.1
+    }
+
+    /// Its usual samples in a millisecond.
+    fn rate(&self) -> f32 {
+        let learned = self.records.get();
+        if learned == 0.0 && self.expected_since.is_some() { BUSY.0 } else { learned }
+    }
+
+    /// What stands in for the datagram before a stream's first.
+    fn before(&self, first: Turn) -> Turn {
+        let silence = self.expected_since.map(|since| first.arrived - since).filter(|pause| *pause > BUSY.1);
+        silence.map_or(first, |silence| Turn {
+            at: first.at - silence,
+            reading: first.reading - silence - UNSEEN,
+            arrived: first.arrived - silence,
+            ..first
+        })
+    }
+
     /// How many sequence numbers lie between the last datagram and one with this number.
     pub(crate) fn missing_before(&self, sequence: u32) -> i32 {
         self.last
@@ -90,7 +119,7 @@ impl Backlog {
     }
 
     pub(crate) fn observe(&mut self, turn: Turn) -> Judge<'_> {
-        let last = *self.last.get_or_insert(turn);
+        let last = self.last.unwrap_or_else(|| self.before(turn));
         if turn.sequence.wrapping_sub(last.sequence).cast_signed() < 0 && turn.at <= last.at {
             // It was overtaken.
             let mut stalls = [&mut self.stall, &mut self.past].into_iter().flatten();
@@ -101,7 +130,7 @@ impl Backlog {
         let is_evidence = self.suspect(&turn, pause);
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
-        let (usual, usual_pause) = (self.records.get(), self.pause.get());
+        let (usual, usual_pause) = (self.rate(), self.pause.get());
         let sure = (turn.reading - last.reading).min(turn.arrived - last.arrived) - pause.lost;
         let is_lull = sure > usual_pause + STEADY / 4 && usual * sure as f32 >= LEAST_DEBT;
         if self.stall.is_none() && (pause.is_silence || is_lull) {
@@ -136,7 +165,7 @@ impl Backlog {
         let is_silence = |length: Ms, least: f32| {
             let usual = self.pause.get();
             length - lost > usual + HARMLESS.max(usual / 4)
-                && (self.silent_since().is_some() || self.records.get() * (length - lost) as f32 >= least)
+                && (self.silent_since().is_some() || self.rate() * (length - lost) as f32 >= least)
         };
         let is_own_silence = is_silence(length + if stamped > waited { hidden } else { 0 }, LEAST_DEBT);
         Pause {
@@ -155,7 +184,7 @@ impl Backlog {
         let (length, distance) = (pause.placed.to - pause.placed.from, turn.arrived - turn.reading);
         if pause.may_be_silence && !pause.is_silence {
             self.suspicion = Some(Suspicion {
-                surplus: Surplus::new(self.records.get(), length + pause.hidden),
+                surplus: Surplus::new(self.rate(), length + pause.hidden),
                 until: pause.placed.to + 5 * (length + pause.hidden),
                 queued: distance,
             });

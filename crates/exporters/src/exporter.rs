@@ -48,6 +48,8 @@ pub(crate) struct Exporter {
     pub(crate) held: Held,
     /// Its lag before the collector restarted, which each of its first streams starts from.
     pub(crate) inherited_lag: Ms,
+    /// Its sFlow was busy before the collector restarted, and has been listened for since then.
+    pub(crate) expected_since: Option<Ms>,
     /// Faults that belong to no stream that is still here.
     marks: Marks,
     /// A template or an option has come since held datagrams were last tried.
@@ -76,6 +78,7 @@ impl Exporter {
             last_heard: now,
             held: Held::default(),
             inherited_lag: 0,
+            expected_since: None,
             ticked_at: now,
             marks: Marks::default(),
             learned: false,
@@ -95,13 +98,16 @@ impl Exporter {
     }
 
     /// Another node remembers it, with this lag, from before the collector restarted.
-    pub(crate) fn recollect(&mut self, lag: Ms, now: Ms) {
+    pub(crate) fn recollect(&mut self, lag: Ms, was_busy: bool, now: Ms) {
         self.inherited_lag = self.inherited_lag.max(lag);
         if self.is_heard() {
             self.absent_until = self.absent_until.max(self.first_heard);
         }
         let now = self.local(now);
-        self.streams.values_mut().for_each(|stream| stream.lags.inherit(lag, now));
+        for stream in self.streams.values_mut() {
+            stream.lags.inherit(lag, now);
+            stream.backlog.expected_since = stream.backlog.expected_since.or(was_busy.then_some(now));
+        }
     }
 
     /// Whether this run of the collector has had a datagram from it.
@@ -154,6 +160,8 @@ impl Exporter {
         if arrived - self.first_heard < LONGEST_LAG {
             stream.lags.inherit(self.inherited_lag, self.local(arrived));
         }
+        let expected_since = self.expected_since.take_if(|_| id.format == Format::Sflow);
+        stream.backlog.expected_since = expected_since.map(|since| self.local(since));
         self.streams.insert(id, stream);
     }
 

@@ -32,12 +32,14 @@ pub struct Roster {
     sources: BTreeMap<IpAddr, IpAddr>,
     /// The former address of each router that has moved.
     former_names: BTreeMap<IpAddr, IpAddr>,
+    /// The sFlow agents that never pause for long. One that is silent after a restart may be stalled.
+    busy: BTreeSet<IpAddr>,
 }
 
 impl Roster {
     /// Reads its postcard form. Version 0.3.0 saved only the first two fields, and an empty map is one zero byte.
     pub fn from_saved(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; 3]].concat())
+        postcard::from_bytes(&[bytes, &[0; 4]].concat())
     }
 }
 
@@ -50,6 +52,8 @@ impl Exporters {
             let is_silent = self.now - exporter.last_heard > WARM_UP
                 && exporter.awaited().all(|stream| stream.is_silent(self.now));
             roster.names.insert(name);
+            let is_busy = exporter.streams.values().any(|stream| stream.backlog.is_busy());
+            roster.busy.extend((is_busy || exporter.expected_since.is_some()).then_some(name));
             roster
                 .lags
                 .extend((lag > PROMPT).then_some((name, (lag + LAG_GRAIN - 1) / LAG_GRAIN * LAG_GRAIN)));
@@ -80,7 +84,7 @@ impl Exporters {
             let lag = roster.lags.get(&name).copied().unwrap_or(0);
             if let Some(exporter) = self.exporters.get_mut(&name) {
                 if self.now < self.recollecting_until {
-                    exporter.recollect(lag, self.now);
+                    exporter.recollect(lag, roster.busy.contains(&name), self.now);
                 }
                 continue;
             }
@@ -98,6 +102,7 @@ impl Exporters {
             exporter.last_heard = silent_since.unwrap_or(self.now).clamp(LONG_AGO, self.now);
             exporter.absent_until = exporter.last_heard + GONE;
             (exporter.inherited_lag, exporter.former_name) = (lag, former_name);
+            exporter.expected_since = roster.busy.contains(&name).then_some(self.started_at);
             self.exporters.insert(name, exporter);
             if source != name {
                 self.agents.restore(source, name, self.now);

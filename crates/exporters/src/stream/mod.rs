@@ -67,7 +67,7 @@ pub(crate) struct Stream {
     steps: Marks,
     ceiling: Ceiling,
     turns: Turns,
-    backlog: Backlog,
+    pub(crate) backlog: Backlog,
     waiting: VecDeque<Waiting>,
     /// Until then datagrams wait, in the order of their numbers.
     reordering_until: Option<Ms>,

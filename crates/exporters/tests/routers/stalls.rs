@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use floodwall_flow::Format;
+use floodwall_exporters::{Exporters, Settings};
+use floodwall_flow::{Decoder, Format};
+use floodwall_model::Time;
 
 use crate::detector::{blocked_at, evidence};
-use crate::rig::{Counted, Rig};
+use crate::rig::{Counted, Rig, START, instant};
 
 /// Silent from 10.3 s for `stall` ms, and then sending at most `speed` times as much as usual.
 fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
@@ -417,5 +419,22 @@ fn a_flood_late_in_a_long_drain_in_bursts_is_blocked_once_the_bursts_end() {
         let rig = throttled(125, every, |now| if now < 22_000 { 200 } else { 1_000 });
         let at = blocked_at(evidence(&rig), 800.0);
         assert!(at.is_some_and(|at| at < 28_000), "{at:?}, in bursts every {every} ms");
+    }
+}
+
+#[test]
+fn a_backlog_is_no_burst_though_the_collector_restarted_just_before_its_stall_or_in_it() {
+    for restart in [10_250, 10_400, 12_000, 12_800] {
+        let mut rig = Rig::with(Format::Sflow, |_| ());
+        for now in 430..20_000 {
+            if now == restart {
+                let (roster, time) = (rig.exporters.roster(), Time(START + now));
+                rig.exporters = Exporters::new(Settings::default(), Decoder::default(), instant(now), time);
+                rig.exporters.inherit(&roster);
+            }
+            let router = rig.run_to(now + 1).router();
+            (router.sending, router.most_at_once) = (!(10_300..13_300).contains(&now), 16);
+        }
+        rig.assert_innocent();
     }
 }
