@@ -92,13 +92,16 @@ impl Backlog {
     }
 
     pub(crate) fn is_busy(&self) -> bool {
-        self.rate() >= BUSY.0 && self.pause.get() < BUSY.1
+        let (rate, pause) = self.habits();
+        rate >= BUSY.0 && pause < BUSY.1
     }
 
-    /// Its usual samples in a millisecond.
-    fn rate(&self) -> f32 {
-        let learned = self.records.get();
-        if learned == 0.0 && self.expected_since.is_some() { BUSY.0 } else { learned }
+    /// Its usual samples in a millisecond, and its usual pause. Until they are known, a busy stream has the least and the longest.
+    fn habits(&self) -> (f32, Ms) {
+        match self.records.get() {
+            0.0 if self.expected_since.is_some() => (BUSY.0, BUSY.1 - HARMLESS),
+            rate => (rate, self.pause.get()),
+        }
     }
 
     /// What stands in for the datagram before a stream's first.
@@ -130,7 +133,7 @@ impl Backlog {
         let is_evidence = self.suspect(&turn, pause);
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
-        let (usual, usual_pause) = (self.rate(), self.pause.get());
+        let (usual, usual_pause) = self.habits();
         let sure = (turn.reading - last.reading).min(turn.arrived - last.arrived) - pause.lost;
         let is_lull = sure > usual_pause + STEADY / 4 && usual * sure as f32 >= LEAST_DEBT;
         if self.stall.is_none() && (pause.is_silence || is_lull) {
@@ -162,16 +165,16 @@ impl Backlog {
         let lost = length.min((1.25 * numbers / self.numbers.get()) as Ms);
         let missing = (numbers * turn.records as f32 / turn.numbers.max(1) as f32)
             .max(self.records.get() * lost as f32 / 1.25);
+        let (rate, usual) = self.habits();
         let is_silence = |length: Ms, least: f32| {
-            let usual = self.pause.get();
             length - lost > usual + HARMLESS.max(usual / 4)
-                && (self.silent_since().is_some() || self.rate() * (length - lost) as f32 >= least)
+                && (self.silent_since().is_some() || rate * (length - lost) as f32 >= least)
         };
         let is_own_silence = is_silence(length + if stamped > waited { hidden } else { 0 }, LEAST_DEBT);
         Pause {
             placed: Span { from: now - length, to: now },
             hidden,
-            passed: if (0..=self.pause.get() + HARMLESS).contains(&stamped) { stamped } else { length },
+            passed: if (0..=usual + HARMLESS).contains(&stamped) { stamped } else { length },
             is_silence: is_own_silence,
             may_be_silence: is_own_silence || (hidden > STEADY && is_silence(length + hidden, LEAST)),
             missing,
@@ -184,7 +187,7 @@ impl Backlog {
         let (length, distance) = (pause.placed.to - pause.placed.from, turn.arrived - turn.reading);
         if pause.may_be_silence && !pause.is_silence {
             self.suspicion = Some(Suspicion {
-                surplus: Surplus::new(self.rate(), length + pause.hidden),
+                surplus: Surplus::new(self.habits().0, length + pause.hidden),
                 until: pause.placed.to + 5 * (length + pause.hidden),
                 queued: distance,
             });

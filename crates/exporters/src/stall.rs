@@ -30,6 +30,8 @@ const FAST: f32 = 1.75;
 const TOLERATED: Ms = 140;
 /// Samples that are less late than this are counted at their stamps.
 const SHORT: Ms = 200;
+/// The pace of a stream with few samples is judged over this long at most.
+const LONGEST_LOOK: Ms = 4 * SECOND;
 /// No agent holds samples for longer.
 pub(crate) const LONGEST: Ms = 30 * SECOND;
 
@@ -184,7 +186,8 @@ impl Stall {
             self.moment.room += length as f32;
             self.surplus = (self.surplus - USUAL * passed as f32).max(0.0);
             // A lull would make a drain seem slower than it is.
-            let sending = passed.min(self.usual_pause + pause.lost);
+            let is_lull = passed <= self.usual_pause + SHORT;
+            let sending = if is_lull { passed.min(self.usual_pause + pause.lost) } else { passed };
             let sending = sending + self.looks.back().map_or(0, |last| last.sending);
             self.looks.push_back(Look { sent: self.sent, at: now, sending });
         }
@@ -227,7 +230,9 @@ impl Stall {
         // One second says little of a drain whose rate swings.
         let length = if self.has_surplus && !is_made_up { 2 * SECOND } else { SECOND };
         let is_enough = |look: &Look| {
-            now - look.sending >= length && (is_made_up || (self.sent - look.sent) * self.usual >= LEAST)
+            now - look.sending >= LONGEST_LOOK
+                || now - look.sending >= length
+                    && (is_made_up || (self.sent - look.sent) * self.usual >= LEAST)
         };
         while self.looks.get(1).is_some_and(|look| is_enough(look) && now - look.sending >= 2 * SECOND) {
             self.looks.pop_front();

@@ -438,3 +438,15 @@ fn a_backlog_is_no_burst_though_the_collector_restarted_just_before_its_stall_or
         rig.assert_innocent();
     }
 }
+
+#[test]
+fn an_agent_whose_traffic_ends_in_a_stall_has_complete_windows_again() {
+    for (period, complete_from) in [(20, 20), (2_000, 70)] {
+        let mut rig = Rig::with(Format::Sflow, |_| ());
+        let router = rig.run_to(10_000).router();
+        (router.sending, router.sampling) = (false, false);
+        let router = rig.run_to(11_000).router();
+        (router.sending, router.period) = (true, period);
+        rig.run_to(90_000).assert_complete(complete_from..80);
+    }
+}
