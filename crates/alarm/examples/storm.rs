@@ -5,58 +5,24 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_alarm::{Detector, Forwarder};
-use floodwall_model::*;
-use floodwall_sketch::{Sample, Treatment};
+use floodwall_model::{Class, Instant};
 use floodwall_wire::alarm::Alarm;
+use ipnet::IpNet;
 
-const START: Time = Time(1_800_000_000_000);
-const TICK_MS: i64 = 50;
+use self::common::{START, TICK_MS, plans, row, sample, timed};
 
-fn plans(rows: u32) -> Plans {
-    let limit = |pps| Limit { pps, bps: u64::MAX };
-    let row = |n: u32| Row {
-        customer: n.to_string(),
-        prefix: ipnet::IpNet::new_assert(Ipv4Addr::from_bits((10 << 24) + (n << 9)).into(), 23),
-        limits: Limits {
-            host: limit(100_000),
-            subnet: limit(500_000),
-            prefix: limit(1_000_000),
-            ..Limits::NONE
-        },
-        action: Action::Drop,
-        alert_only: false,
-        escalation: Default::default(),
-    };
-    let (name, peer, http) = ("a".into(), String::new(), String::new());
-    let members =
-        vec![Member { name, role: Role::Aggregator, peer, http, shard: Some(0), key_generation: 0 }];
-    let customers = (0..rows).map(row).collect::<Vec<_>>().into();
-    Plans::new(Arc::new(Plan {
-        version: 1,
-        from: 0,
-        customers,
-        shards: 1,
-        members,
-        policy: Policy::default(),
-    }))
-}
-
-/// Adds the time that some work takes to `spent`.
-fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let began = std::time::Instant::now();
-    let result = work();
-    *spent += began.elapsed();
-    result
-}
+mod common;
 
 fn main() {
     let argument = |at, default: u32| std::env::args().nth(at).map_or(default, |text| text.parse().unwrap());
     let (victims, budget) = (argument(1, 10_000), argument(2, 3000) as usize);
-    let (plans, mut random) = (plans(victims / 10 + 1), fastrand::Rng::with_seed(1));
+    let row = |n: u32| {
+        row(IpNet::new_assert(Ipv4Addr::from_bits((10 << 24) + (n << 9)).into(), 23), [100, 500, 1000])
+    };
+    let (plans, mut random) = (plans((0..=victims / 10).map(row).collect(), 1), fastrand::Rng::with_seed(1));
     let mut forwarders: Vec<_> = (0..60).map(|seed| Forwarder::new(plans.clone(), seed, START)).collect();
     let (mut detector, mut rules, mut proved) =
         (Detector::new(plans, START), BTreeMap::new(), BTreeMap::new());
@@ -72,20 +38,7 @@ fn main() {
                     let (n, at) = (random.u32(..victims), now.plus_ms(-random.i64(1..=TICK_MS)));
                     let dst = Ipv4Addr::from_bits((10 << 24) + ((n / 10) << 9) + n % 10 * 51).into();
                     let class = if random.u32(..each) < 20 { Class::Tcp } else { Class::Udp };
-                    let (treatment, protocol_unknown, is_rest) = (Treatment::Evidence, false, false);
-                    let (packets, bytes, rate) = (1, 500, 1000);
-                    Sample {
-                        dst,
-                        class,
-                        treatment,
-                        protocol_unknown,
-                        is_rest,
-                        start: at,
-                        end: at,
-                        packets,
-                        bytes,
-                        rate,
-                    }
+                    sample(dst, class, at)
                 };
                 let samples: Vec<_> = (0..victims * each / 20 / 60).map(&mut draw).collect();
                 timed(&mut spent[0], || {
@@ -118,13 +71,12 @@ fn main() {
             });
             if let Some(watch) = detector.poll_watch() {
                 timed(&mut spent[0], || {
-                    forwarders.iter_mut().for_each(|it| it.handle_watch(&"a".into(), &watch))
+                    forwarders.iter_mut().for_each(|it| it.handle_watch(&"0".into(), &watch))
                 });
             }
         }
-        let read = |target: &ipnet::IpNet| {
-            _ = std::hint::black_box(detector.reading(*target, START.epoch() + second - 2))
-        };
+        let read =
+            |target: &IpNet| _ = std::hint::black_box(detector.reading(*target, START.epoch() + second - 2));
         timed(&mut spent[3], || rules.keys().for_each(read));
         println!(
             "{second:2} {:5?} {:5.1} {}",
