@@ -4,24 +4,16 @@ use floodwall_model::{Class, ClassLimit, ClassSet, Limit};
 
 /// The load of one packet and of one byte.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct UnitLoads([f32; 2]);
+struct UnitLoads([f32; 2]);
 
 impl UnitLoads {
-    pub(crate) fn of(limit: Limit) -> Self {
+    fn of(limit: Limit) -> Self {
         Self([1.0 / limit.pps as f32, 8.0 / limit.bps as f32])
-    }
-
-    pub(crate) fn times(self, factor: f32) -> Self {
-        Self(self.0.map(|load| load * factor))
-    }
-
-    pub(crate) fn max(self, other: Self) -> Self {
-        Self([0, 1].map(|unit| self.0[unit].max(other.0[unit])))
     }
 
     /// In whichever unit is nearer to the limit.
     #[inline]
-    pub(crate) fn load(self, [packets, bytes]: [f32; 2]) -> f32 {
+    fn load(self, [packets, bytes]: [f32; 2]) -> f32 {
         let (of_packets, of_bytes) = (packets * self.0[0], bytes * self.0[1]);
         if of_packets > of_bytes { of_packets } else { of_bytes }
     }
@@ -39,16 +31,6 @@ impl Scale {
     pub(crate) fn new(all: Limit, by_class: &[ClassLimit]) -> Self {
         let by_class = by_class.iter().map(|each| (each.classes, UnitLoads::of(each.limit))).collect();
         Self { all: UnitLoads::of(all), by_class }
-    }
-
-    pub(crate) fn times(mut self, factor: f32) -> Self {
-        self.by_class.iter_mut().for_each(|(_, units)| *units = units.times(factor));
-        Self { all: self.all.times(factor), ..self }
-    }
-
-    /// The highest loads that any class has.
-    pub(crate) fn highest(&self) -> UnitLoads {
-        self.by_class.iter().fold(self.all, |highest, (_, units)| highest.max(*units))
     }
 
     #[inline]

@@ -66,17 +66,16 @@ impl<V4, V6> Families<V4, V6> {
     }
 }
 
-/// A random draw from a target's traffic. It proves nothing.
+/// A random draw from the traffic to a host. It proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sign<const N: usize> {
-    /// The address to which the traffic went.
     pub host: [u8; N],
-    /// The prefix length of the target: the host, its subnet or its row.
-    pub length: u8,
     /// The quarter second since 1970 in which the traffic passed, modulo [`QUARTERS`].
     pub quarter: u16,
-    /// How much it stands for, in parts of [`WHOLE_LOAD`]. Above 64 it is rounded up to every third number, and to 253 at most.
-    pub weight: u8,
+    /// How much it stands for to the host, to its subnet and to its row, in parts of [`WHOLE_LOAD`].
+    pub weights: [u8; 3],
+    /// The length of that row's prefix, if the row has a weight.
+    pub row_length: u8,
 }
 
 /// The number of quarter seconds that signs tell apart.
@@ -88,61 +87,65 @@ pub const WHOLE_LOAD: u16 = 640;
 /// are sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signs<const N: usize> {
-    /// For each: the address, and two bytes with the quarter and the weight.
+    /// The newest quarter that a plain sign can have.
+    newest: u16,
+    /// Those that are recent and light, and weigh on the host alone. Each is the address, and a byte with three bits for
+    /// the quarters before `newest` above five for the weight.
     #[serde(with = "serde_bytes")]
-    hosts: Vec<u8>,
-    /// The same, and then the prefix length.
+    plain: Vec<u8>,
+    /// The rest. Each is the address, the three weights, and two bytes with the row's length above the quarter.
     #[serde(with = "serde_bytes")]
-    wide: Vec<u8>,
+    full: Vec<u8>,
 }
 
 impl<const N: usize> Signs<N> {
-    const HOST_LENGTH: u8 = 8 * N as u8;
-
     pub fn len(&self) -> usize {
-        self.hosts.len() / (N + 2) + self.wide.len() / (N + 3)
+        self.plain.len() / (N + 1) + self.full.len() / (N + 5)
     }
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
-    /// An empty list with room for a few more signs than this one has.
-    pub fn successor(&self) -> Self {
-        let [hosts, wide] = [&self.hosts, &self.wide].map(|bytes| Vec::with_capacity(bytes.len() * 5 / 4));
-        Self { hosts, wide }
+    /// An empty list with room for a few more signs than this one has, most of which will be of about the quarter `present`.
+    pub fn successor(&self, present: u16) -> Self {
+        let [plain, full] = [&self.plain, &self.full].map(|bytes| Vec::with_capacity(bytes.len() * 5 / 4));
+        Self { newest: present.wrapping_add(1) % QUARTERS, plain, full }
     }
 
-    #[inline]
-    pub fn push(&mut self, Sign { host, length, quarter, weight }: Sign<N>) {
-        let code = weight.min(64) + weight.saturating_sub(64).div_ceil(3).min(63);
-        let rest = (u16::from(code) * QUARTERS + quarter % QUARTERS).to_le_bytes();
-        let mut bytes = [length; 19];
+    #[inline(always)]
+    pub fn push(&mut self, Sign { host, quarter, weights, row_length }: Sign<N>) {
+        let (mut bytes, age) = ([0; 21], self.newest.wrapping_sub(quarter) % QUARTERS);
         bytes[..N].copy_from_slice(&host);
-        bytes[N..N + 2].copy_from_slice(&rest);
-        match length == Self::HOST_LENGTH {
-            true => self.hosts.extend_from_slice(&bytes[..N + 2]),
-            false => self.wide.extend_from_slice(&bytes[..N + 3]),
+        if (age < 8) & (weights[0] < 32) & (weights[1] | weights[2] == 0) {
+            bytes[N] = (age as u8) << 5 | weights[0];
+            self.plain.extend_from_slice(&bytes[..N + 1]);
+        } else {
+            let rest = u16::from(row_length % 128) * QUARTERS + quarter % QUARTERS;
+            bytes[N..N + 3].copy_from_slice(&weights);
+            bytes[N + 3..N + 5].copy_from_slice(&rest.to_le_bytes());
+            self.full.extend_from_slice(&bytes[..N + 5]);
         }
     }
 
-    #[inline]
-    pub fn of_hosts(&self) -> impl Iterator<Item = Sign<N>> + Clone {
-        self.hosts.chunks_exact(N + 2).map(|bytes| Self::read(bytes, Self::HOST_LENGTH))
-    }
-
-    /// Those of subnets and rows.
-    #[inline]
-    pub fn of_wide_targets(&self) -> impl Iterator<Item = Sign<N>> + Clone {
-        self.wide.chunks_exact(N + 3).map(|bytes| Self::read(bytes, bytes[N + 2].min(Self::HOST_LENGTH)))
-    }
-
-    #[inline]
-    fn read(bytes: &[u8], length: u8) -> Sign<N> {
-        let (host, rest) =
-            (std::array::from_fn(|at| bytes[at]), u16::from_le_bytes([bytes[N], bytes[N + 1]]));
-        let code = (rest / QUARTERS) as u8;
-        Sign { host, length, quarter: rest % QUARTERS, weight: code + 2 * code.saturating_sub(64) }
+    /// The plain ones come first.
+    #[inline(always)]
+    pub fn for_each(&self, mut each: impl FnMut(Sign<N>)) {
+        let host = |bytes: &[u8]| *bytes.first_chunk().expect("a sign starts with its address");
+        for bytes in self.plain.chunks_exact(N + 1) {
+            let quarter = self.newest.wrapping_sub((bytes[N] >> 5).into()) % QUARTERS;
+            each(Sign { host: host(bytes), quarter, weights: [bytes[N] % 32, 0, 0], row_length: 0 });
+        }
+        for bytes in self.full.chunks_exact(N + 5) {
+            let (weights, rest) =
+                ([bytes[N], bytes[N + 1], bytes[N + 2]], u16::from_le_bytes([bytes[N + 3], bytes[N + 4]]));
+            each(Sign {
+                host: host(bytes),
+                quarter: rest % QUARTERS,
+                weights,
+                row_length: (rest / QUARTERS) as u8,
+            });
+        }
     }
 }
 
@@ -248,15 +251,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn signs_come_back_as_they_were_pushed_but_for_their_limits() {
-        let host = Sign { host: [10, 1, 2, 3], length: 32, quarter: 511, weight: 3 };
-        let mut signs = Signs::default();
-        [host, Sign { length: 24, quarter: 513, weight: 255, ..host }]
-            .into_iter()
-            .for_each(|it| signs.push(it));
-        let signs: Signs<4> = postcard::from_bytes(&postcard::to_stdvec(&signs).unwrap()).unwrap();
-        assert_eq!(signs.len(), 2);
-        assert!(signs.of_hosts().eq([host]));
-        assert!(signs.of_wide_targets().eq([Sign { length: 24, quarter: 1, weight: 253, ..host }]));
+    fn signs_come_back_as_they_were_pushed_and_recent_light_ones_take_five_bytes() {
+        let sign = |quarter, weights, row_length| Sign { host: [10, 1, 2, 3], quarter, weights, row_length };
+        let plain = [sign(0, [31, 0, 0], 0), sign(505, [1, 0, 0], 0)];
+        let full = [
+            sign(504, [1, 0, 0], 0),
+            sign(1, [1, 0, 0], 0),
+            sign(0, [32, 0, 0], 0),
+            sign(0, [0, 5, 255], 127),
+        ];
+        let (mut signs, mut read) = (Signs::default().successor(511), Vec::new());
+        full.into_iter().chain(plain).for_each(|sign| signs.push(sign));
+        let bytes = postcard::to_stdvec(&signs).unwrap();
+        assert_eq!(bytes.len(), 3 + 2 * 5 + 4 * 9);
+        postcard::from_bytes::<Signs<4>>(&bytes).unwrap().for_each(|sign| read.push(sign));
+        assert_eq!(read, [&plain[..], &full].concat());
     }
 }

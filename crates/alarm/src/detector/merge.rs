@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time, subnet_of};
-use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Sign, Signs, Sum, Tag, Total};
+use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
@@ -74,13 +74,11 @@ impl Detector {
         let (mut warm, tree) = (std::mem::take(&mut self.warm), &self.tree);
         let newest = (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER);
         // A flood that is proved is no part of the wider targets' traffic.
-        let is_own = |sign: &Sign<N>| {
-            let subnet = subnet_of(sign.host.into());
-            !tree.explains(IpAddr::from(sign.host).into())
-                && (sign.length >= subnet.prefix_len() || !tree.explains(subnet))
+        let is_explained = |host: IpAddr, length: u8| {
+            let subnet = subnet_of(host);
+            tree.explains(host.into()) || (length < subnet.prefix_len() && tree.explains(subnet))
         };
-        self.warmth.count(signs.of_hosts(), |_| true, (newest, self.now), &mut warm);
-        self.warmth.count(signs.of_wide_targets(), is_own, (newest, self.now), &mut warm);
+        self.warmth.count(signs, is_explained, (newest, self.now), &mut warm);
         warm.drain(..).for_each(|warm| self.watch_warm(plan, warm));
         self.warm = warm;
     }

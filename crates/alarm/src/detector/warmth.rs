@@ -11,8 +11,8 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
-use floodwall_model::Time;
-use floodwall_wire::alarm::{QUARTERS, SLICE_MS, Sign};
+use floodwall_model::{Time, subnet_of};
+use floodwall_wire::alarm::{QUARTERS, SLICE_MS, Sign, Signs};
 use foldhash::quality::FixedState;
 use prefetch_index::prefetch_index;
 
@@ -37,6 +37,16 @@ pub(super) struct Warm {
     pub(super) host: IpAddr,
     pub(super) length: u8,
     pub(super) quarter: i64,
+}
+
+/// A sign's weight on one target.
+#[derive(Clone, Copy)]
+struct Mark<const N: usize> {
+    hash: u64,
+    host: [u8; N],
+    length: u8,
+    quarter: u16,
+    weight: u8,
 }
 
 #[derive(Default)]
@@ -104,37 +114,49 @@ impl Default for Warmth {
 }
 
 impl Warmth {
-    /// Counts the signs that `counts` accepts, none of which is of a quarter after `newest`. Adds to `warm` what they make so.
+    /// Counts some signs, none of which is of a quarter after `newest`, and adds to `warm` the targets that they make so.
+    /// Traffic to a host does not count for the prefixes of a length around it if `is_explained` says so.
     #[inline]
     pub(super) fn count<const N: usize>(
         &mut self,
-        signs: impl Iterator<Item = Sign<N>> + Clone,
-        counts: impl Fn(&Sign<N>) -> bool,
+        signs: &Signs<N>,
+        is_explained: impl Fn(IpAddr, u8) -> bool,
         (newest, now): (i64, Time),
         warm: &mut Vec<Warm>,
     ) where
         IpAddr: From<[u8; N]>,
     {
-        let (mut ahead, mut behind, mut hashes) = (signs.clone(), signs, [0; BATCH]);
-        loop {
-            let mut batch = 0;
-            for (hash, sign) in hashes.iter_mut().zip(&mut ahead) {
-                (*hash, batch) = (hash_of(&sign), batch + 1);
-                let table = &self.tables[usize::from(sign.quarter % QUARTERS)];
-                prefetch_index(&table.cells, table.places(*hash)[0]);
-            }
-            for (hash, sign) in hashes[..batch].iter().zip(&mut behind).filter(|(_, sign)| counts(sign)) {
-                let quarter = newest - (newest - i64::from(sign.quarter)).rem_euclid(QUARTERS.into());
-                if self.add(*hash, quarter, sign.weight, now) >= NOTABLE
-                    && self.is_newly_warm(*hash, quarter, now)
-                {
-                    warm.push(Warm { host: sign.host.into(), length: sign.length, quarter });
+        let mut settle = |this: &mut Self, marks: &[Mark<N>]| {
+            for Mark { hash, host, length, quarter, weight } in marks.iter().copied() {
+                if usize::from(length) < 8 * N && is_explained(host.into(), length) {
+                    continue;
+                }
+                let quarter = newest - (newest - i64::from(quarter)).rem_euclid(QUARTERS.into());
+                if this.add(hash, quarter, weight, now) >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
+                    warm.push(Warm { host: host.into(), length, quarter });
                 }
             }
-            if batch < BATCH {
-                return;
-            }
-        }
+        };
+        let (mut marks, mut count) =
+            ([Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0 }; BATCH + 2], 0);
+        let subnet_length = subnet_of([0; N].into()).prefix_len();
+        signs.for_each(
+            #[inline(always)]
+            |Sign { host, quarter, weights, row_length }| {
+                for (length, weight) in [8 * N as u8, subnet_length, row_length].into_iter().zip(weights) {
+                    if weight > 0 {
+                        let (hash, table) =
+                            (hash_of(host, length), &self.tables[usize::from(quarter % QUARTERS)]);
+                        prefetch_index(&table.cells, table.places(hash)[0]);
+                        (marks[count], count) = (Mark { hash, host, length, quarter, weight }, count + 1);
+                    }
+                }
+                if count >= BATCH {
+                    settle(self, &marks[..std::mem::take(&mut count)]);
+                }
+            },
+        );
+        settle(self, &marks[..count]);
     }
 
     /// Returns the target's new weight in this quarter.
@@ -199,11 +221,11 @@ fn place(quarter: i64) -> usize {
     quarter as usize % usize::from(QUARTERS)
 }
 
-/// A hash of a sign's target.
-#[inline]
-fn hash_of<const N: usize>(sign: &Sign<N>) -> u64 {
+/// A hash of the prefix of some length around a host.
+#[inline(always)]
+fn hash_of<const N: usize>(host: [u8; N], length: u8) -> u64 {
     let mut bytes = [0; 16];
-    bytes[16 - N..].copy_from_slice(&sign.host);
-    let prefix = u128::from_be_bytes(bytes).unbounded_shr(8 * N as u32 - u32::from(sign.length));
-    FixedState::default().hash_one(prefix ^ u128::from(sign.length) << 120)
+    bytes[16 - N..].copy_from_slice(&host);
+    let prefix = u128::from_be_bytes(bytes).unbounded_shr((8 * N as u32).saturating_sub(length.into()));
+    FixedState::default().hash_one(prefix ^ u128::from(length) << 120)
 }

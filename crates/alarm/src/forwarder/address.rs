@@ -19,8 +19,8 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// The first address of its subnet.
     fn subnet(self) -> Self;
 
-    /// Adds a sign of the prefix of this length that holds the address.
-    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8);
+    /// Adds a sign of traffic to the address.
+    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8);
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>>;
 
@@ -48,9 +48,9 @@ impl Address for Ipv4Addr {
         Self::from_bits(self.to_bits() >> 8 << 8)
     }
 
-    #[inline]
-    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8) {
-        alarm.signs.0.push(Sign { host: self.octets(), length, quarter, weight });
+    #[inline(always)]
+    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8) {
+        alarm.signs.0.push(Sign { host: self.octets(), quarter, weights, row_length });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {
@@ -76,9 +76,9 @@ impl Address for Ipv6Addr {
         Self::from_bits(self.to_bits() >> 80 << 80)
     }
 
-    #[inline]
-    fn sign(self, alarm: &mut Alarm, length: u8, quarter: u16, weight: u8) {
-        alarm.signs.1.push(Sign { host: self.octets(), length, quarter, weight });
+    #[inline(always)]
+    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8) {
+        alarm.signs.1.push(Sign { host: self.octets(), quarter, weights, row_length });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {

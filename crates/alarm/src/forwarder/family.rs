@@ -74,16 +74,19 @@ impl<A: Address> Family<A> {
             }
         }
 
-        let (mut drawn, mut draws) = ([(0u8, false, 0.0); BATCH], 0);
-        for (nth, place) in places[..count].iter().enumerate() {
-            let ((record, rate), draw) = (&self.staged[usize::from(*place)], out.random.f32());
-            drawn[draws % BATCH] = (*place, nth < unwatched, draw);
-            draws += usize::from(draw < out.routes.highest_chance.load(record.amounts) * rate);
+        let staged = |place: &u8| &self.staged[usize::from(*place)];
+        out.routes.all.find(&places[..count], |place| staged(place).0.host.into(), &mut self.found);
+        self.found[unwatched..]
+            .iter_mut()
+            .for_each(|(route, _)| route.chances = route.chances.of_host_alone());
+        let (mut drawn, mut draws, mut signing) = ([0u8; BATCH], [0.0; BATCH], 0);
+        for (nth, (place, (route, _))) in places.iter().zip(&self.found).enumerate() {
+            let ((Record { amounts, .. }, rate), draw) = (staged(place), out.random.f32());
+            (drawn[signing % BATCH], draws[signing % BATCH]) = (nth as u8, draw);
+            signing += usize::from(route.chances.may_sign([amounts[0] * rate, amounts[1] * rate], draw));
         }
-        let record = |place: u8| &self.staged[usize::from(place)].0;
-        out.routes.all.find(&drawn[..draws], |(place, ..)| record(*place).host.into(), &mut self.found);
-        for ((place, is_unwatched, draw), (route, _)) in drawn.into_iter().zip(&self.found) {
-            out.add_signs(record(place), *route, if is_unwatched { usize::MAX } else { 1 }, draw);
+        for (nth, draw) in drawn[..signing].iter().map(|nth| usize::from(*nth)).zip(draws) {
+            out.add_signs(&staged(&places[nth]).0, self.found[nth].0, draw);
         }
         self.staged.clear();
     }
@@ -124,7 +127,7 @@ impl<A: Address> Family<A> {
             let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
             let Sum { host, tag, lag, length, packets, bytes, .. } = sum;
             let (origin, amounts, draw) = (run as u16, [packets as f32, bytes as f32], out.random.f32());
-            out.add_signs(&Record { host, origin, amounts, lag, length, tag }, route, usize::MAX, draw);
+            out.add_signs(&Record { host, origin, amounts, lag, length, tag }, route, draw);
             out.add_sum(run, Sum { age, ..sum }, route);
         });
         self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route));

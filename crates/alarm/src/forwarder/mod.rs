@@ -67,7 +67,7 @@ impl Forwarder {
     pub fn new(plans: Plans, seed: u64, now: Time) -> Self {
         let plan = plans.at(now.epoch());
         Self {
-            out: Outgoing::new(Routes::new(plan.clone()), seed),
+            out: Outgoing::new(Routes::new(plan.clone(), plans.newest()), seed),
             plans,
             watched: Watched::default(),
             v4: Family::new(),
@@ -85,6 +85,11 @@ impl Forwarder {
     }
 
     pub fn set_plans(&mut self, plans: Plans) {
+        if plans.newest().version != self.plans.newest().version
+            && self.out.routes.are_lowered_by(plans.newest())
+        {
+            self.out.routes = Routes::new(self.out.routes.plan.clone(), plans.newest());
+        }
         self.plans = plans;
     }
 
@@ -159,8 +164,7 @@ impl Forwarder {
         self.watched.new.clear();
         self.watched.now = read_at;
         for target in std::mem::take(&mut self.watched.retotalled) {
-            let shard = self.out.routes.get(target.addr());
-            let shard = shard.map(|route| self.out.routes.shard(route, target.addr(), target.prefix_len()));
+            let shard = self.out.routes.find_shard(target.addr(), target.prefix_len());
             let replicas = shard.into_iter().flat_map(|shard| self.out.routes.plan.replicas(shard));
             let classes = self.watched.totalled(target, replicas.map(|replica| &replica.name));
             self.v4.totals.set(target, classes);
@@ -171,7 +175,7 @@ impl Forwarder {
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 
-        let (plan, alarms) = (self.out.routes.plan.clone(), self.out.take_alarms());
+        let (plan, alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
             if !self.asked.is_empty() {
@@ -191,7 +195,8 @@ impl Forwarder {
 
         let next = self.plans.at(read_at.epoch());
         if next.version != plan.version {
-            self.out.former = Some(std::mem::replace(&mut self.out.routes, Routes::new(next.clone())));
+            self.out.former =
+                Some(std::mem::replace(&mut self.out.routes, Routes::new(next.clone(), self.plans.newest())));
             self.watched.review_totals();
         }
         self.out.former.take_if(|_| read_at.epoch() >= next.from.saturating_add(OVERLAP_SECONDS));

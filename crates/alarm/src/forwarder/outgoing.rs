@@ -3,16 +3,18 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::ShardId;
+use floodwall_model::{ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use ipnet::IpNet;
+use smallvec::SmallVec;
 
 use super::address::Address;
 use super::record::{Origin, Record};
 use super::routes::{Route, Routes};
 use super::signs::Traffic;
+use crate::{QUARTER, slice_of};
 
 pub(super) struct Outgoing {
     pub(super) routes: Routes,
@@ -49,56 +51,62 @@ impl Outgoing {
         self.runs.iter().map(|(origin, _)| *origin).collect()
     }
 
-    /// Adds a record's signs for the narrowest so many of its targets. `draw` is random, from 0 to 1.
+    /// Adds a record's signs. `draw` is random, from 0 to 1.
     #[inline(always)]
-    pub(super) fn add_signs<A: Address>(
-        &mut self,
-        record: &Record<A>,
-        route: Route,
-        targets: usize,
-        draw: f32,
-    ) {
-        let Some(weights) = self.routes.weights(route) else { return };
-        let Origin { rate, arrived, .. } = *self.origin(record.origin.into());
+    pub(super) fn add_signs<A: Address>(&mut self, record: &Record<A>, route: Route, draw: f32) {
+        let Some(kind) = self.routes.kind(route).filter(|_| !record.tag.is_doubted()) else { return };
+        let (Origin { rate, arrived, .. }, host) = (*self.origin(record.origin.into()), record.host.into());
         let amounts = [record.amounts[0] * rate as f32, record.amounts[1] * rate as f32];
-        if draw >= weights.highest_chance.load(amounts) || record.tag.is_doubted() {
-            return;
-        }
-        let (last, routes) = (arrived - i64::from(record.lag), (&self.routes, self.former.as_ref()));
-        let slices = last - i64::from(record.length)..=last;
-        let traffic = Traffic { class: record.tag.class(), amounts, slices, arrived };
-        weights.draw((&traffic, targets), draw, &mut self.random, |length, quarter, weight| {
-            let (shard, former) = shards(routes, route, record.host.into(), length);
-            record.host.sign(alarm_for(&mut self.alarms, shard), length, quarter, weight);
-            if let Some(shard) = former {
-                record.host.sign(alarm_for(&mut self.alarms, shard), length, quarter, weight);
+        let last = arrived - i64::from(record.lag);
+        let traffic = Traffic {
+            class: record.tag.class(),
+            amounts,
+            slices: last - i64::from(record.length)..=last,
+            arrived,
+        };
+        let own = self.routes.shard(kind, host, u8::MAX);
+        kind.weighing.draw((&traffic, route.chances), draw, &mut self.random, |quarter, weights| {
+            let mut send = |shard, weights: [u8; 3]| {
+                if weights != [0; 3] {
+                    record.host.sign(
+                        alarm_for(&mut self.alarms, shard),
+                        quarter as u16,
+                        weights,
+                        kind.row_length,
+                    );
+                }
+            };
+            if own == kind.home && self.former.is_none() {
+                return send(own, weights);
+            }
+            for (shard, length, weights) in
+                [(own, u8::MAX, [weights[0], weights[1], 0]), (kind.home, 0, [0, 0, weights[2]])]
+            {
+                send(shard, weights);
+                let former = self.former.as_ref().and_then(|former| former.find_shard(host, length));
+                former.filter(|former| *former != shard).into_iter().for_each(|former| send(former, weights));
             }
         });
     }
 
     pub(super) fn add_total(&mut self, total: Total) {
-        let Some(route) = self.routes.get(total.target.addr()) else { return };
-        let routes = (&self.routes, self.former.as_ref());
-        let (shard, former) = shards(routes, route, total.target.addr(), total.target.prefix_len());
-        for shard in std::iter::once(shard).chain(former) {
+        for shard in
+            shards(&self.routes, self.former.as_ref(), total.target.addr(), &[total.target.prefix_len()])
+        {
             alarm_for(&mut self.alarms, shard).totals.push(total);
         }
     }
 
     #[inline]
     pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route) {
-        let (routes, host) = ((&self.routes, self.former.as_ref()), sum.host.into());
+        let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
         let widest = self.spanning.iter().filter(|it| it.contains(&host)).map(IpNet::prefix_len).min();
-        let (own, former) = shards(routes, route, host, u8::MAX);
-        self.push_sum(own, run, sum);
-        if former.is_some() || widest.is_some() {
-            let routes = (&self.routes, self.former.as_ref());
-            let (home, former_home) = widest.map(|length| shards(routes, route, host, length)).unzip();
-            let all = [Some(own), former, home, former_home.flatten()];
-            let others =
-                (1..all.len()).filter_map(|nth| all[nth].filter(|_| !all[..nth].contains(&all[nth])));
-            others.for_each(|shard| self.push_sum(shard, run, sum));
+        if widest.is_none() && self.former.is_none() {
+            return self.push_sum(self.routes.shard(kind, host, u8::MAX), run, sum);
         }
+        let lengths = [u8::MAX, widest.unwrap_or(u8::MAX)];
+        shards(&self.routes, self.former.as_ref(), host, &lengths)
+            .for_each(|shard| self.push_sum(shard, run, sum));
     }
 
     #[inline(always)]
@@ -120,12 +128,13 @@ impl Outgoing {
     }
 
     /// One for each shard, in order.
-    pub(super) fn take_alarms(&mut self) -> Vec<Alarm> {
+    pub(super) fn take_alarms(&mut self, read_at: Time) -> Vec<Alarm> {
         self.runs.clear();
         self.places.iter_mut().for_each(Vec::clear);
         alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
+        let present = (slice_of(read_at) / QUARTER) as u16;
         let next = |Alarm { signs, .. }: &Alarm| Alarm {
-            signs: (signs.0.successor(), signs.1.successor()),
+            signs: (signs.0.successor(present), signs.1.successor(present)),
             ..Alarm::default()
         };
         let next = self.alarms.iter().take(self.routes.plan.shards.into()).map(next).collect();
@@ -133,17 +142,21 @@ impl Outgoing {
     }
 }
 
-/// The shard that judges the prefix of this length around a host, and the one that did before, if that is another.
-#[inline]
+/// The shards that judge the prefixes of these lengths around a host, now or under the former routes. Each comes once.
+#[inline(never)]
 fn shards(
-    (routes, former): (&Routes, Option<&Routes>),
-    route: Route,
+    routes: &Routes,
+    former: Option<&Routes>,
     host: IpAddr,
-    length: u8,
-) -> (ShardId, Option<ShardId>) {
-    let shard = routes.shard(route, host, length);
-    let former = former.and_then(|former| Some(former.shard(former.get(host)?, host, length)));
-    (shard, former.filter(|former| *former != shard))
+    lengths: &[u8],
+) -> smallvec::IntoIter<[ShardId; 4]> {
+    let mut shards = SmallVec::new();
+    for routes in std::iter::once(routes).chain(former) {
+        for shard in lengths.iter().filter_map(|length| routes.find_shard(host, *length)) {
+            shards.extend((!shards.contains(&shard)).then_some(shard));
+        }
+    }
+    shards.into_iter()
 }
 
 #[inline]

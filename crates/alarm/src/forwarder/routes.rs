@@ -1,75 +1,84 @@
-//! What a plan means for the alarm lane: each address's shard, and the weight of a record to it.
+//! What a plan means for the alarm lane: each address's shard, and the chance that a record to it gives a sign.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Place, Plan, Ranges, ShardId};
-use indexmap::IndexMap;
+use floodwall_model::{Place, Plan, Ranges, Row, ShardId};
+use foldhash::fast::FixedState;
+use indexmap::IndexSet;
 use ipnet::IpNet;
 
-use super::signs::Weights;
-use crate::scale::UnitLoads;
+use super::signs::{Chances, Weighing};
 
+/// All that most records need of their row.
 #[derive(Clone, Copy)]
+#[repr(align(16))]
 pub(super) struct Route {
-    home: ShardId,
-    /// A place in [`Routes::cut`], if the row is cut into pieces.
-    cut: u16,
-    /// A place in [`Routes::weights`].
-    weights: u32,
+    pub(super) chances: Chances,
+    /// A place in [`Routes::kinds`].
+    kind: u32,
 }
 
-/// The route of an address that no row owns.
-const NOWHERE: Route = Route { home: ShardId::MAX, cut: u16::MAX, weights: u32::MAX };
-
-impl Route {
-    #[inline]
-    pub(super) fn exists(&self) -> bool {
-        self.weights != NOWHERE.weights
-    }
+/// What many rows have in common, and so stays in the processor's cache.
+#[derive(PartialEq, Eq, Hash)]
+pub(super) struct Kind {
+    pub(super) weighing: Weighing,
+    pub(super) row_length: u8,
+    pub(super) home: ShardId,
+    /// A place in [`Routes::cut`], if the row is cut into pieces.
+    cut: Option<u32>,
 }
 
 pub(super) struct Routes {
     pub(super) plan: Arc<Plan>,
     pub(super) all: Ranges<Route>,
-    /// Rows with the same limits and length share theirs, so that these stay in the processor's cache.
-    weights: Vec<Weights>,
+    kinds: Vec<Kind>,
     cut: Vec<Place>,
-    /// The highest chances of all, which spares many records the look-up of their route.
-    pub(super) highest_chance: UnitLoads,
 }
 
 impl Routes {
-    pub(super) fn new(plan: Arc<Plan>) -> Self {
-        let mut weights = IndexMap::<_, _, foldhash::fast::FixedState>::default();
-        let mut cut = Vec::new();
+    /// Signs go by the limits of the `coming` plan where those are lower, so that a target which is over them is watched
+    /// by the time that they hold.
+    pub(super) fn new(plan: Arc<Plan>, coming: &Plan) -> Self {
+        let (mut kinds, mut cut) = (IndexSet::<_, FixedState>::default(), Vec::new());
         let rows = plan.customers.rows().iter().map(|row| {
-            let entry = weights.entry((&row.limits, row.prefix.netmask()));
-            let place = plan.place(row);
-            let number = if place.is_cut() { cut.len() as u16 } else { NOWHERE.cut };
-            let route = Route { home: place.home, cut: number, weights: entry.index() as u32 };
+            let lowered = (coming.version != plan.version).then(|| lowered(row, coming)).flatten();
+            let ((weighing, chances), place) =
+                (Weighing::of(lowered.as_ref().unwrap_or(row)), plan.place(row));
+            let (row_length, number) = (row.prefix.prefix_len(), place.is_cut().then_some(cut.len() as u32));
+            let (kind, _) = kinds.insert_full(Kind { weighing, row_length, home: place.home, cut: number });
             cut.extend(Some(place).filter(Place::is_cut));
-            entry.or_insert_with(|| Weights::of(row));
-            route
+            Route { chances, kind: kind as u32 }
         });
-        let rows: Vec<Route> = rows.collect();
-        let all = plan.customers.owners().map(|row| rows.get(row as usize).copied().unwrap_or(NOWHERE));
-        let weights: Vec<Weights> = weights.into_values().collect();
-        let highest_chance =
-            weights.iter().map(|it| it.highest_chance).fold(UnitLoads::default(), UnitLoads::max);
-        Self { all, weights, cut, highest_chance, plan }
+        let (rows, nowhere) =
+            (rows.collect::<Vec<_>>(), Route { chances: Chances::default(), kind: u32::MAX });
+        let all = plan.customers.owners().map(|row| rows.get(row as usize).copied().unwrap_or(nowhere));
+        Self { all, kinds: kinds.into_iter().collect(), cut, plan }
     }
 
-    #[inline]
-    pub(super) fn get(&self, host: IpAddr) -> Option<Route> {
-        Some(self.all.get(host)).filter(Route::exists)
+    /// Whether a plan lowers any limit of the one in force.
+    pub(super) fn are_lowered_by(&self, coming: &Plan) -> bool {
+        coming.version != self.plan.version
+            && self.plan.customers.rows().iter().any(|row| lowered(row, coming).is_some())
     }
 
-    /// The shard that judges the prefix of this length around a host.
+    /// `None` if no row owns the route's addresses.
     #[inline]
-    pub(super) fn shard(&self, route: Route, host: IpAddr, length: u8) -> ShardId {
-        let place = self.cut.get(usize::from(route.cut)).filter(|place| length >= place.piece_len());
-        place.map_or(route.home, |place| place.shard_at(host))
+    pub(super) fn kind(&self, route: Route) -> Option<&Kind> {
+        self.kinds.get(route.kind as usize)
+    }
+
+    /// The shard that judges the prefix of this length around a host whose row is of this kind.
+    #[inline]
+    pub(super) fn shard(&self, kind: &Kind, host: IpAddr, length: u8) -> ShardId {
+        let place =
+            kind.cut.map(|number| &self.cut[number as usize]).filter(|place| length >= place.piece_len());
+        place.map_or(kind.home, |place| place.shard_at(host))
+    }
+
+    /// The same for any host.
+    pub(super) fn find_shard(&self, host: IpAddr, length: u8) -> Option<ShardId> {
+        Some(self.shard(self.kind(self.all.get(host))?, host, length))
     }
 
     /// Whether a prefix holds several pieces of some row.
@@ -77,9 +86,14 @@ impl Routes {
         let overlaps = |row: IpNet| row.contains(&prefix) || prefix.contains(&row);
         self.cut.iter().any(|place| prefix.prefix_len() < place.piece_len() && overlaps(place.row()))
     }
+}
 
-    #[inline]
-    pub(super) fn weights(&self, route: Route) -> Option<&Weights> {
-        self.weights.get(route.weights as usize)
-    }
+/// A row with the lower of its own limits and those that a plan has for it, unless those are its own.
+fn lowered(row: &Row, coming: &Plan) -> Option<Row> {
+    let new = &coming.customers.row(coming.customers.covering(row.prefix)?).limits;
+    let (mut limits, old) = (row.limits.clone(), &row.limits);
+    (limits.host, limits.subnet) = (old.host.tighter(new.host), old.subnet.tighter(new.subnet));
+    limits.prefix = old.prefix.tighter(new.prefix);
+    limits.by_class.extend(new.by_class.iter().filter(|limit| !old.by_class.contains(limit)));
+    (limits != *old).then(|| Row { limits, ..row.clone() })
 }

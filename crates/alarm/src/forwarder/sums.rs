@@ -31,7 +31,7 @@ impl<A: Address> Sums<A> {
         *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
     }
 
-    /// Gives out each sum that some row owns, with its run and its route. `found` is only a buffer.
+    /// Gives out each sum, with its run and its route. `found` is only a buffer.
     #[inline]
     pub(super) fn write(
         &mut self,
@@ -45,9 +45,7 @@ impl<A: Address> Sums<A> {
                 let (tag, age, lag) =
                     (Tag((fields >> 48) as u8), (fields >> 32) as i16, (fields >> 16) as i16);
                 let (length, packets, bytes) = (fields as u16, packets as u64, bytes as u64);
-                if route.exists() {
-                    each(run, Sum { host, tag, age, lag, length, packets, bytes }, *route, out);
-                }
+                each(run, Sum { host, tag, age, lag, length, packets, bytes }, *route, out);
             }
         }
         self.0.clear();

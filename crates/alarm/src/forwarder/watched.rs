@@ -12,9 +12,9 @@ use ipnet::IpNet;
 use super::address::{Address, spread};
 use crate::{LEAST_KEPT, backfill_ms, is_wide};
 
-/// Each of a filter's tables has two to the power of this many words.
-const TABLE_BITS: u32 = 11;
-/// A prefix is entered in the first table in which it takes at most two to the power of this many bits.
+/// A filter has two to the power of this many words.
+const TABLE_BITS: u32 = 12;
+/// A prefix is entered as a host, as subnets or as blocks: the first of which it takes at most two to the power of this many.
 const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 
 #[derive(Default)]
@@ -111,13 +111,17 @@ impl Watched {
 /// A Bloom filter of the watched hosts, subnets and blocks of subnets. What it lets through by mistake is sent exactly,
 /// which costs a little and is never wrong.
 pub(super) struct Filter<A> {
-    tables: Box<[[u64; 1 << TABLE_BITS]; 3]>,
+    words: Box<[u64; 1 << TABLE_BITS]>,
+    /// Whether it has any hosts, subnets and blocks.
+    has_level: [bool; 3],
+    is_everything: bool,
     family: PhantomData<A>,
 }
 
 impl<A: Address> Filter<A> {
     pub(super) fn of(prefixes: impl Iterator<Item = IpNet>) -> Self {
-        let mut filter = Self { tables: Box::new([[0; _]; 3]), family: PhantomData };
+        let words = Box::new([0; _]);
+        let mut filter = Self { words, has_level: [false; 3], is_everything: false, family: PhantomData };
         prefixes.for_each(|prefix| filter.insert(prefix));
         filter
     }
@@ -126,18 +130,23 @@ impl<A: Address> Filter<A> {
         if A::first_of(prefix).is_none() {
             return;
         }
-        for ((table, length), most) in self.tables.iter_mut().zip(A::LENGTHS).zip(MOST_ENTRIES) {
-            if let Some(numbers) = A::prefixes(prefix, length, most) {
-                return numbers.map(place).for_each(|(word, bits)| table[word] |= bits);
+        for (level, most) in MOST_ENTRIES.into_iter().enumerate() {
+            if let Some(numbers) = A::prefixes(prefix, A::LENGTHS[level], most) {
+                self.has_level[level] = true;
+                return numbers
+                    .map(|number| place(level, number))
+                    .for_each(|(word, bits)| self.words[word] |= bits);
             }
         }
-        self.tables[2].fill(u64::MAX);
+        self.is_everything = true;
     }
 
-    #[inline]
+    #[inline(always)]
     fn has(&self, level: usize, host: A) -> bool {
-        let (word, bits) = place(host.prefix(A::LENGTHS[level]));
-        self.tables[level][word] & bits == bits
+        self.has_level[level] && {
+            let (word, bits) = place(level, host.prefix(A::LENGTHS[level]));
+            self.words[word] & bits == bits
+        }
     }
 
     #[inline]
@@ -145,15 +154,15 @@ impl<A: Address> Filter<A> {
         self.has(0, host)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn may_contain(&self, host: A) -> bool {
-        self.has(0, host) | self.has(1, host) | self.has(2, host)
+        self.has(0, host) | self.has(1, host) | self.has(2, host) | self.is_everything
     }
 }
 
-/// A prefix's word in a table, and its three bits there.
+/// A prefix's word in the filter, and its three bits there.
 #[inline]
-fn place(number: u64) -> (usize, u64) {
-    let hash = spread(number, TABLE_BITS + 18);
+fn place(level: usize, number: u64) -> (usize, u64) {
+    let hash = spread(number ^ (level as u64) << 49 ^ (level as u64) << 33, TABLE_BITS + 18);
     (hash >> 18, 1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64))
 }
