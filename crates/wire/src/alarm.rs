@@ -26,7 +26,7 @@ pub struct Alarm {
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that no rule matches and no doubt lies on.
-    pub signs: (Signs<4>, Signs<16>),
+    pub signs: Box<(Signs<4>, Signs<16>)>,
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,

@@ -8,13 +8,14 @@ use floodwall_wire::alarm::Sum;
 use ipnet::IpNet;
 
 use super::address::Address;
+use super::filter::Filter;
 use super::outgoing::Outgoing;
 use super::recent::{Recent, Tick};
 use super::record::{Origin, Record};
 use super::routes::Route;
 use super::sums::Sums;
 use super::totals::{Owner, Totals};
-use super::watched::{Filter, Watched};
+use super::watched::Watched;
 use crate::{BACKFILL_MS, is_wide, slice_of};
 
 /// Records are sifted this many at a time, which lets the loops that do it run without branches.
@@ -103,6 +104,9 @@ impl<A: Address> Family<A> {
             let (prefixes, earliest) = kinds.entry(kind).or_insert((Vec::new(), *since));
             prefixes.push(*prefix);
             *earliest = *since.min(earliest);
+        }
+        if self.filter.is_crowded() {
+            self.refilter(watched);
         }
         for ((usual_ms, _), (prefixes, since)) in kinds {
             let usual = Duration::from_millis(usual_ms as u64);

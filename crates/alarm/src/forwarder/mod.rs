@@ -2,6 +2,7 @@
 
 mod address;
 mod family;
+mod filter;
 mod outgoing;
 mod recent;
 mod record;

@@ -134,7 +134,7 @@ impl Outgoing {
         alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
         let present = (slice_of(read_at) / QUARTER) as u16;
         let next = |Alarm { signs, .. }: &Alarm| Alarm {
-            signs: (signs.0.successor(present), signs.1.successor(present)),
+            signs: Box::new((signs.0.successor(present), signs.1.successor(present))),
             ..Alarm::default()
         };
         let next = self.alarms.iter().take(self.routes.plan.shards.into()).map(next).collect();

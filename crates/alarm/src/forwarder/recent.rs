@@ -12,8 +12,8 @@ use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
 use super::address::{Address, spread};
+use super::filter::Filter;
 use super::record::{Origin, Record};
-use super::watched::Filter;
 use crate::{FREE_BYTES, HORIZON, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);

@@ -1,7 +1,6 @@
 //! The prefixes that the replicas want exact sums for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::marker::PhantomData;
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, NodeName, Time};
@@ -9,13 +8,7 @@ use floodwall_wire::alarm::Watch;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
-use super::address::{Address, spread};
 use crate::{LEAST_KEPT, backfill_ms, is_wide};
-
-/// A filter has two to the power of this many words.
-const TABLE_BITS: u32 = 12;
-/// A prefix is entered as a host, as subnets or as blocks: the first of which it takes at most two to the power of this many.
-const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 
 #[derive(Default)]
 pub(super) struct Watched {
@@ -106,63 +99,4 @@ impl Watched {
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
         self.wanted.keys().copied()
     }
-}
-
-/// A Bloom filter of the watched hosts, subnets and blocks of subnets. What it lets through by mistake is sent exactly,
-/// which costs a little and is never wrong.
-pub(super) struct Filter<A> {
-    words: Box<[u64; 1 << TABLE_BITS]>,
-    /// Whether it has any hosts, subnets and blocks.
-    has_level: [bool; 3],
-    is_everything: bool,
-    family: PhantomData<A>,
-}
-
-impl<A: Address> Filter<A> {
-    pub(super) fn of(prefixes: impl Iterator<Item = IpNet>) -> Self {
-        let words = Box::new([0; _]);
-        let mut filter = Self { words, has_level: [false; 3], is_everything: false, family: PhantomData };
-        prefixes.for_each(|prefix| filter.insert(prefix));
-        filter
-    }
-
-    pub(super) fn insert(&mut self, prefix: IpNet) {
-        if A::first_of(prefix).is_none() {
-            return;
-        }
-        for (level, most) in MOST_ENTRIES.into_iter().enumerate() {
-            if let Some(numbers) = A::prefixes(prefix, A::LENGTHS[level], most) {
-                self.has_level[level] = true;
-                return numbers
-                    .map(|number| place(level, number))
-                    .for_each(|(word, bits)| self.words[word] |= bits);
-            }
-        }
-        self.is_everything = true;
-    }
-
-    #[inline(always)]
-    fn has(&self, level: usize, host: A) -> bool {
-        self.has_level[level] && {
-            let (word, bits) = place(level, host.prefix(A::LENGTHS[level]));
-            self.words[word] & bits == bits
-        }
-    }
-
-    #[inline]
-    pub(super) fn may_name(&self, host: A) -> bool {
-        self.has(0, host)
-    }
-
-    #[inline(always)]
-    pub(super) fn may_contain(&self, host: A) -> bool {
-        self.has(0, host) | self.has(1, host) | self.has(2, host) | self.is_everything
-    }
-}
-
-/// A prefix's word in the filter, and its three bits there.
-#[inline]
-fn place(level: usize, number: u64) -> (usize, u64) {
-    let hash = spread(number ^ (level as u64) << 49 ^ (level as u64) << 33, TABLE_BITS + 18);
-    (hash >> 18, 1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64))
 }
