@@ -33,7 +33,7 @@ GROUPS = {
         "sFlow": f"{QUARTER} --formats sflow",
         "IPv6": f"{QUARTER} --ipv6-share 0.9",
         "scattered": f"{QUARTER} --scattered --customers 12500",
-        "high limits": f"{QUARTER} --raise-limits 10",
+        "high limits": f"{HALF} --raise-limits 10",
         "tuned": QUARTER,
     },
 }

@@ -19,12 +19,35 @@ pub struct Block {
     pub installed_at: Time,
 }
 
-/// Blocks, indexed so that a packet costs one lookup for each prefix length in use.
+/// Most packets are let through by one bit, that of their subnet, in a table of two to the power of this many.
+const SUBNET_BITS: u32 = 16;
+
+/// Blocks, indexed so that a packet near one costs a lookup for each prefix length in use.
 #[derive(Debug, Default)]
 pub struct Blocks {
-    by_network: HashMap<(u128, u8), Block, FixedState>,
+    pub(crate) all: Vec<Block>,
+    /// Their places in `all`.
+    by_network: HashMap<(u128, u8), u32, FixedState>,
     /// The numbers of host bits in use, ascending.
     host_bits: Vec<u8>,
+    /// It may be empty if there is no block.
+    subnets: Vec<u64>,
+}
+
+/// The number of an address's /24 or /48.
+#[inline]
+fn subnet(address: IpAddr) -> u64 {
+    match address {
+        IpAddr::V4(address) => (address.to_bits() >> 8).into(),
+        IpAddr::V6(address) => (address.to_bits() >> 80) as u64,
+    }
+}
+
+/// A subnet's word in the table, and its bit there.
+#[inline]
+fn bit_of(subnet: u64) -> (usize, u64) {
+    let hash = subnet.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SUBNET_BITS);
+    (hash as usize / 64, 1 << (hash % 64))
 }
 
 #[inline]
@@ -37,26 +60,39 @@ fn key(address: IpAddr, host_bits: u8) -> (u128, u8) {
 }
 
 impl Blocks {
-    /// The target of the narrowest block that drops this packet.
+    /// The place of the narrowest block that drops this packet.
     #[inline]
-    pub(crate) fn dropping(&self, packet: &Packet, at: Time) -> Option<IpNet> {
+    pub(crate) fn dropping(&self, packet: &Packet, at: Time) -> Option<usize> {
+        let (word, bit) = bit_of(subnet(packet.dst));
+        if self.subnets.get(word)? & bit == 0 {
+            return None;
+        }
         self.host_bits.iter().find_map(|host_bits| {
-            let block = self.by_network.get(&key(packet.dst, *host_bits))?;
+            let place = *self.by_network.get(&key(packet.dst, *host_bits))? as usize;
+            let block = &self.all[place];
             let drops = block.installed_at <= at
                 && block.classes.contains(packet.class)
                 && !block.except.iter().any(|spared| spared.contains(&packet.dst));
-            drops.then_some(block.target)
+            drops.then_some(place)
         })
     }
 }
 
 impl FromIterator<Block> for Blocks {
     fn from_iter<I: IntoIterator<Item = Block>>(blocks: I) -> Self {
-        let keyed = |block: Block| {
-            (key(block.target.addr(), block.target.max_prefix_len() - block.target.prefix_len()), block)
-        };
-        let by_network: HashMap<_, _, _> = blocks.into_iter().map(keyed).collect();
+        let all: Vec<Block> = blocks.into_iter().collect();
+        let keys =
+            all.iter().map(|it| key(it.target.addr(), it.target.max_prefix_len() - it.target.prefix_len()));
+        let by_network: HashMap<_, _, _> = keys.zip(0..).collect();
         let host_bits: BTreeSet<u8> = by_network.keys().map(|(_, host_bits)| *host_bits).collect();
-        Self { by_network, host_bits: host_bits.into_iter().collect() }
+        let mut subnets = vec![0; (1 << SUBNET_BITS) / 64];
+        for Block { target, .. } in &all {
+            let (first, last) = (subnet(target.network()), subnet(target.broadcast()));
+            match last - first < 1 << (SUBNET_BITS - 2) {
+                true => (first..=last).map(bit_of).for_each(|(word, bit)| subnets[word] |= bit),
+                false => subnets.fill(u64::MAX),
+            }
+        }
+        Self { all, by_network, host_bits: host_bits.into_iter().collect(), subnets }
     }
 }

@@ -36,6 +36,8 @@ pub struct Generator {
     /// The evenly paced floods that have begun and not ended, each with the number of its next record.
     running: Vec<(usize, u64)>,
     blocks: Arc<Blocks>,
+    /// What earlier blocks dropped since the drops were last taken.
+    drops: Vec<(IpNet, Volume)>,
     ledger: Ledger,
     batch: Batch,
 }
@@ -53,6 +55,7 @@ impl Generator {
             next_flood: 0,
             running: Vec::new(),
             blocks: Arc::default(),
+            drops: Vec::new(),
             ledger: Ledger::default(),
             batch: Batch::default(),
         }
@@ -69,12 +72,28 @@ impl Generator {
     }
 
     pub fn set_blocks(&mut self, blocks: Arc<Blocks>) {
-        self.blocks = blocks;
+        if !Arc::ptr_eq(&self.blocks, &blocks) {
+            self.gather_drops();
+            self.ledger.drops.resize(blocks.all.len(), Volume::ZERO);
+            self.blocks = blocks;
+        }
     }
 
     /// What each block dropped since the last call, on the wire.
     pub fn take_drops(&mut self) -> BTreeMap<IpNet, Volume> {
-        self.ledger.drops.drain().collect()
+        let mut drops = BTreeMap::new();
+        self.add_drops_to(&mut drops);
+        drops
+    }
+
+    pub(crate) fn add_drops_to(&mut self, drops: &mut BTreeMap<IpNet, Volume>) {
+        self.gather_drops();
+        self.drops.drain(..).for_each(|(target, dropped)| *drops.entry(target).or_default() += dropped);
+    }
+
+    fn gather_drops(&mut self) {
+        let drops = self.blocks.all.iter().zip(&mut self.ledger.drops).filter(|(_, it)| **it != Volume::ZERO);
+        self.drops.extend(drops.map(|(block, dropped)| (block.target, std::mem::take(dropped))));
     }
 
     /// What was exported since the last call.

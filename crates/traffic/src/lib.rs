@@ -6,6 +6,7 @@
 
 mod blocks;
 mod borrowed;
+mod candidates;
 mod course;
 mod export;
 mod flood;

@@ -1,11 +1,9 @@
 //! One router: its flow cache, its filters, its export and the faults on the way out.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use floodwall_model::{Time, Volume};
-use foldhash::fast::FixedState;
-use ipnet::IpNet;
 
 use crate::export::{Boot, Encoder, Record, encoder};
 use crate::flood::Run;
@@ -29,7 +27,8 @@ const OWN_FOLLOWED_MS: i64 = 1000;
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub(crate) truth: Truth,
-    pub(crate) drops: HashMap<IpNet, Volume, FixedState>,
+    /// By the place of each of the present blocks.
+    pub(crate) drops: Vec<Volume>,
     /// Background records skipped because the driver was late.
     pub(crate) skipped: u64,
 }
@@ -95,13 +94,14 @@ impl Outlet {
     fn pass(&mut self, sample: &Sample, tick: &mut Tick<'_>) -> bool {
         let (spec, profile) = (&tick.world.scenario().routers, &tick.world.routers[self.router as usize]);
         let count = profile.count(sample);
-        if let Some(target) = tick.blocks.dropping(&sample.packet, sample.start) {
-            *tick.ledger.drops.entry(target).or_default() += count.volume();
+        if let Some(place) = tick.blocks.dropping(&sample.packet, sample.start) {
+            tick.ledger.drops[place] += count.volume();
             if !spec.export_dropped {
                 return false;
             }
         }
-        let [start, end] = [sample.start, sample.end].map(|at| at.plus_ms(profile.clock_error_ms));
+        let (start, end) =
+            (sample.start.plus_ms(profile.clock_error_ms), sample.end.plus_ms(profile.clock_error_ms));
         let record = Record { packet: &sample.packet, samples: sample.packets, start, end };
         while !self.encoder.try_add(&record) {
             self.flush(tick);

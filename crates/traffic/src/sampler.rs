@@ -4,6 +4,7 @@
 //! A router therefore costs the same however many floods there are, and the truth can replay any slot.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use floodwall_model::Time;
 use rand::SeedableRng;
@@ -11,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Poisson};
 
 use crate::World;
+use crate::candidates::Candidates;
 use crate::packet::Packet;
 use crate::scenario::Format;
 use crate::truth::EDGE_MS;
@@ -38,60 +40,32 @@ pub(crate) struct Sample {
     pub(crate) end: Time,
 }
 
-/// The floods and victims that a router may sample in one second.
-#[derive(Default)]
-struct Candidates {
-    origins: Vec<Origin>,
-    /// The running sum of their mean samples a slot.
-    sums: Vec<f64>,
-    /// How many samples they have in a slot together. `None` if there are no candidates.
+/// What a router may sample in one second of the scenario.
+struct Second {
+    number: i64,
+    candidates: Arc<Candidates>,
+    /// How many samples the candidates have in a slot together. `None` if there are none.
     count: Option<Poisson<f64>>,
 }
 
-impl Candidates {
-    fn of(world: &World, router: u32, second: i64) -> Self {
-        let (mut origins, mut sums, mut sum) = (Vec::new(), Vec::new(), 0.0);
-        let samples_a_pps = SLOT_MS as f64 / 1000.0 / f64::from(world.routers[router as usize].sampling);
-        for (flood, number) in world.floods().iter().zip(0..) {
-            if flood.routers.len() < world.routers.len() && flood.routers.binary_search(&router).is_err() {
-                continue;
-            }
-            let is_due = flood.is_sampled_at_random()
-                && flood.start_ms < (second + 1) * 1000
-                && second * 1000 < flood.start_ms + flood.duration_ms;
-            let times_limit = if is_due { flood.times_limit } else { 0.0 };
-            for (origin, times) in [(Origin::Flood(number), times_limit), (Origin::Victim(number), flood.own)]
-            {
-                if times > 0.0 {
-                    sum += times * flood.limit_pps as f64 / flood.routers.len() as f64 * samples_a_pps;
-                    origins.push(origin);
-                    sums.push(sum);
-                }
-            }
-        }
-        Self { origins, sums, count: Poisson::new(sum).ok() }
-    }
-
-    /// The origin that 32 random bits select, each in proportion to its rate.
-    #[inline]
-    fn pick(&self, bits: u32) -> Origin {
-        let point = f64::from(bits) / 2f64.powi(32) * self.sums[self.sums.len() - 1];
-        self.origins[self.sums.partition_point(|sum| *sum <= point)]
+impl Second {
+    fn of(world: &World, router: u32, number: i64) -> Self {
+        let candidates = world.candidates.get(world.floods(), (router, world.routers.len()), number);
+        let samples_a_pps = SLOT_MS as f64 / 1000.0 / f64::from(world.sampling_of(router));
+        Self { number, count: Poisson::new(candidates.pps * samples_a_pps).ok(), candidates }
     }
 }
 
 pub(crate) struct Sampler {
     router: u32,
     start: Time,
-    /// The second of the scenario that `candidates` is for.
-    second: Option<i64>,
-    candidates: Candidates,
+    second: Option<Second>,
     hosts: Vec<IpAddr>,
 }
 
 impl Sampler {
     pub(crate) fn new(router: u32, start: Time) -> Self {
-        Self { router, start, second: None, candidates: Candidates::default(), hosts: Vec::new() }
+        Self { router, start, second: None, hosts: Vec::new() }
     }
 
     pub(crate) fn time_of(&self, slot: u32) -> Time {
@@ -103,9 +77,6 @@ impl Sampler {
     pub(crate) fn play(&mut self, world: &World, slot: u32, mut each: impl FnMut(&Sample)) {
         let (profile, spec) = (&world.routers[self.router as usize], &world.scenario().routers);
         let (now, elapsed_ms) = (self.time_of(slot), i64::from(slot) * SLOT_MS);
-        if self.second.replace(elapsed_ms / 1000) != Some(elapsed_ms / 1000) {
-            self.candidates = Candidates::of(world, self.router, elapsed_ms / 1000);
-        }
         let dice = profile.dice.fork(4).fork(slot.into());
         let (background, background_end) = self.background(world, slot);
         // Most draws of an address miss the cache. Made in a loop of their own, they wait for memory together.
@@ -113,13 +84,16 @@ impl Sampler {
         self.hosts.clear();
         self.hosts.extend((0..background).map(|n| world.draw_host(profile, host_dice.bits(n))));
 
+        self.second.take_if(|second| second.number != elapsed_ms / 1000);
+        let second = self.second.get_or_insert_with(|| Second::of(world, self.router, elapsed_ms / 1000));
         let mut rng = SmallRng::seed_from_u64(dice.bits(0));
-        let all = background + self.candidates.count.map_or(0, |count| count.sample(&mut rng) as u64);
+        let all = background + second.count.map_or(0, |count| count.sample(&mut rng) as u64);
         let has_flows = profile.format != Format::Sflow;
         let long_below = if has_flows && spec.flow_ms > 0 { (spec.long_share * 65536.0) as u32 } else { 0 };
         let extra_packets = if has_flows { spec.packets_most - 1 } else { 0 };
         for left in (1..=all).rev() {
-            let [choice, noise, shape] = [0, 1, 2].map(|n| dice.bits(3 * left + n));
+            let (choice, noise, shape) =
+                (dice.bits(3 * left), dice.bits(3 * left + 1), dice.bits(3 * left + 2));
             let is_long = u32::from(shape as u16) < long_below;
             let length_ms = if is_long { 1 + scaled((shape >> 16) as u16, spec.flow_ms) } else { 0 };
             let is_background = ((choice >> 32) * left) >> 32 < self.hosts.len() as u64;
@@ -128,7 +102,7 @@ impl Sampler {
                 let packets = if has_several { 2 + scaled((shape >> 48) as u16, extra_packets) } else { 1 };
                 (Origin::Background, Packet::ordinary(host, noise), packets, background_end)
             } else {
-                match self.candidates.pick(choice as u32) {
+                match second.candidates.pick(choice as u32) {
                     origin @ Origin::Flood(number) => {
                         let flood = &world.floods()[number as usize];
                         // A flow that began before the flood has only its later part, which may hold no sample.

@@ -23,8 +23,9 @@ use crate::{Blocks, Generator, Truth, World};
 const TICK: Duration = Duration::from_millis(4);
 /// A tick that starts this late shows in the measurements.
 const LATE: Duration = Duration::from_millis(20);
-/// How often a thread takes the blocks and hands over its drops.
+/// How often a thread takes the blocks, and how often it also hands over its drops.
 const EXCHANGE_EVERY_TICKS: u64 = 5;
+const DROPS_EVERY_TICKS: u64 = 15;
 const DATAGRAMS_A_CALL: usize = 64;
 /// About a tenth of a core. A thread that needs under its fair share keeps time beside busy processes, with no
 /// priority. One that needs half a core falls behind whenever it is put on the same core as two of them.
@@ -134,7 +135,11 @@ impl Sender {
     }
 
     pub fn set_blocks(&self, blocks: Blocks) {
-        self.shared.edge().blocks = Arc::new(blocks);
+        let mut edge = self.shared.edge();
+        // The threads have the old ones in their caches.
+        if edge.blocks.all != blocks.all {
+            edge.blocks = Arc::new(blocks);
+        }
     }
 
     /// What each block dropped since the last call, on the wire.
@@ -200,7 +205,7 @@ fn play(
     phase: Duration,
     shared: &Shared,
 ) -> (Truth, Pace) {
-    let mut pace = Pace::default();
+    let (mut pace, mut drops_due) = (Pace::default(), 0);
     let mut headers = MultiHeaders::preallocate(DATAGRAMS_A_CALL, None);
     let mut due = Instant::now() + phase;
     while !generator.is_finished() && !shared.stop.load(Ordering::Relaxed) {
@@ -224,8 +229,9 @@ fn play(
             && let Ok(mut edge) = shared.edge.try_lock()
         {
             generator.set_blocks(edge.blocks.clone());
-            for (target, dropped) in generator.take_drops() {
-                *edge.drops.entry(target).or_default() += dropped;
+            if pace.ticks >= drops_due {
+                drops_due = pace.ticks + DROPS_EVERY_TICKS;
+                generator.add_drops_to(&mut edge.drops);
             }
         }
     }

@@ -51,6 +51,7 @@ pub struct World {
     /// Each flood's [`Flood::followed_ms`].
     pub(crate) followed_ms: Vec<i64>,
     pub(crate) routers: Vec<Profile>,
+    pub(crate) candidates: crate::candidates::Shared,
     background_rate: u64,
     /// A background record of a router that can export IPv6 is IPv6 if 16 random bits are under this.
     ipv6_threshold: u32,
@@ -126,6 +127,7 @@ impl World {
             customers,
             floods,
             routers,
+            candidates: Default::default(),
         })
     }
 
