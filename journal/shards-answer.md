@@ -46,8 +46,8 @@ then gives a 503.
 
 **A complete window became partial (seed S6001885).** The exception above, for a collector's own word, took any gap as proof that a window had never been complete. But a gap can be
 mended by a later close, or excused by a second collector's copy, and in this seed it was no collector's word at all: the restarted replica had inferred a handover from the few deltas that were resent.
-Telling the lasting gaps from the others would need the whole stream. So now no gap is proof, and only a running collector that has yet to close the window is. The price is a 503 for a partial window
-from before a restart while a second replica is away. A later seed (S8000009) showed the same fault in what was left: a replica that had just
+The first fix took no gap as proof. A scenario then showed its price: after two replicas had restarted together, the cluster's first windows, which are always partial, were a 503 for good.
+Now a close says whether every close of that window has a gap that nothing can mend, and the collector keeps to that. Other partial windows from before such a restart are still a 503. A later seed (S8000009) showed the same fault in what was left: a replica that had just
 connected had seen no close yet, and took the collector to be waiting. Each delta now says how far its collector has closed.
 
 **`latest` was stale for 8 s beside a ready collector (R6000403).** The first guess was that the collector was still reading its spool. It was not. A node gives the controllers two seconds before it goes by its cached
@@ -60,3 +60,9 @@ and short answers no longer wait behind long ones. That run cannot be replayed, 
 
 **A month's table said that a minute "no longer exists".** The page guessed the newest saved minute from the start of the last half-hour step and the number of minutes saved in it, which is wrong unless they are its first.
 The series now names that minute.
+
+**A router that exports to two collectors was counted twice (11004788).** All replicas of a shard had restarted, and both collectors were resending. Three fingerprints of each were missing from the other, at the
+edges of what had arrived so far and of one collector's own restart, and that proved the two streams different. The first guess was that only resends after a newer delta did this, and that fix changed nothing. Now any break in a
+collector's sequence of deltas makes what it lacks up to there no evidence.
+
+**A window was open after 20 s (11009874).** A replica that had just woken from a pause waited for the slow exporters of a collector that had started after that window.

@@ -150,6 +150,11 @@ impl Streams {
         true
     }
 
+    /// Whether a delta comes straight after the newest that its stream has brought.
+    pub(crate) fn is_next(&self, stream: StreamId, sequence: u64) -> bool {
+        self.merged(stream).and_then(RangeSet::last).is_some_and(|newest| newest.end == sequence)
+    }
+
     /// Whether this is a stream's newest delta, and no earlier one is still expected.
     pub(crate) fn has_all_up_to(&self, (id, incarnation): StreamId, sequence: u64, now: Instant) -> bool {
         self.collectors[usize::from(id)].streams.get(&incarnation).is_some_and(|stream| {
@@ -186,9 +191,10 @@ impl Streams {
         })
     }
 
-    /// Whether a collector had such exporters at a time when this replica still heard it.
-    pub(crate) fn had_slow_exporters(&self, id: CollectorId, at: Instant) -> bool {
-        self.live(id, at).max_by_key(|stream| stream.current_at).is_some_and(Stream::has_slow_exporters)
+    /// Whether a collector was waiting for such exporters in a window, at a time when this replica still heard it.
+    pub(crate) fn had_slow_exporters(&self, id: CollectorId, epoch: Epoch, at: Instant) -> bool {
+        let newest = self.live(id, at).max_by_key(|stream| stream.current_at);
+        newest.is_some_and(|stream| stream.first_window <= epoch && stream.has_slow_exporters())
     }
 
     pub(crate) fn why_unclosed(&self, id: CollectorId, epoch: Epoch, now: Instant) -> Unclosed {

@@ -53,7 +53,7 @@ impl Lack {
             Unclosed::Waiting => true,
             Unclosed::Behind => around.streams.waits_for_exporters(*id, epoch, around.now),
             Unclosed::Silent => {
-                !around.attentive && around.streams.had_slow_exporters(*id, around.last_attentive)
+                !around.attentive && around.streams.had_slow_exporters(*id, epoch, around.last_attentive)
             }
             Unclosed::Lost | Unclosed::NotListening => false,
         }

@@ -38,7 +38,7 @@ pub(super) struct Prints {
     serial: u64,
     through: Time,
     run: Option<Stretch>,
-    /// The latest sending whose fingerprints are not here: it was folded, or they have been forgotten.
+    /// The latest sending whose fingerprints may not be here: it was folded or missed, or they are forgotten.
     unprinted_through: Option<Time>,
 }
 
@@ -51,7 +51,11 @@ impl Prints {
 
     pub(super) fn add_folded(&mut self, sent: Stretch) {
         self.extend_run(sent);
-        self.unprinted_through = self.unprinted_through.max(Some(sent.to));
+        self.may_lack_through(Some(sent.to));
+    }
+
+    pub(super) fn may_lack_through(&mut self, sent: Option<Time>) {
+        self.unprinted_through = self.unprinted_through.max(sent);
     }
 
     pub(super) fn add(&mut self, parcel: &Parcel, now: Instant) {

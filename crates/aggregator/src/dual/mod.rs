@@ -64,6 +64,8 @@ pub(crate) struct Arbiter {
     /// Those that have more than one receiver.
     shared: BTreeSet<Source>,
     progress: Progress,
+    /// Each collector's deltas follow one another without a break since it had read this far.
+    breaks: BTreeMap<CollectorId, Time>,
     /// Each collector's newest window, and whether its sketches for that are strays.
     strays: Strays,
     /// The sources of which each collector has sent parcels, by exporter.
@@ -77,6 +79,12 @@ impl Arbiter {
     /// Everything that a collector read up to `read_at` is here. Only then does its silence mean anything.
     pub(crate) fn handle_progress(&mut self, (id, incarnation): StreamId, read_at: Time) {
         self.progress.insert(id, (incarnation, read_at));
+    }
+
+    /// A delta is not the next of its stream. Its collector has restarted, or earlier ones are missing or being resent.
+    /// So what that collector seems to lack up to here is no sign that it gets other records.
+    pub(crate) fn handle_break(&mut self, id: CollectorId, read_at: Time) {
+        self.breaks.entry(id).and_modify(|at| *at = read_at.max(*at)).or_insert(read_at);
     }
 
     /// Whether a delta's own sketches may count. They are sums, so one source that may have been counted
@@ -121,10 +129,11 @@ impl Arbiter {
     }
 
     pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
-        let parcel = &delivery.parcel;
+        let (parcel, last_break) = (&delivery.parcel, self.breaks.get(&delivery.stream.0).copied());
         let receiver = self.hear(parcel.source, delivery.stream.0, name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
+        receiver.prints.may_lack_through(last_break);
         self.exporters.insert((delivery.stream.0, parcel.exporter, parcel.source));
         self.consider(now, delivery, now);
         if self.waiting.len() > MAX_WAITING

@@ -24,6 +24,9 @@ const LONGEST_RATE: Epoch = 3600;
 impl Replica {
     pub fn handle_delta(&mut self, from: &NodeName, mut delta: Delta, now: Now) {
         let (stream, read_at) = ((self.streams.id(from), delta.incarnation), delta.read_at);
+        if !self.streams.is_next(stream, delta.sequence) {
+            self.arbiter.handle_break(stream.0, read_at);
+        }
         if !self.streams.admit(stream.0, &delta, now) {
             self.metrics.duplicate_deltas.inc();
             return;

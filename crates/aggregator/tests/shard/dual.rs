@@ -119,3 +119,24 @@ async fn a_record_under_the_limit_that_both_collectors_have_at_a_handover_causes
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_resent_in_different_pieces_are_not_taken_for_different_records() {
+    let mut shard = Shard::start().await;
+    shard
+        .collectors
+        .iter_mut()
+        .for_each(|collector| (collector.sources, collector.reaches) = (vec![1], Vec::new()));
+    shard.run(2.0).await;
+    let (epoch, first) = (shard.epoch() + 2, shard.collectors[0].sent.len());
+    shard.run(6.0).await;
+    // Each has every other delta of one second through first, and neither the same.
+    for (collector, start) in shard.collectors.iter().zip([first, first + 1]) {
+        collector.send_spool(&Vec::from_iter(collector.sent[start..first + 20].iter().step_by(2).cloned()));
+    }
+    shard.run(0.1).await;
+    shard.collectors.iter_mut().for_each(|collector| collector.reaches = REPLICAS.to_vec());
+    shard.collectors.iter().for_each(|collector| collector.resend_all());
+    shard.run(5.0).await;
+    assert_eq!(packets(&shard.part("a", window_of(epoch)).await), BACKGROUND / 2);
+}

@@ -475,3 +475,18 @@ async fn a_collector_whose_closes_a_restarted_replica_has_yet_to_see_is_not_take
     shard.run(3.0).await;
     assert!(matches!(shard.ask("a", window_of(epoch)).await, Reply::Unavailable(_)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_resumes_does_not_wait_for_the_slow_exporters_of_a_collector_that_began_later() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.restart_collector(0);
+    shard.collectors[0].wait = 30;
+    shard.run(2.0).await;
+    shard.world.processor("a").set_paused(true);
+    shard.collectors[0].running = false;
+    shard.run(7.0).await;
+    shard.world.processor("a").set_paused(false);
+    shard.run(0.5).await;
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
+}
