@@ -273,6 +273,12 @@ impl Driver {
                 }
                 self.backlog.push(Work::Report(peer.name, report));
             }
+            Event::Message(peer, Message::FiltersSent(filters))
+                if self.followed.as_ref() == Some(&peer.name) =>
+            {
+                self.publisher.handle_leader_sent(handle.0.clock.instant());
+                self.decide(|decider, context| decider.handle_sent_by_leader(filters, context.instant));
+            }
             Event::Message(_, Message::PassedEdge(enforcer, report)) => {
                 self.backlog.push(Work::Report(enforcer, report))
             }
@@ -339,10 +345,14 @@ impl Driver {
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
         (self.publisher, self.write_at) = (publisher, next_at);
         if let Some(provisional) = provisional {
-            self.metrics
-                .provisional_filters
-                .inc_by((provisional.filters.len() + provisional.large.len()) as u64);
-            self.downlink.env.net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
+            let (net, filters) =
+                (&self.downlink.env.net, provisional.filters.iter().chain(&provisional.large));
+            let sent: Vec<_> = filters.map(|filter| (filter.target, filter.classes)).collect();
+            self.metrics.provisional_filters.inc_by(sent.len() as u64);
+            net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
+            if self.leadership.is_some() {
+                net.broadcast_role(Role::Controller, &Message::FiltersSent(sent));
+            }
         }
         updates.into_iter().for_each(|(roles, update)| self.downlink.publish_rules_to(roles, update));
     }

@@ -4,10 +4,10 @@
 //! costs the cluster. So one write for each flood is the aim, where three controllers that each sent the provisional
 //! filter and then the commit would make six.
 //!
-//! The leader sends a provisional filter at once, and commits ride along with the next one. A follower holds its filter
-//! for a moment, and drops it when the commit arrives, which shows that the leader has sent it. If no commit comes, the
-//! follower sends at once for a while. Followers pass commits on only now and then, for a node whose connection to the
-//! leader has silently failed.
+//! The leader sends a provisional filter at once, and commits ride along with the next one. It tells the followers, which hold
+//! their own filters for a moment, and for longer once the leader has sent them. The commit makes those needless. If the
+//! leader is silent, a follower sends at once until it speaks again. Followers pass commits on only now and then, for a
+//! node whose connection to the leader has silently failed.
 //!
 //! All waits grow with the number of nodes, so a small cluster hardly has any. `journal/fan-out.md` has the measurements.
 
@@ -21,6 +21,8 @@ const COMMIT_GAP: Duration = Duration::from_micros(400);
 /// For each node: how long a follower holds a provisional filter, and the time between its commits.
 const HOLD: Duration = Duration::from_micros(200);
 const FOLLOWER_GAP: Duration = Duration::from_micros(1500);
+/// For each node: how much longer it holds one that the leader has sent. The leader may have stopped half way.
+const PATIENCE: Duration = Duration::from_micros(400);
 /// The waits grow no further past this many nodes.
 const MOST_NODES: usize = 500;
 /// For how long a follower stands in for a leader that has been slow, or that some edge cannot reach.
@@ -34,7 +36,10 @@ pub(crate) struct Pace {
     pub(crate) published: Option<u64>,
     written_at: Option<Instant>,
     published_at: Option<Instant>,
-    stand_in_until: Option<Instant>,
+    /// Until then, some edge is taken to be out of the leader's reach.
+    stand_in_until: Instant,
+    /// Until then, the leader is taken to be too slow.
+    slow_until: Instant,
 }
 
 impl Pace {
@@ -62,7 +67,7 @@ impl Pace {
     /// A provisional filter that had waited since then has been sent.
     pub(crate) fn handle_provisional(&mut self, since: Instant, follows: bool, now: Instant) {
         if self.holds(follows, now) && now - since >= HOLD * self.nodes {
-            self.stand_in(now);
+            self.slow_until = now + STAND_IN_FOR;
         }
         self.written_at = Some(now);
     }
@@ -72,12 +77,22 @@ impl Pace {
     }
 
     pub(crate) fn stand_in(&mut self, now: Instant) {
-        self.stand_in_until = Some(now + STAND_IN_FOR);
+        self.stand_in_until = now + STAND_IN_FOR;
+    }
+
+    /// The leader has just sent filters.
+    pub(crate) fn handle_leader_sent(&mut self, now: Instant) {
+        self.slow_until = now;
+    }
+
+    /// How much longer than other filters the controller holds one that the leader has sent.
+    pub(crate) fn patience(&self, follows: bool, now: Instant) -> Duration {
+        if self.holds(follows, now) { PATIENCE * self.nodes } else { Duration::ZERO }
     }
 
     /// Whether the controller leaves new filters to the leader.
     pub(crate) fn holds(&self, follows: bool, now: Instant) -> bool {
-        follows && self.stand_in_until.is_none_or(|until| until <= now)
+        follows && self.stand_in_until.max(self.slow_until) <= now
     }
 }
 

@@ -40,6 +40,10 @@ impl Publisher {
         self.edges.stand_in(now);
     }
 
+    pub(crate) fn handle_leader_sent(&mut self, now: Instant) {
+        self.edges.handle_leader_sent(now);
+    }
+
     /// `follows` is set if another controller leads.
     pub(crate) fn poll(
         &mut self,
@@ -51,10 +55,11 @@ impl Publisher {
         let (mut writes, now) = (Writes::default(), context.instant);
         let version = (!context.is_tentative).then(|| context.ledger.version());
         let leaves_to_leader = self.edges.holds(follows, now);
+        let patience = self.edges.patience(follows, now);
         // A commit that overtook its provisional filter, or made a cover, is as urgent as that filter.
         let unsent_since = |decider: &Decider| {
             let overtaken = (decider.has_unannounced_rule() && !leaves_to_leader).then_some(now);
-            decider.unsent_since(now).or(overtaken).filter(|_| is_in_touch)
+            decider.unsent_since(patience, now).or(overtaken).filter(|_| is_in_touch)
         };
         let mut publish = |pace: &mut Pace, version: Option<u64>, roles| {
             if version > pace.published {

@@ -10,7 +10,9 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, Time, Volume};
+use floodwall_model::{
+    ClassSet, Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, Time, Volume,
+};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::{Evidence, Reading};
@@ -236,9 +238,15 @@ impl Decider {
         self.pending.has_unannounced()
     }
 
-    /// Since when `poll_provisional` may have had something.
-    pub fn unsent_since(&self, now: Instant) -> Option<Instant> {
-        self.pending.unsent_since(now)
+    /// The leader has sent the edges provisional filters that match this much.
+    pub fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, ClassSet)>, now: Instant) {
+        self.pending.handle_sent_by_leader(filters, now);
+    }
+
+    /// Since when `poll_provisional` may have had something. A filter that the leader has sent counts only once its
+    /// commit has taken longer than `patience`.
+    pub fn unsent_since(&self, patience: Duration, now: Instant) -> Option<Instant> {
+        self.pending.unsent_since(patience, now)
     }
 
     /// The filters that are to be committed as things stand, and that the edges may lack.

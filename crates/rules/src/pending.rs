@@ -27,11 +27,29 @@ const ALERTS_AT_ONCE: usize = 10_000;
 const SHARED_PER_MS: usize = 64;
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
+/// The leader's word that it has sent a filter may come this long before the flood's evidence.
+const LEADER_AHEAD_BY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+struct Unsent {
+    since: Instant,
+    /// The leader has sent a filter that is wide enough.
+    is_sent_by_leader: bool,
+}
+
+impl Unsent {
+    fn new(since: Instant) -> Self {
+        Self { since, is_sent_by_leader: false }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     floods: BTreeMap<IpNet, Flood>,
     /// The floods whose filters the edges may lack, and since when.
-    unsent: BTreeMap<IpNet, Instant>,
+    unsent: BTreeMap<IpNet, Unsent>,
+    /// What the leader has lately said that it sent, and when.
+    sent_by_leader: BTreeMap<IpNet, (ClassSet, Instant)>,
     /// The rules whose filters the edges may lack.
     unconfirmed: BTreeSet<IpNet>,
     /// A flood has been given a rule without having had its provisional filter sent.
@@ -78,7 +96,22 @@ impl Pending {
         };
         if is_news {
             self.has_news = true;
-            self.unsent.entry(target).or_insert(context.instant);
+            self.unsent.entry(target).or_insert(Unsent::new(context.instant));
+            self.compare_with_leader(target);
+        }
+    }
+
+    pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, ClassSet)>, now: Instant) {
+        for (target, classes) in filters {
+            self.sent_by_leader.insert(target, (classes, now));
+            self.compare_with_leader(target);
+        }
+    }
+
+    fn compare_with_leader(&mut self, target: IpNet) {
+        if let Some((unsent, flood)) = self.unsent.get_mut(&target).zip(self.floods.get(&target)) {
+            unsent.is_sent_by_leader =
+                self.sent_by_leader.get(&target).is_some_and(|(classes, _)| !flood.gets_past(*classes));
         }
     }
 
@@ -103,7 +136,7 @@ impl Pending {
             .values()
             .filter(|flood| flood.provisional_since.is_some() && now - flood.tried_at >= age)
         {
-            self.unsent.entry(flood.target()).or_insert(now);
+            self.unsent.entry(flood.target()).or_insert(Unsent::new(now));
         }
     }
 
@@ -134,9 +167,10 @@ impl Pending {
             }
         });
         self.unsent.retain(|target, _| self.floods.contains_key(target));
+        self.sent_by_leader.retain(|_, (_, at)| context.instant - *at < LEADER_AHEAD_BY);
         // Edges refuse what was judged before a barrier.
         if std::mem::replace(&mut self.barrier, ledger.barrier()) != ledger.barrier() {
-            self.unsent.extend(self.floods.keys().map(|target| (*target, context.instant)));
+            self.unsent.extend(self.floods.keys().map(|target| (*target, Unsent::new(context.instant))));
         }
         self.has_news = !self.floods.is_empty();
     }
@@ -145,8 +179,9 @@ impl Pending {
         self.has_unannounced
     }
 
-    pub(crate) fn unsent_since(&self, now: Instant) -> Option<Instant> {
-        self.unsent.values().copied().min().or((!self.unconfirmed.is_empty()).then_some(now))
+    pub(crate) fn unsent_since(&self, patience: Duration, now: Instant) -> Option<Instant> {
+        let since = |unsent: &Unsent| unsent.since + patience * u32::from(unsent.is_sent_by_leader);
+        self.unsent.values().map(since).min().or((!self.unconfirmed.is_empty()).then_some(now))
     }
 
     pub(crate) fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {

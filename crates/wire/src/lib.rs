@@ -56,6 +56,9 @@ pub enum Message {
     Watch(alarm::Watch),
     /// A collector's exporters, which replicas keep for it and give back when it connects. Empty if they have none.
     Roster(bytes::Bytes),
+
+    /// The leader has sent the edges provisional filters that match this much, so the followers need not.
+    FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
 }
 
 impl Message {
@@ -78,7 +81,7 @@ impl Message {
             Self::Provisional(_) | Self::Dismissals(_) => (from, to) == (Controller, Enforcer),
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
-            Self::PassedEdge(..) => (from, to) == (Controller, Controller),
+            Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
 
             Self::Consensus(_) | Self::Attacks(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),

@@ -13,6 +13,23 @@ fn block(last: u8) -> Command {
     Command::Block(Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment })
 }
 
+async fn with_400_edges() -> Cluster {
+    let mut cluster = Cluster::running(1).await;
+    let mut plan = plan("acme");
+    plan.members.extend((1..400).map(|n| member(&format!("edge-{n}"), Role::Enforcer, None)));
+    cluster.files.values_mut().for_each(|files| files.plan = plan.clone());
+    cluster.restart_controllers().await;
+    cluster
+}
+
+/// How many provisional filters a controller has sent.
+fn sent(cluster: &Cluster, name: &str) -> u8 {
+    let metrics = cluster.monitors[name].metrics();
+    let line =
+        metrics.lines().find_map(|line| line.strip_prefix("floodwall_controller_provisional_filters_total "));
+    line.unwrap().parse().unwrap()
+}
+
 /// Prints the figures with `--nocapture`.
 #[tokio::test(start_paused = true)]
 async fn proof_reaches_the_edge_at_once_with_or_without_a_leader_and_is_listed_under_the_same_id() {
@@ -271,19 +288,8 @@ async fn a_flood_that_switches_vector_as_the_leader_dies_is_covered_without_wait
 
 #[tokio::test(start_paused = true)]
 async fn with_many_edges_only_the_leader_sends_a_flood_unless_it_fails_and_no_flood_waits_for_long() {
-    let mut cluster = Cluster::running(1).await;
-    let mut plan = plan("acme");
-    plan.members.extend((1..400).map(|n| member(&format!("edge-{n}"), Role::Enforcer, None)));
-    cluster.files.values_mut().for_each(|files| files.plan = plan.clone());
-    cluster.restart_controllers().await;
+    let mut cluster = with_400_edges().await;
     let [leader, first, second] = cluster.roles();
-    let sent = |cluster: &Cluster, name| {
-        let metrics = cluster.monitors[name].metrics();
-        let line = metrics
-            .lines()
-            .find_map(|line| line.strip_prefix("floodwall_controller_provisional_filters_total "));
-        line.unwrap().parse::<u8>().unwrap()
-    };
     for last in 0..50 {
         cluster.flood(host(last));
         assert!(cluster.time_to_filter(host(last)).await <= Duration::from_millis(12), "flood {last}");
@@ -345,5 +351,19 @@ async fn a_filter_that_only_its_edge_remembers_becomes_a_rule_with_no_gap() {
             cluster.assert_filters_stay(1).await;
         }
         assert_eq!(cluster.rules("c0").await.unwrap(), filters);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_repeat_what_the_leader_has_sent_only_if_its_commit_is_far_too_slow() {
+    let cluster = with_400_edges().await;
+    let [_, follower, _] = cluster.roles();
+    for (last, sync_ms, repeated) in [(1, 50, 0), (2, 2000, 1)] {
+        CONTROLLERS
+            .into_iter()
+            .for_each(|name| cluster.world.set_disk_latency(name, Duration::from_millis(sync_ms)));
+        cluster.flood(host(last));
+        sleep(Duration::from_millis(260)).await;
+        assert_eq!(sent(&cluster, follower), repeated, "{sync_ms} ms a sync");
     }
 }
