@@ -209,6 +209,7 @@ impl Driver {
         let report =
             EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
+        self.uplink.report_health();
     }
 
     fn save(&mut self, instant: Instant) {

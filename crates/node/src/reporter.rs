@@ -4,22 +4,26 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName};
+use floodwall_model::{Instant, NodeName, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Health, Ping, ToController};
 use tokio::time::Sleep;
 
 use crate::{Clock, Env, Monitor, Net};
 
-/// All controllers are pinged in one round, so an idle node wakes for it twice a second. Pings also keep the
-/// connection alive.
-const ROUND: Duration = Duration::from_millis(500);
 /// The gap between pings while a clock's offset is not yet known well.
 const HURRIED: Duration = Duration::from_millis(40);
 /// Hurried pings that one call for them brings.
 const BURST: u8 = 4;
 
+/// The time between a node's rounds of pings. Each round wakes it four times. Enforcers are by far the most numerous
+/// nodes, and place no record in time.
+pub(crate) fn round(role: Role) -> Duration {
+    Duration::from_millis(if role == Role::Enforcer { 2000 } else { 500 })
+}
+
 pub(crate) struct Reporter {
+    round: Duration,
     net: Net,
     clock: Clock,
     monitor: Monitor,
@@ -35,6 +39,7 @@ pub(crate) struct Reporter {
 impl Reporter {
     pub(crate) fn new(env: &Env) -> Self {
         Self {
+            round: round(env.me.role),
             net: env.net.clone(),
             clock: env.clock.clone(),
             monitor: env.monitor.clone(),
@@ -80,7 +85,7 @@ impl Reporter {
         let now = self.clock.instant();
         let round = now >= self.next_round;
         if round {
-            self.next_round = now + ROUND;
+            self.next_round = now + self.round;
         }
         let ping = self.ping();
         for (name, due) in &mut self.controllers {
@@ -89,14 +94,19 @@ impl Reporter {
                 self.net.send(name, &ping);
             }
         }
+        self.report_health(plan);
+        let hurried = self.controllers.values().any(|due| *due > 0);
+        let wait = (self.next_round - now).min(if hurried { HURRIED } else { self.round });
+        self.timer.as_mut().reset(tokio::time::Instant::now() + wait.max(Duration::from_millis(1)));
+    }
+
+    /// Sends the node's health if it has changed.
+    pub(crate) fn report_health(&mut self, plan: Option<u64>) {
         let health = Health { ready: self.monitor.is_ready(), plan, detail: self.monitor.detail() };
         if health != self.health {
             self.health = health.clone();
             self.net.broadcast(self.controllers.keys(), &Message::ToController(ToController::Health(health)));
         }
-        let hurried = self.controllers.values().any(|due| *due > 0);
-        let wait = (self.next_round - now).min(if hurried { HURRIED } else { ROUND });
-        self.timer.as_mut().reset(tokio::time::Instant::now() + wait.max(Duration::from_millis(1)));
     }
 
     /// The health that was last reported.

@@ -10,7 +10,7 @@ use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::FromController;
 
 use crate::plans::{Fetcher, Membership};
-use crate::reporter::Reporter;
+use crate::reporter::{self, Reporter};
 use crate::time::NodeTime;
 use crate::{Env, Event, Peer, RuleSet};
 
@@ -72,7 +72,7 @@ impl Uplink {
         let mut uplink = Self {
             fetcher: Fetcher::open(&env).await,
             reporter: Reporter::new(&env),
-            true_time: NodeTime::default(),
+            true_time: NodeTime::new(reporter::round(env.me.role)),
             membership: Membership::default(),
             rules: None,
             witnessed: BTreeMap::new(),
@@ -110,6 +110,11 @@ impl Uplink {
     /// The newest rule set, or `None` if no controller has sent one since this process started.
     pub fn rules(&self) -> Option<&Arc<RuleSet>> {
         self.rules.as_ref()
+    }
+
+    /// Sends a change in the node's health now, and not with the next pings.
+    pub fn report_health(&mut self) {
+        self.reporter.report_health(Some(self.plans().newest().version));
     }
 
     /// The next input. Dropping the future loses nothing.
