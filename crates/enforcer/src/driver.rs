@@ -64,14 +64,17 @@ async fn run(
     saved: Option<RuleUpdate>,
     devices: Devices,
 ) -> Infallible {
-    let uplink = Uplink::start(env).await;
+    let saved_version = saved.as_ref().map(|saved| saved.version);
+    let mut uplink = Uplink::start(env).await;
+    let wanted = Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest(), saved);
+    uplink.forget_customers();
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
     let former = former::run(handle.clone(), store.clone(), devices);
     let driver = Driver {
-        saved_version: saved.as_ref().map(|saved| saved.version),
+        saved_version,
         report_gap: report_gap(uplink.plans().newest()),
-        wanted: Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest().clone(), saved),
+        wanted,
         uplink,
         handle: handle.clone(),
         orders,
@@ -138,7 +141,8 @@ impl Driver {
         match input {
             Input::Plans(plans) => {
                 self.report_gap = report_gap(plans.newest());
-                self.wanted.handle_plan(plans.newest().clone());
+                self.wanted.handle_plan(plans.newest());
+                self.uplink.forget_customers();
             }
             Input::Message(peer, Message::Provisional(mut provisional)) => {
                 let committed = provisional.committed.take();

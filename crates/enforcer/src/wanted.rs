@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Instant, Mitigation, NodeName, Plan, Role, Threshold, Time};
-use floodwall_policy::{self as policy, Forbidden, is_fresh, version};
+use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::{Dismissal, Provisional, RuleUpdate};
 use foldhash::fast::FixedState;
@@ -49,7 +49,7 @@ pub(crate) struct Order {
 #[derive(Debug)]
 pub(crate) struct Wanted {
     me: NodeName,
-    plan: Arc<Plan>,
+    guard: Guard,
     /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
     is_retired: bool,
     /// The version of `committed`, once there is a set.
@@ -70,10 +70,10 @@ pub(crate) struct Wanted {
 
 impl Wanted {
     /// `saved` is the set from this node's disk.
-    pub(crate) fn new(me: NodeName, plan: Arc<Plan>, saved: Option<RuleUpdate>) -> Self {
+    pub(crate) fn new(me: NodeName, plan: &Plan, saved: Option<RuleUpdate>) -> Self {
         let mut wanted = Self {
             me,
-            plan: plan.clone(),
+            guard: Guard::new(plan),
             is_retired: false,
             version: None,
             committed: ByTarget::default(),
@@ -87,20 +87,24 @@ impl Wanted {
             refused: BTreeMap::new(),
             changed: false,
         };
-        wanted.handle_plan(plan);
+        wanted.follow_members(plan);
         saved.into_iter().for_each(|saved| wanted.apply(saved));
         wanted
     }
 
-    pub(crate) fn handle_plan(&mut self, plan: Arc<Plan>) {
+    fn follow_members(&mut self, plan: &Plan) {
         self.is_retired = plan.members.iter().all(|member| member.name != self.me);
         self.majority = plan.with_role(Role::Controller).count() / 2 + 1;
-        self.plan = plan;
+        self.changed = true;
+    }
+
+    pub(crate) fn handle_plan(&mut self, plan: &Plan) {
+        self.follow_members(plan);
+        self.guard = Guard::new(plan);
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
         targets.into_iter().for_each(|target| self.refresh(target));
         self.keep_budget();
-        self.changed = true;
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
@@ -136,7 +140,7 @@ impl Wanted {
             return;
         }
         let unplaced = large.iter().filter(|filter| !self.filters.contains_key(&filter.target)).count();
-        self.make_room(policy::places(&self.plan, true).saturating_sub(unplaced), false);
+        self.make_room(policy::places(&self.guard.policy, true).saturating_sub(unplaced), false);
         let mut warrants: ByTarget<_> = warrants.into_iter().collect();
         for (filters, is_large) in [(large, true), (filters, false)] {
             for filter in filters {
@@ -160,10 +164,10 @@ impl Wanted {
         is_due.then(|| Order {
             version: self.version.filter(|_| self.refused.is_empty()),
             changes: std::mem::take(&mut self.changes),
-            trusted: policy::outermost(self.plan.policy.trusted.iter().copied()),
+            trusted: policy::outermost(self.guard.policy.trusted.iter().copied()),
             // Controllers that cannot vote send no set, and their filters must still reach the edge.
             authority: self.authority.max(if has_provisional { Authority::Heard } else { Authority::Saved }),
-            budget: self.plan.policy.budget as usize,
+            budget: self.guard.policy.budget as usize,
             rules: self.filters.len(),
         })
     }
@@ -236,7 +240,7 @@ impl Wanted {
         let target = new.filter.target;
         let committed = self.committed.get(&target).map(|filter| &**filter);
         let has_place = self.filters.contains_key(&target)
-            || self.filters.len() < policy::places(&self.plan, new.is_large);
+            || self.filters.len() < policy::places(&self.guard.policy, new.is_large);
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
             && !self.provisional.may_be_forbidden(target, new.judged)
@@ -254,7 +258,8 @@ impl Wanted {
 
     /// The leader may have given the places to other floods than those that have provisional filters.
     fn keep_budget(&mut self) {
-        let (ordinary, budget) = (policy::places(&self.plan, false), policy::places(&self.plan, true));
+        let (ordinary, budget) =
+            (policy::places(&self.guard.policy, false), policy::places(&self.guard.policy, true));
         if self.filters.len() > ordinary {
             let large = self.provisional.by_target.values().filter(|awaiting| awaiting.is_large).count();
             self.make_room(ordinary + large, false);
@@ -322,15 +327,6 @@ impl Wanted {
 
     /// Whatever a controller says, a filter spares all that this node's plan spares.
     fn check(&self, filter: Arc<Filter>) -> Result<Arc<Filter>, Forbidden> {
-        let permit = policy::permit(&self.plan, filter.target)?;
-        let except = policy::outermost(filter.except.iter().copied().chain(permit.except));
-        let is_accepted = permit.row.escalation.threshold(filter.mitigation) != Threshold::Never;
-        let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
-        let is_unchanged = except == filter.except && mitigation == filter.mitigation;
-        Ok(if is_unchanged {
-            filter
-        } else {
-            Arc::new(Filter { except, mitigation, ..Filter::clone(&filter) })
-        })
+        Ok(self.guard.correct(&filter)?.map_or(filter, Arc::new))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Plans, Role};
+use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::FromController;
@@ -105,6 +105,14 @@ impl Uplink {
 
     pub fn plans(&self) -> &Plans {
         self.plans.as_ref().expect("start returns only with plans")
+    }
+
+    /// Empties the customers in [`Self::plans`], for an enforcer that has taken what it needs from them.
+    pub fn forget_customers(&mut self) {
+        let Plan { version, from, shards, ref members, ref policy, .. } = **self.plans().newest();
+        let (customers, members, policy) = (Vec::new().into(), members.clone(), policy.clone());
+        self.plans = Some(Plans::new(Arc::new(Plan { version, from, customers, shards, members, policy })));
+        self.fetcher.forget();
     }
 
     /// The newest rule set, or `None` if no controller has sent one since this process started.

@@ -1,11 +1,16 @@
 //! What may be blocked, whoever asks. Controllers decide by this, and each enforcer checks it again.
 
+mod guard;
 pub mod version;
 
-use floodwall_model::{Abilities, Action, ClassSet, Filter, Plan, Row, RuleId, Time, Volume};
+use floodwall_model::{
+    Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Time, Volume,
+};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
+
+pub use guard::Guard;
 
 /// Evidence that arrived longer ago than this starts no rule.
 const FRESH_MS: i64 = 10_000;
@@ -58,22 +63,29 @@ impl Permit<'_> {
 pub fn permit(plan: &Plan, target: IpNet) -> Result<Permit<'_>, Forbidden> {
     let target = target.trunc();
     let row = plan.customers.row(plan.customers.covering(target).ok_or(Forbidden::OutsideCustomers)?);
-    let widest = if target.addr().is_ipv4() { plan.policy.widest_v4 } else { plan.policy.widest_v6 };
-    if target.prefix_len() < widest {
-        return Err(Forbidden::TooWide);
-    }
-
     // No other row can lie inside a host, and the search for them is most of the cost of a permit.
     let is_host = target.prefix_len() == target.max_prefix_len();
     let others = ((!is_host).then(|| plan.customers.inside(target)).into_iter().flatten())
-        .filter(|inner| is_spared(inner, row))
+        .filter(|inner| inner.customer != row.customer || Terms::of(inner).accepts_less_than(Terms::of(row)))
         .map(|inner| inner.prefix);
-    let never = plan.policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
+    Ok(Permit { target, row, except: spared_ranges(&plan.policy, target, others)? })
+}
+
+/// The ranges that a rule must spare, given the `others`: the rows inside it that are another customer's, or accept less.
+fn spared_ranges(
+    policy: &Policy,
+    target: IpNet,
+    others: impl Iterator<Item = IpNet>,
+) -> Result<Vec<IpNet>, Forbidden> {
+    if target.prefix_len() < if target.addr().is_ipv4() { policy.widest_v4 } else { policy.widest_v6 } {
+        return Err(Forbidden::TooWide);
+    }
+    let never = policy.never_block.iter().filter(|net| target.contains(*net) || net.contains(&target));
     let except = outermost(others.chain(never.copied()));
-    if remainder(target, &except).is_empty() {
+    if !except.is_empty() && remainder(target, &except).is_empty() {
         return Err(Forbidden::Spared);
     }
-    Ok(Permit { target, row, except })
+    Ok(except)
 }
 
 /// Whether evidence is recent enough to act on. After a step back in time, old evidence lies in the future.
@@ -82,17 +94,29 @@ pub fn is_fresh(arrived_at: Time, now: Time) -> bool {
 }
 
 /// How many rules may be in force once a flood has been given one.
-pub fn places(plan: &Plan, is_large: bool) -> usize {
-    let budget = plan.policy.budget as usize;
+pub fn places(policy: &Policy, is_large: bool) -> usize {
+    let budget = policy.budget as usize;
     if is_large { budget } else { budget - budget / 10 }
 }
 
-/// Whether a rule for `row` must leave a row inside it alone: it is another customer's, or accepts less.
-fn is_spared(inner: &Row, row: &Row) -> bool {
-    inner.customer != row.customer
-        || (inner.alert_only && !row.alert_only)
-        || row.escalation.blackhole.is_lower_than(inner.escalation.blackhole)
-        || (inner.action != Action::Drop && inner.action != row.action)
+/// What a row accepts from a rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Terms {
+    action: Action,
+    alert_only: bool,
+    escalation: Escalation,
+}
+
+impl Terms {
+    fn of(&Row { action, alert_only, escalation, .. }: &Row) -> Self {
+        Self { action, alert_only, escalation }
+    }
+
+    fn accepts_less_than(self, outer: Self) -> bool {
+        (self.alert_only && !outer.alert_only)
+            || outer.escalation.blackhole.is_lower_than(self.escalation.blackhole)
+            || (self.action != Action::Drop && self.action != outer.action)
+    }
 }
 
 /// The ranges that lie inside no other of them, sorted.

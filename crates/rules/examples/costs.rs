@@ -164,7 +164,7 @@ fn cover(count: usize, addresses: u32) {
     subnets.sort();
     let mut sizes: Vec<_> = subnets.chunk_by(IpNet::eq).map(<[_]>::len).filter(|size| *size > 1).collect();
     sizes.sort();
-    let (mut rules, mut innocent, places) = (count, 0, floodwall_rules::policy::places(&plan, false));
+    let (mut rules, mut innocent, places) = (count, 0, floodwall_rules::policy::places(&plan.policy, false));
     while let Some(size) = sizes.pop().filter(|_| rules > places) {
         (rules, innocent) = (rules + 1 - size, innocent + 256 - size);
     }

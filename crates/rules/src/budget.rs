@@ -98,8 +98,8 @@ pub(crate) fn start(flood: &Flood, Context { ledger, plan, now, .. }: Context<'_
 /// Finds places for as many `floods` as covers allow, and brings the rules within a budget that has been lowered.
 /// `widenings` are committed just before, so covers match what they add.
 pub(crate) fn allot(floods: &[&Flood], widenings: &[Decision], context: Context<'_>) -> Allotment {
-    let (ledger, budget) = (context.ledger, places(context.plan, true));
-    let ordinary = ledger.rules().len().clamp(places(context.plan, false), budget);
+    let (ledger, budget) = (context.ledger, places(&context.plan.policy, true));
+    let ordinary = ledger.rules().len().clamp(places(&context.plan.policy, false), budget);
     let large = floods.iter().filter(|flood| flood.is_large()).count();
     let mut groups = group(floods, budget.min(ordinary + large), |_, _| !ledger.is_paused(), context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));

@@ -304,7 +304,8 @@ impl Decider {
             watch.crossed = Instant(context.instant.0 - age.as_micros() as i64);
             watch.rate = crossing.traffic.iter().map(|(_, volume)| *volume).sum();
         }
-        let has_room = context.ledger.rules().len() < budget::places(context.plan, flood::is_large(crossing));
+        let has_room =
+            context.ledger.rules().len() < budget::places(&context.plan.policy, flood::is_large(crossing));
         let is_due =
             has_room || alert.origin != Origin::Alert(Unblocked::Budget) || context.instant >= watch.retry_at;
         if is_due {

@@ -270,7 +270,7 @@ pub(crate) fn is_crowded_out(flood: &Flood, context: Context<'_>) -> bool {
 }
 
 fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
-    context.ledger.rules().len() + taken < budget::places(context.plan, flood.is_large())
+    context.ledger.rules().len() + taken < budget::places(&context.plan.policy, flood.is_large())
 }
 
 /// The widenings that floods call for, the floods that need a new rule, and those that get an alert.

@@ -40,7 +40,7 @@ impl Decider {
         let may_settle = recounted && instant >= self.settle_at && self.edges.has_overdue_filters(instant);
         let (mut allotment, is_whole) = self.pending.decide(may_settle, context);
         let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
-        if is_idle && ledger.rules().len() > budget::places(plan, true) {
+        if is_idle && ledger.rules().len() > budget::places(&plan.policy, true) {
             allotment = budget::allot(&[], &[], context);
         } else if let Some(room_for) = (is_idle && recounted).then(|| self.edges.room_for(instant)).flatten()
         {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Instant, NodeName, Plan, Plans};
+use floodwall_model::{Instant, NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{PlanDigest, PlanId, ToController};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,6 +25,8 @@ pub(crate) struct Fetcher {
     disk: Disk,
     clock: Clock,
     cache: Cache,
+    /// An enforcer counts no windows, so it has no use for their plans.
+    wants_only_newest: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
@@ -42,6 +44,7 @@ impl Fetcher {
             disk: env.disk.clone(),
             clock: env.clock.clone(),
             cache,
+            wants_only_newest: env.me.role == Role::Enforcer,
             offers: BTreeMap::new(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
@@ -57,9 +60,17 @@ impl Fetcher {
         collect(plans)
     }
 
-    pub(crate) fn handle_offer(&mut self, from: &NodeName, offer: Vec<PlanId>) {
+    pub(crate) fn handle_offer(&mut self, from: &NodeName, mut offer: Vec<PlanId>) {
+        if self.wants_only_newest {
+            offer.drain(..offer.len().saturating_sub(1));
+        }
         self.asked.take_if(|(asked, digest, _)| asked == from && offer.iter().all(|id| id.digest != *digest));
         self.offers.insert(from.clone(), offer);
+    }
+
+    /// Lets go of the plans in memory. One that is offered again is fetched again.
+    pub(crate) fn forget(&mut self) {
+        self.held.clear();
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {

@@ -1,0 +1,108 @@
+//! An edge's own check of every filter.
+//!
+//! There are hundreds of enforcers, and each checks filters against every row. A [`Guard`] keeps only what that takes,
+//! which is a tenth of the plan.
+
+use std::collections::HashMap;
+
+use floodwall_model::{Filter, Mitigation, Plan, Policy, Threshold};
+use ipnet::IpNet;
+
+use crate::{Forbidden, Terms, outermost, spared_ranges};
+
+#[derive(Debug)]
+pub struct Guard {
+    pub policy: Policy,
+    /// Sorted by prefix, as the plan has them.
+    rows: Box<[Row]>,
+    terms: Box<[Terms]>,
+}
+
+#[derive(Debug)]
+struct Row {
+    prefix: IpNet,
+    /// The narrowest other row that holds it, or else itself.
+    parent: u32,
+    customer: u32,
+    terms: u32,
+}
+
+impl Guard {
+    pub fn new(Plan { customers, policy, .. }: &Plan) -> Self {
+        let (mut names, mut terms) = (HashMap::new(), HashMap::new());
+        let rows = customers.rows().iter().zip(0..).map(|(row, id)| Row {
+            prefix: row.prefix,
+            parent: row.prefix.supernet().and_then(|around| customers.covering(around)).unwrap_or(id),
+            customer: number(&mut names, row.customer.as_str()),
+            terms: number(&mut terms, Terms::of(row)),
+        });
+        let rows = rows.collect();
+        let mut terms: Vec<_> = terms.into_iter().collect();
+        terms.sort_unstable_by_key(|(_, number)| *number);
+        Self { policy: policy.clone(), rows, terms: terms.into_iter().map(|(terms, _)| terms).collect() }
+    }
+
+    /// The filter as the plan allows it, if that differs: sparing all that the plan spares, at a step that its row accepts.
+    pub fn correct(&self, filter: &Filter) -> Result<Option<Filter>, Forbidden> {
+        let target = filter.target.trunc();
+        let (before, after) = self.rows.split_at(self.rows.partition_point(|row| row.prefix <= target));
+        let parent = |row: &&Row| Some(&self.rows[row.parent as usize]).filter(|it| it.prefix != row.prefix);
+        let row = std::iter::successors(before.last(), parent).find(|row| row.prefix.contains(&target));
+        let row = row.ok_or(Forbidden::OutsideCustomers)?;
+        let terms = |row: &Row| self.terms[row.terms as usize];
+        let others = (after.iter().take_while(|inner| target.contains(&inner.prefix)))
+            .filter(|inner| inner.customer != row.customer || terms(inner).accepts_less_than(terms(row)))
+            .map(|inner| inner.prefix);
+        let except = outermost(
+            spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
+        );
+        let is_accepted = terms(row).escalation.threshold(filter.mitigation) != Threshold::Never;
+        let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
+        let is_changed = except != filter.except || mitigation != filter.mitigation;
+        Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
+    }
+}
+
+/// Numbers distinct values from zero, in the order in which they come.
+fn number<T: Eq + std::hash::Hash>(numbers: &mut HashMap<T, u32>, value: T) -> u32 {
+    let next = numbers.len() as u32;
+    *numbers.entry(value).or_insert(next)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Abilities, Action, ClassSet, Escalation, Limits};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn prefix() -> impl Strategy<Value = IpNet> {
+        (any::<u8>(), 23..=32u8)
+            .prop_map(|(last, length)| IpNet::new_assert([10, 0, 0, last].into(), length).trunc())
+    }
+
+    proptest! {
+        #[test]
+        fn an_edge_allows_and_spares_exactly_what_a_controller_does(
+            rows in prop::collection::btree_map(prefix(), any::<[bool; 3]>(), 0..30),
+            never_block in prop::collection::vec(prefix(), 0..2),
+            target in prefix(),
+        ) {
+            let rows = rows.into_iter().map(|(prefix, [is_acme, alert_only, is_blackholed])| floodwall_model::Row {
+                customer: if is_acme { "acme" } else { "bolt" }.into(),
+                prefix,
+                limits: Limits::NONE,
+                action: Action::Drop,
+                alert_only,
+                escalation: if is_blackholed { Escalation::BLACKHOLE } else { Escalation::NONE },
+            });
+            let policy = Policy { never_block, widest_v4: 24, ..Policy::default() };
+            let customers = rows.collect::<Vec<_>>().into();
+            let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+            let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
+            let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation };
+            let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes, None, Abilities::ALL));
+            prop_assert_eq!(Guard::new(&plan).correct(&asked).map(|it| it.unwrap_or(asked)), allowed);
+        }
+    }
+}
