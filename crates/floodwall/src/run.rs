@@ -79,7 +79,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
             let tokens = tokens(config)?.with_own(&config.secrets().edge_token(node)?);
             serve_http(tokens.protect(edge.routes())).await?;
-            match run.await {}
+            // The runtime polls its sockets once more each time that it wakes a future which is not a task.
+            match tokio::spawn(run).await? {}
         }
     }
 }
