@@ -11,19 +11,20 @@ use tokio::time::Sleep;
 
 use crate::{Clock, Env, Monitor, Net};
 
+/// All controllers are pinged in one round, which wakes the node four times.
+const ROUND: Duration = Duration::from_millis(500);
+/// Enforcers are by far the most numerous nodes, and place no record in time. They ping less while their time is steady.
+const ENFORCERS_ROUND: Duration = Duration::from_secs(2);
 /// The gap between pings while a clock's offset is not yet known well.
 const HURRIED: Duration = Duration::from_millis(40);
 /// Hurried pings that one call for them brings.
 const BURST: u8 = 4;
 
-/// The time between a node's rounds of pings. Each round wakes it four times. Enforcers are by far the most numerous
-/// nodes, and place no record in time.
-pub(crate) fn round(role: Role) -> Duration {
-    Duration::from_millis(if role == Role::Enforcer { 2000 } else { 500 })
-}
-
 pub(crate) struct Reporter {
-    round: Duration,
+    /// The time between rounds while the node's time is steady.
+    pub(crate) longest_round: Duration,
+    /// The node's time has needed correcting since the last round.
+    pub(crate) has_drifted: bool,
     net: Net,
     clock: Clock,
     monitor: Monitor,
@@ -39,7 +40,8 @@ pub(crate) struct Reporter {
 impl Reporter {
     pub(crate) fn new(env: &Env) -> Self {
         Self {
-            round: round(env.me.role),
+            longest_round: if env.me.role == Role::Enforcer { ENFORCERS_ROUND } else { ROUND },
+            has_drifted: false,
             net: env.net.clone(),
             clock: env.clock.clone(),
             monitor: env.monitor.clone(),
@@ -85,7 +87,8 @@ impl Reporter {
         let now = self.clock.instant();
         let round = now >= self.next_round;
         if round {
-            self.next_round = now + self.round;
+            self.next_round =
+                now + if std::mem::take(&mut self.has_drifted) { ROUND } else { self.longest_round };
         }
         let ping = self.ping();
         for (name, due) in &mut self.controllers {
@@ -96,7 +99,7 @@ impl Reporter {
         }
         self.report_health(plan);
         let hurried = self.controllers.values().any(|due| *due > 0);
-        let wait = (self.next_round - now).min(if hurried { HURRIED } else { self.round });
+        let wait = (self.next_round - now).min(if hurried { HURRIED } else { self.longest_round });
         self.timer.as_mut().reset(tokio::time::Instant::now() + wait.max(Duration::from_millis(1)));
     }
 

@@ -10,12 +10,14 @@ use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::FromController;
 
 use crate::plans::{Fetcher, Membership};
-use crate::reporter::{self, Reporter};
+use crate::reporter::Reporter;
 use crate::time::NodeTime;
 use crate::{Env, Event, Peer, RuleSet};
 
 /// How long a starting node waits for the controllers before it goes by its cached plans.
 const PATIENCE: Duration = Duration::from_millis(2000);
+/// A node whose time is corrected by more than this is not steady.
+const DRIFT_US: u64 = 1000;
 /// The most inputs that are kept for a role that has not yet started.
 const EARLY_INPUTS: usize = 4096;
 
@@ -69,10 +71,11 @@ impl Uplink {
     /// Only a collector waits for true time however long that takes: on a wrong clock, it would call windows
     /// complete that hold another second's records. The others have filters or saved minutes to serve.
     pub async fn start(env: Env) -> Self {
+        let reporter = Reporter::new(&env);
         let mut uplink = Self {
             fetcher: Fetcher::open(&env).await,
-            reporter: Reporter::new(&env),
-            true_time: NodeTime::new(reporter::round(env.me.role)),
+            true_time: NodeTime::new(reporter.longest_round),
+            reporter,
             membership: Membership::default(),
             rules: None,
             witnessed: BTreeMap::new(),
@@ -213,6 +216,7 @@ impl Uplink {
                     self.reporter.hurry(&from.name);
                 }
                 if let Some(offset) = self.true_time.offset(clock.offset_us(), now) {
+                    self.reporter.has_drifted |= offset.abs_diff(clock.offset_us()) > DRIFT_US;
                     clock.correct(offset);
                     clock.set_doubtful(self.true_time.is_doubtful(now));
                     self.reporter.has_had_true_time = self.true_time.has_had_true_time();

@@ -21,20 +21,14 @@ use super::mesh::{Mesh, Stream, message_limit};
 use super::outbox::Outbox;
 use super::{Event, Frame, Peer};
 
-/// A keepalive goes at the third tick after the last write.
+const TICK: Duration = Duration::from_millis(300);
+/// A keepalive goes after 600 to 900 ms of sending nothing. Pings and heartbeats come sooner, so only the
+/// connections between replicas usually need one.
 const KEEPALIVE_TICKS: u8 = 3;
+/// A peer is given up after 1.8 to 2.1 s of silence.
+const SILENT_TICKS: u8 = 7;
 /// A write buffer that has grown past this is freed once it is empty.
 const KEPT_BUFFER: usize = 8 << 10;
-
-/// The time between a connection's ticks, and how many of them a peer may be silent for: 1.8 to 2.1 s. An enforcer writes
-/// once a second, so its ticks are far enough apart to need no keepalive, and it is given 2.5 to 3 s.
-fn patience(ends: [Role; 2]) -> (Duration, u8) {
-    if ends.contains(&Role::Enforcer) {
-        (Duration::from_millis(500), 6)
-    } else {
-        (Duration::from_millis(300), 7)
-    }
-}
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +37,7 @@ pub(super) enum End {
     Closed,
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("it was silent for too long")]
+    #[error("it was silent for two seconds")]
     Silent,
     #[error("it fell too far behind in reading")]
     Behind,
@@ -84,21 +78,18 @@ pub(super) struct Connection<'a> {
     ticker: Interval,
     ticks_since_write: u8,
     ticks_since_read: u8,
-    silent_ticks: u8,
 }
 
 impl<'a> Connection<'a> {
     /// All of a node's connections tick together, counting from `origin`, so that it wakes once for them.
     pub(super) fn new(
         stream: Box<dyn Stream>,
-        me: Role,
         peer: &Peer,
         outbox: &'a Mutex<Option<Outbox>>,
         origin: Instant,
     ) -> Self {
-        let (tick, silent_ticks) = patience([me, peer.role]);
-        let past = Duration::from_nanos((origin.elapsed().as_nanos() % tick.as_nanos()) as u64);
-        let mut ticker = tokio::time::interval_at(Instant::now() + (tick - past), tick);
+        let past = Duration::from_nanos((origin.elapsed().as_nanos() % TICK.as_nanos()) as u64);
+        let mut ticker = tokio::time::interval_at(Instant::now() + (TICK - past), TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
         Self {
             stream,
@@ -110,7 +101,6 @@ impl<'a> Connection<'a> {
             ticker,
             ticks_since_write: 0,
             ticks_since_read: 0,
-            silent_ticks,
         }
     }
 
@@ -156,7 +146,7 @@ impl<'a> Connection<'a> {
         while self.ticker.poll_tick(context).is_ready() {
             self.ticks_since_write = self.ticks_since_write.saturating_add(1);
             self.ticks_since_read += 1;
-            if self.ticks_since_read >= self.silent_ticks {
+            if self.ticks_since_read >= SILENT_TICKS {
                 return Err(End::Silent);
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Instant, NodeName, Plan, Plans, Role};
+use floodwall_model::{Instant, NodeName, Plan, Plans};
 use floodwall_wire::Message;
 use floodwall_wire::link::{PlanDigest, PlanId, ToController};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,8 +25,8 @@ pub(crate) struct Fetcher {
     disk: Disk,
     clock: Clock,
     cache: Cache,
-    /// An enforcer counts no windows, so it has no use for their plans.
-    wants_only_newest: bool,
+    /// The node keeps no plan, and so needs only each newest one.
+    forgets: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
@@ -44,7 +44,7 @@ impl Fetcher {
             disk: env.disk.clone(),
             clock: env.clock.clone(),
             cache,
-            wants_only_newest: env.me.role == Role::Enforcer,
+            forgets: false,
             offers: BTreeMap::new(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
@@ -61,16 +61,18 @@ impl Fetcher {
     }
 
     pub(crate) fn handle_offer(&mut self, from: &NodeName, mut offer: Vec<PlanId>) {
-        if self.wants_only_newest {
-            offer.drain(..offer.len().saturating_sub(1));
+        if self.forgets {
+            keep_newest(&mut offer);
         }
         self.asked.take_if(|(asked, digest, _)| asked == from && offer.iter().all(|id| id.digest != *digest));
         self.offers.insert(from.clone(), offer);
     }
 
-    /// Lets go of the plans in memory. One that is offered again is fetched again.
+    /// Lets go of the plans in memory. From now on, only the newest plan of an offer counts.
     pub(crate) fn forget(&mut self) {
+        self.forgets = true;
         self.held.clear();
+        self.offers.values_mut().chain([&mut self.adopted]).for_each(keep_newest);
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
@@ -128,6 +130,10 @@ impl Fetcher {
         self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));
         collect(offer.iter().map(|id| self.held[&id.digest].clone()))
     }
+}
+
+fn keep_newest(offer: &mut Vec<PlanId>) {
+    offer.drain(..offer.len().saturating_sub(1));
 }
 
 /// An offer is newer if its newest plan is, or else if it has let more old ones go.
