@@ -345,9 +345,9 @@ impl Driver {
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
         (self.publisher, self.write_at) = (publisher, next_at);
         if let Some(provisional) = provisional {
-            let (net, filters) =
-                (&self.downlink.env.net, provisional.filters.iter().chain(&provisional.large));
-            let sent: Vec<_> = filters.map(|filter| (filter.target, filter.classes)).collect();
+            let net = &self.downlink.env.net;
+            let sent: Vec<_> =
+                provisional.filters.iter().map(|it| (it.filter.target, it.filter.classes)).collect();
             self.metrics.provisional_filters.inc_by(sent.len() as u64);
             net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
             if self.leadership.is_some() {

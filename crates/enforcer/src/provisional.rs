@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwall_model::{ClassSet, Filter, Instant};
 use floodwall_wire::edge::Orphan;
-use floodwall_wire::rules::Dismissal;
+use floodwall_wire::rules::{Dismissal, ProvisionalFilter};
 use ipnet::IpNet;
 
 use crate::wanted::ByTarget;
@@ -40,10 +40,8 @@ pub(crate) struct Awaiting {
 
 impl Awaiting {
     pub(crate) fn new(
-        filter: Filter,
-        warrant: Option<Bytes>,
+        ProvisionalFilter { filter, warrant, is_large }: ProvisionalFilter,
         judged: u64,
-        is_large: bool,
         now: Instant,
     ) -> Self {
         let warrants = warrant.map(|warrant| (filter.classes, warrant)).into_iter().collect();

@@ -135,19 +135,15 @@ impl Wanted {
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Provisional { version: judged, arrived_at, filters, large, warrants, .. } = provisional;
+        let Provisional { version: judged, arrived_at, mut filters, .. } = provisional;
         if !is_fresh(arrived_at, now) {
             return;
         }
-        let unplaced = large.iter().filter(|filter| !self.filters.contains_key(&filter.target)).count();
+        let unplaced =
+            filters.iter().filter(|it| it.is_large && !self.filters.contains_key(&it.filter.target)).count();
         self.make_room(policy::places(&self.guard.policy, true).saturating_sub(unplaced), false);
-        let mut warrants: ByTarget<_> = warrants.into_iter().collect();
-        for (filters, is_large) in [(large, true), (filters, false)] {
-            for filter in filters {
-                let warrant = warrants.remove(&filter.target);
-                self.offer(Awaiting::new(filter, warrant, judged, is_large, instant));
-            }
-        }
+        filters.sort_by_key(|it| !it.is_large);
+        filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant)));
     }
 
     pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Instant, RuleId, Time, Volume};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Filter, Instant, RuleId, Time, Volume};
+use floodwall_wire::rules::ProvisionalFilter;
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -87,14 +87,16 @@ impl Flood {
         })
     }
 
-    /// What an edge needs to have its filter adopted.
-    pub(crate) fn warrant(
+    /// A filter for this flood, with what an edge needs to have it adopted.
+    pub(crate) fn provisional(
         &self,
+        filter: Filter,
         Context { ledger, now, instant, .. }: Context<'_>,
-    ) -> Option<(IpNet, Bytes)> {
+    ) -> ProvisionalFilter {
         let warrant = Warrant {
+            target: filter.target,
             evidence: self.evidence.clone(),
-            classes: self.classes,
+            classes: filter.classes,
             id: self.provisional_id.clone(),
             crossed: self.crossed.clone(),
             load: self.load,
@@ -103,7 +105,11 @@ impl Flood {
             sealed_at: now,
             judged: ledger.version(),
         };
-        Some((self.target(), warrant.seal(ledger.seal_key()?)))
+        ProvisionalFilter {
+            filter,
+            warrant: ledger.seal_key().map(|key| warrant.seal(key)),
+            is_large: self.is_large(),
+        }
     }
 
     /// From now on, only fresh evidence keeps it alive.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, Filter, Instant};
-use floodwall_wire::rules::Provisional;
+use floodwall_wire::rules::{Provisional, ProvisionalFilter};
 use ipnet::IpNet;
 
 use crate::budget::{self, Allotment};
@@ -192,8 +192,11 @@ impl Pending {
         let rules =
             std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|target| ledger.rule(target));
         for rule in rules {
-            message.filters.push(rule.filter.clone());
-            message.warrants.extend(Flood::behind(rule, context).and_then(|flood| flood.warrant(context)));
+            let filter = rule.filter.clone();
+            message.filters.push(match Flood::behind(rule, context) {
+                Some(flood) => flood.provisional(filter, context),
+                None => ProvisionalFilter { filter, warrant: None, is_large: false },
+            });
         }
         for target in std::mem::take(&mut self.unsent).into_keys() {
             let Some(flood) = self.floods.get_mut(&target) else { continue };
@@ -224,10 +227,9 @@ impl Pending {
                 flood.provisional_since = Some(instant);
                 message.arrived_at = message.arrived_at.min(flood.arrived_at);
             }
-            message.warrants.extend(flood.warrant(context));
-            if flood.is_large() { &mut message.large } else { &mut message.filters }.push(filter);
+            message.filters.push(flood.provisional(filter, context));
         }
-        (message.filters.len() + message.large.len() > 0).then_some(message)
+        (!message.filters.is_empty()).then_some(message)
     }
 
     /// What the leader should commit. The flag is set unless floods had to be left for later.

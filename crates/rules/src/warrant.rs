@@ -13,6 +13,7 @@ use bytes::Bytes;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Instant, RuleId, Time};
 use floodwall_wire::edge::{Drops, Orphan};
 use floodwall_wire::rules::Dismissal;
+use ipnet::IpNet;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +58,8 @@ impl SealKey {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Warrant {
+    /// That of its filter: the flood's own, or a cover's.
+    pub(crate) target: IpNet,
     pub(crate) evidence: Crossing,
     /// What its filter matches.
     pub(crate) classes: ClassSet,
@@ -91,7 +94,7 @@ impl Warrant {
 
     /// Whether the target's rule has since ended, been lifted, or been restated by an operator.
     fn is_overtaken(&self, Context { ledger, .. }: Context<'_>) -> bool {
-        let target = self.evidence.target;
+        let target = self.target;
         ledger.past(target).is_some_and(|past| past.generation > self.judged)
             || (ledger.rule(target))
                 .is_some_and(|rule| rule.version > self.judged && (rule.is_lifted() || !rule.is_automatic()))
@@ -113,12 +116,14 @@ impl Decider {
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
             let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
             let warrants = orphan.warrants.iter().filter_map(|it| Warrant::open(it, ledger.seal_key()?));
-            for warrant in warrants.filter(|it| it.evidence.target == orphan.target) {
+            let mut flooded = vec![orphan.target];
+            for warrant in warrants.filter(|it| it.target == orphan.target) {
+                flooded.push(warrant.evidence.target);
                 self.adopt(warrant, orphan.has_dropped, is_blind, context);
             }
             let is_coming = (ledger.answering(orphan.target))
                 .is_some_and(|rule| rule.version > orphan.version)
-                || self.pending.will_block(orphan.target, context);
+                || flooded.into_iter().any(|target| self.pending.will_block(target, context));
             let now = context.instant;
             let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
             hearing.last = now;
@@ -137,6 +142,7 @@ impl Decider {
             return;
         }
         let (ledger, target, limit) = (context.ledger, warrant.evidence.target, warrant.evidence.limit.limit);
+        let is_widening = ledger.rule(warrant.target).is_some();
         let is_vouched_for = is_fresh(warrant.sealed_at, context.now);
         let mut flood = Flood::adopted(warrant, context);
         if !has_dropped && !is_vouched_for {
@@ -144,7 +150,7 @@ impl Decider {
         }
         if !flood.is_alive(context)
             && (is_blind
-                || ledger.rule(target).is_some()
+                || is_widening
                 || limit.load(self.edges.dropped_ahead(target, context.instant)) > 1.0)
         {
             flood.seen_at = context.instant;

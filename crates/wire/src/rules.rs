@@ -46,13 +46,18 @@ pub struct Provisional {
     pub version: u64,
     /// When the oldest evidence behind them reached a collector. A filter that is only sent again counts as new.
     pub arrived_at: Time,
-    pub filters: Vec<Filter>,
-    /// Filters for large floods, which may take the last tenth of the budget.
-    pub large: Vec<Filter>,
-    /// The sealed proof behind each target's filter, which the edge keeps until the commit.
-    pub warrants: Vec<(IpNet, Bytes)>,
+    pub filters: Vec<ProvisionalFilter>,
     /// A change to the committed set, to be applied after the filters. Sent apart, it would wake each edge again.
     pub committed: Option<RuleUpdate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvisionalFilter {
+    pub filter: Filter,
+    /// The sealed proof of its flood, which the edge keeps until the commit.
+    pub warrant: Option<Bytes>,
+    /// It is for a large flood, and may take the last tenth of the budget.
+    pub is_large: bool,
 }
 
 /// An [orphan](crate::edge::Orphan) that will get no rule, so its edge should remove it.

@@ -367,3 +367,20 @@ async fn followers_repeat_what_the_leader_has_sent_only_if_its_commit_is_far_too
         assert_eq!(sent(&cluster, follower), repeated, "{sync_ms} ms a sync");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_widening_from_controllers_that_could_not_vote_outlasts_their_restart() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(3)).await;
+    CONTROLLERS.into_iter().chain(REPLICAS).for_each(|name| cluster.kill(name));
+    for name in CONTROLLERS[..2].iter().chain(&REPLICAS[..2]) {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(3)).await;
+    cluster.prove(host(7), Protocol::Udp.classes(), Class::Icmp);
+    sleep(Duration::from_secs(1)).await;
+    cluster.restart_controllers().await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster.edge.as_ref().unwrap().filters()[0].filter.classes.contains(Class::Icmp));
+}

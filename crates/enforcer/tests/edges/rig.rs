@@ -10,7 +10,7 @@ use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Orphan};
-use floodwall_wire::rules::{Dismissal, Provisional, Removal, RuleUpdate};
+use floodwall_wire::rules::{Dismissal, Provisional, ProvisionalFilter, Removal, RuleUpdate};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -173,19 +173,15 @@ impl Rig {
 
     pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
         let arrived_at = self.world.now().plus_ms(-age_ms);
-        self.send(Provisional { version, arrived_at, filters: vec![filter], ..Default::default() });
+        self.send(version, arrived_at, ProvisionalFilter { filter, warrant: None, is_large: false });
     }
 
     pub(crate) fn push_large(&self, version: u64, filter: Filter) {
-        self.send(Provisional {
-            version,
-            arrived_at: self.world.now(),
-            large: vec![filter],
-            ..Default::default()
-        });
+        self.send(version, self.world.now(), ProvisionalFilter { filter, warrant: None, is_large: true });
     }
 
-    fn send(&self, provisional: Provisional) {
+    fn send(&self, version: u64, arrived_at: Time, filter: ProvisionalFilter) {
+        let provisional = Provisional { version, arrived_at, filters: vec![filter], committed: None };
         self.tell(Message::Provisional(provisional));
     }
 

@@ -254,3 +254,18 @@ fn an_orphan_is_dismissed_if_its_warrant_is_altered_or_its_rule_is_not_allowed_a
         assert_eq!(rig.ledger.rules().len() + rig.ledger.alerts().len(), 0, "case {case}");
     }
 }
+
+#[test]
+fn a_covers_widening_that_only_an_edge_remembers_is_committed() {
+    let mut rig = Rig::flooded();
+    rig.replan(|plan| plan.policy.budget = 1);
+    rig.flood("10.0.0.6/32", Class::Udp);
+    rig.stall(100);
+    rig.hear(rig.crossing(VICTIM, Class::Icmp));
+    let orphan = rig.orphan();
+    rig.restart();
+    rig.stall(100_000);
+    assert!(!is_dismissed(&mut rig, &orphan, 0));
+    rig.lead();
+    assert!(rig.rule("10.0.0.6/31").filter.classes.contains(Class::Icmp));
+}

@@ -220,7 +220,8 @@ impl Rig {
 
     /// The provisional filter that is due, as an edge would present it after it has dropped something.
     pub(crate) fn orphan(&mut self) -> Orphan {
-        let (target, warrant) = self.decider.poll_provisional(context!(self)).unwrap().warrants.remove(0);
+        let sent = self.decider.poll_provisional(context!(self)).unwrap().filters.remove(0);
+        let (target, warrant) = (sent.filter.target, sent.warrant.unwrap());
         Orphan {
             target,
             serial: 1,
@@ -275,7 +276,7 @@ impl Rig {
 
     pub(crate) fn provisional(&mut self) -> Vec<Filter> {
         let provisional = self.decider.poll_provisional(context!(self)).unwrap_or_default();
-        [provisional.filters, provisional.large].concat()
+        provisional.filters.into_iter().map(|it| it.filter).collect()
     }
 
     pub(crate) fn rule(&self, target: &str) -> Arc<Rule> {
