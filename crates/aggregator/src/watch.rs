@@ -129,6 +129,9 @@ impl Watch {
         for (address, volume) in &sighted.exporters {
             raise(&mut share.exporters, *address, *volume);
         }
+        if !sighted.is_description() {
+            return;
+        }
         let sighted = without_copies(sighted, is_copy);
         let detail = self.details.entry(epoch).or_default();
         detail.exporters.extend(sighted.exporters);
@@ -142,6 +145,9 @@ impl Watch {
 
     /// Takes the newest detail up to `epoch`, and drops any older.
     pub(crate) fn take_detail(&mut self, epoch: Epoch) -> Detail {
+        if self.details.first_key_value().is_none_or(|(first, _)| *first > epoch) {
+            return Detail::default();
+        }
         let later = self.details.split_off(&(epoch + 1));
         let (_, detail) = std::mem::replace(&mut self.details, later).pop_last().unwrap_or_default();
         Detail {
@@ -362,6 +368,7 @@ mod tests {
         let detail = |exporters: &[(IpAddr, Volume)], total| Detail {
             exporters: exporters.into(),
             source_ports: vec![(123, volume(total))],
+            source_networks: vec![("203.0.113.0/24".parse().unwrap(), volume(total))],
             ..Detail::default()
         };
         let both = detail(&[(shared, volume(300)), (own, volume(100))], 400);

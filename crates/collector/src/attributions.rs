@@ -3,9 +3,6 @@
 //! Sketches do not hold this, and by the time a rule exists the records that caused it have passed. If the
 //! edge stops exporting what it drops, no more will come. So every record waits in a queue for a second, and
 //! is checked against the rules as it leaves. With no rules, the queue is dropped unread.
-//!
-//! That is 200,000 records, so each is cut down to 21 bytes (IPv6: 36), of which only the destination is read
-//! again unless a rule holds it.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -17,18 +14,17 @@ use floodwall_sketch::Sample;
 use floodwall_wire::delta::Attribution;
 use ipnet::IpNet;
 
-use crate::tallies::{Family, Page, Rest, Run, Tallies};
+use crate::page::{Page, Rest, Run};
+use crate::tallies::Tallies;
 
 const DELAY: Duration = Duration::from_secs(1);
 /// Pages are examined in batches this far apart, so that the targets' tallies are fetched into the cache less often.
 const BETWEEN_BATCHES: Duration = Duration::from_millis(120);
-/// A page takes no more datagrams once it has this many records of one family, or is this old. That nearly fills
-/// the room that a list doubles to.
-const PAGE: (usize, Duration) = (2000, Duration::from_millis(100));
+/// A page takes no more datagrams once it has this many records and runs, or is this old.
+const PAGE: (usize, Duration) = (900, Duration::from_millis(100));
 /// Records and datagrams together: about 6 MiB of IPv4, and 10 MiB of IPv6. Above this many a second, they wait
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
-const SPARE_PAGES: usize = 16;
 
 /// What an attribution needs of a record besides its sample.
 #[derive(Clone, Copy)]
@@ -58,26 +54,37 @@ pub(crate) struct Attributions {
     began: (Instant, Time),
     waiting: VecDeque<(Instant, Page)>,
     waiting_len: usize,
-    spare: Vec<Page>,
+    /// That of the open page's last run.
+    exporter: Option<IpAddr>,
     examined_at: Instant,
     tallies: Tallies,
 }
 
 impl Attributions {
-    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan, now: Instant) {
+    pub(crate) fn set_targets(
+        &mut self,
+        targets: impl Iterator<Item = IpNet>,
+        plan: &Plan,
+        now: Instant,
+        time: Time,
+    ) {
         self.examine(now);
-        self.tallies.set_targets(targets, plan);
+        self.tallies.set_targets(targets, plan, time.epoch());
     }
 
     /// Notes where the records that follow come from. They end within hours of `time`.
     #[inline]
     pub(crate) fn begin(&mut self, exporter: IpAddr, arrived: Instant, time: Time) {
-        if self.open.v4.rests.len().max(self.open.v6.rests.len()).max(self.open.runs.len()) >= PAGE.0 {
+        if self.open.len() >= PAGE.0 {
             self.turn_page();
         }
         if self.open.runs.is_empty() {
             (self.began, self.open.epoch) = ((arrived, Time::start_of(time.epoch())), time.epoch());
+        } else if self.exporter == Some(exporter) {
+            return;
         }
+        self.exporter = Some(exporter);
+        let exporter = self.tallies.exporters.insert_full(exporter).0 as u32;
         let starts = [self.open.v4.rests.len() as u32, self.open.v6.rests.len() as u32];
         self.open.runs.push(Run { exporter, starts });
     }
@@ -95,30 +102,25 @@ impl Attributions {
             bytes: scaled(sample.bytes),
         };
         match sample.dst {
-            IpAddr::V4(dst) => push(&mut self.open.v4, dst.to_bits(), &origin.subnet, rest),
-            IpAddr::V6(dst) => push(&mut self.open.v6, dst.to_bits(), &origin.subnet, rest),
+            IpAddr::V4(dst) => self.open.v4.push(dst.to_bits(), &origin.subnet, rest),
+            IpAddr::V6(dst) => self.open.v6.push(dst.to_bits(), &origin.subnet, rest),
         }
     }
 
     #[inline(never)]
     fn turn_page(&mut self) {
         self.waiting_len += self.open.len();
-        let page = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
-        self.waiting.push_back((self.began.0, page));
+        self.waiting.push_back((self.began.0, self.open.take()));
         self.examine(self.examined_at);
     }
 
     /// Examines the pages that have waited long enough by `now`, or must make room.
     fn examine(&mut self, now: Instant) {
-        while let Some((_, mut page)) =
+        while let Some((_, page)) =
             self.waiting.pop_front_if(|(began, _)| self.waiting_len > MAX_WAITING || now - *began >= DELAY)
         {
             self.waiting_len -= page.len();
             self.tallies.add(&page);
-            if self.spare.len() < SPARE_PAGES {
-                page.clear(PAGE.0.next_power_of_two());
-                self.spare.push(page);
-            }
         }
     }
 
@@ -140,10 +142,4 @@ impl Attributions {
         }
         self.tallies.poll(through, send);
     }
-}
-
-#[inline(always)]
-fn push<A, const N: usize>(family: &mut Family<A, N>, destination: A, source: &[u8], rest: Rest) {
-    family.destinations.push(destination);
-    family.rests.push((std::array::from_fn(|at| source[at]), rest));
 }

@@ -98,7 +98,8 @@ impl Collector {
 
     /// Sets the targets whose traffic is described in attributions. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
-        self.attributions.set_targets(targets, self.plans.newest(), self.intake.read_through);
+        let (now, time) = (self.intake.read_through, self.intake.sink.now.time);
+        self.attributions.set_targets(targets, self.plans.newest(), now, time);
     }
 
     /// `shared` lists the sources that a replica also has from another collector.

@@ -1,94 +1,49 @@
-//! Sums, for each ruled target and second, the records that `attributions` kept.
+//! Sums each ruled target's seconds by exporter, and makes attributions of what the replicas do not know yet.
+//!
+//! A replica keeps only each exporter's peak share of a flood. So in most seconds an attribution names just the exporters
+//! that have passed their peaks, and there is none if none has. A second that is described has them all, with its ports
+//! and sources.
 
-use std::collections::{BTreeSet, HashMap};
-use std::hash::Hash;
+use std::collections::HashMap;
 use std::net::IpAddr;
-use std::ops::BitAnd;
 
-use floodwall_model::{Epoch, Plan, ShardId};
-use floodwall_wire::delta::Attribution;
+use floodwall_model::{Epoch, Plan, ShardId, Volume};
+use floodwall_wire::delta::{Attribution, Detail};
 use foldhash::fast::FixedState;
+use indexmap::IndexSet;
 use ipnet::IpNet;
 
-use crate::tally::{Seen, Tally};
+use crate::description::{Description, Sum};
+use crate::page::Page;
+use crate::ruled::{Hit, Ruled};
 
-/// The most pairs of second and target being summed. Past it, all are sent early.
-const MAX_TALLIES: usize = 16_384;
-const SPARE_TALLIES: usize = 2_048;
-/// A table's filter has two to the power of this many bits.
-const FILTER_BITS: u32 = 15;
+/// Past so many sums or descriptions, all are sent early.
+const MOST_SUMS: usize = 1 << 16;
+const MOST_DESCRIPTIONS: usize = 1 << 14;
+/// Past so many peaks they are forgotten, and so sent again.
+const MOST_PEAKS: usize = 1 << 16;
 
-/// The records of some datagrams in a row.
-#[derive(Default)]
-pub(crate) struct Page {
-    pub(crate) epoch: Epoch,
-    pub(crate) runs: Vec<Run>,
-    pub(crate) v4: Family<u32, 3>,
-    pub(crate) v6: Family<u128, 6>,
-}
-
-/// The records of one family, whose subnets have `N` bytes.
-#[derive(Default)]
-pub(crate) struct Family<A, const N: usize> {
-    pub(crate) destinations: Vec<A>,
-    /// Each source's subnet, and the rest.
-    pub(crate) rests: Vec<([u8; N], Rest)>,
-}
-
-#[derive(Clone, Copy)]
-#[repr(Rust, packed)]
-pub(crate) struct Rest {
-    /// Both zero for a protocol without ports.
-    pub(crate) ports: [u16; 2],
-    /// Seconds from the page's epoch to the flow's last.
-    pub(crate) epoch_offset: i16,
-    /// Scaled, and for a long flow one second's share.
-    pub(crate) packets: f32,
-    pub(crate) bytes: f32,
-}
-
-/// The records of one datagram.
-pub(crate) struct Run {
-    pub(crate) exporter: IpAddr,
-    /// The place of its first, for IPv4 and IPv6.
-    pub(crate) starts: [u32; 2],
-}
-
-impl Page {
-    pub(crate) fn len(&self) -> usize {
-        self.runs.len() + self.v4.rests.len() + self.v6.rests.len()
-    }
-
-    /// Room for more than `room` records, which only a very long datagram needs, is not kept.
-    pub(crate) fn clear(&mut self, room: usize) {
-        fn clear<T>(list: &mut Vec<T>, room: usize) {
-            list.clear();
-            list.shrink_to(room);
-        }
-        self.runs.clear();
-        clear(&mut self.v4.destinations, room);
-        clear(&mut self.v4.rests, room);
-        clear(&mut self.v6.destinations, room);
-        clear(&mut self.v6.rests, room);
-    }
-}
+/// A target's number, and an exporter's.
+type Share = (u32, u32);
 
 #[derive(Default)]
 pub(crate) struct Tallies {
-    targets: Targets,
-    /// How many seconds all the targets have between them.
-    len: usize,
+    ruled: Ruled,
+    /// Numbered in the order in which they were first heard.
+    pub(crate) exporters: IndexSet<IpAddr, FixedState>,
+    sums: HashMap<(Share, Epoch), Sum, FixedState>,
+    descriptions: HashMap<(u32, Epoch), Description, FixedState>,
+    /// The most that has been sent of each share.
+    peaks: HashMap<Share, Volume, FixedState>,
     sent_through: Epoch,
-    spare: Vec<Tally>,
-    /// Buffers for finding and for summing up.
-    places: Vec<u32>,
-    sorted: Vec<(u64, u32)>,
 }
 
 impl Tallies {
-    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) {
-        self.targets = std::mem::take(&mut self.targets).renew(targets, plan);
-        self.len = self.targets.all.iter().map(|target| target.seconds.len()).sum();
+    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan, now: Epoch) {
+        self.ruled.set(targets, plan, now);
+        if self.ruled.is_empty() {
+            (self.sums, self.descriptions, self.peaks) = Default::default();
+        }
     }
 
     pub(crate) fn sent_through(&self) -> Epoch {
@@ -96,170 +51,95 @@ impl Tallies {
     }
 
     pub(crate) fn add(&mut self, page: &Page) {
-        let Targets { all, v4, v6, .. } = &mut self.targets;
-        let mut hits = Hits { all, spare: &mut self.spare, len: &mut self.len };
-        v4.find(&page.v4, page, &mut self.places, &mut hits);
-        v6.find(&page.v6, page, &mut self.places, &mut hits);
+        self.ruled.find(page, |Hit { target, exporter, epoch, seen }| {
+            self.sums.entry(((target.number, exporter), epoch)).or_default().add(&seen);
+            if target.is_described(epoch) {
+                self.descriptions.entry((target.number, epoch)).or_default().add(seen);
+            }
+        });
     }
 
     /// Gives out the seconds up to `through`.
     pub(crate) fn poll(&mut self, through: Epoch, mut send: impl FnMut(ShardId, Attribution)) {
-        let through = if self.len > MAX_TALLIES { Epoch::MAX } else { through };
-        if through == std::mem::replace(&mut self.sent_through, through) && through != Epoch::MAX {
+        let is_full = self.sums.len() > MOST_SUMS || self.descriptions.len() > MOST_DESCRIPTIONS;
+        if through == std::mem::replace(&mut self.sent_through, through) && !is_full {
             return;
         }
-        for Target { net, shard, seconds } in &mut self.targets.all {
-            for (epoch, mut tally) in seconds.extract_if(.., |(epoch, _)| *epoch <= through) {
-                self.len -= 1;
-                send(
-                    *shard,
-                    Attribution {
-                        target: *net,
-                        epoch,
-                        detail: tally.take_detail(net.addr().is_ipv6(), &mut self.sorted),
-                    },
-                );
-                self.spare.extend((self.spare.len() < SPARE_TALLIES).then_some(tally));
+        if self.peaks.len() > MOST_PEAKS {
+            self.peaks.clear();
+        }
+        let is_due = |epoch: Epoch| epoch <= through || is_full;
+        let mut news = Vec::new();
+        for ((share @ (number, exporter), epoch), sum) in self.sums.extract_if(|(_, epoch), _| is_due(*epoch))
+        {
+            let (volume, peak) = (sum.volume(1.0), self.peaks.entry(share).or_default());
+            let has_risen = volume.packets > peak.packets || volume.bytes > peak.bytes;
+            *peak = peak.zip(volume, u64::max);
+            if has_risen || self.descriptions.contains_key(&(number, epoch)) {
+                news.push(((number, epoch), exporter, volume));
             }
+        }
+        news.sort_unstable_by_key(|(second, exporter, _)| (*second, *exporter));
+        let mut scratch = Vec::new();
+        for shares in news.chunk_by(|one, other| one.0 == other.0) {
+            let (second @ (number, epoch), ..) = shares[0];
+            let description = self.descriptions.remove(&second);
+            let Some((target, shard)) = self.ruled.get(number) else { continue };
+            let exporters = shares
+                .iter()
+                .map(|(_, exporter, volume)| (self.exporters[*exporter as usize], *volume))
+                .collect();
+            let rest = description.map(|it| it.into_detail(target.addr().is_ipv6(), &mut scratch));
+            send(
+                shard,
+                Attribution { target, epoch, detail: Detail { exporters, ..rest.unwrap_or_default() } },
+            );
         }
     }
 }
 
-/// Where the records that a target holds are added up.
-struct Hits<'a> {
-    all: &'a mut [Target],
-    spare: &'a mut Vec<Tally>,
-    len: &'a mut usize,
-}
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Action, Limits, Policy, Row};
 
-impl Hits<'_> {
-    #[inline(always)]
-    fn tally(&mut self, target: u32, epoch: Epoch) -> &mut Tally {
-        let seconds = &mut self.all[target as usize].seconds;
-        let second = seconds.iter().rposition(|(other, _)| *other == epoch).unwrap_or_else(|| {
-            *self.len += 1;
-            seconds.push((epoch, self.spare.pop().unwrap_or_default()));
-            seconds.len() - 1
-        });
-        &mut seconds[second].1
-    }
-}
+    use super::*;
+    use crate::page::{Rest, Run};
 
-/// An address as a number.
-trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {
-    /// Zero for IPv4, and one for IPv6.
-    const FAMILY: usize;
-
-    fn folded(self) -> u64;
-
-    /// Its bit in a filter.
-    #[inline]
-    fn bit(self) -> usize {
-        (self.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - FILTER_BITS)) as usize
-    }
-}
-
-impl Bits for u32 {
-    const FAMILY: usize = 0;
-
-    fn folded(self) -> u64 {
-        self.into()
-    }
-}
-
-impl Bits for u128 {
-    const FAMILY: usize = 1;
-
-    fn folded(self) -> u64 {
-        self as u64 ^ ((self >> 64) as u64).rotate_right(16)
-    }
-}
-
-/// The ruled targets.
-#[derive(Default)]
-struct Targets {
-    plan: u64,
-    /// In order.
-    all: Vec<Target>,
-    v4: Tables<u32>,
-    v6: Tables<u128>,
-}
-
-struct Target {
-    net: IpNet,
-    shard: ShardId,
-    /// Those not yet sent, which are two or three unless an exporter lags.
-    seconds: Vec<(Epoch, Tally)>,
-}
-
-/// A table for each prefix length. There are few lengths, so the cost does not grow with the number of rules.
-#[derive(Default)]
-struct Tables<A>(Vec<Table<A>>);
-
-struct Table<A> {
-    mask: A,
-    /// Rules out most other networks without a branch.
-    filter: Box<[u64; 1 << (FILTER_BITS - 6)]>,
-    targets: HashMap<A, u32, FixedState>,
-}
-
-impl Targets {
-    fn renew(mut self, targets: impl Iterator<Item = IpNet>, plan: &Plan) -> Self {
-        let mut new = Self { plan: plan.version, ..Self::default() };
-        for net in BTreeSet::from_iter(targets) {
-            let old = self.all.binary_search_by_key(&net, |old| old.net).ok().map(|at| &mut self.all[at]);
-            let known = old.as_ref().map(|old| old.shard).filter(|_| self.plan == plan.version);
-            let Some(shard) = known.or_else(|| plan.shard_for(net)) else { continue };
-            let seconds = old.map(|old| std::mem::take(&mut old.seconds)).unwrap_or_default();
-            let number = new.all.len() as u32;
-            new.all.push(Target { net, shard, seconds });
-            match net {
-                IpNet::V4(net) => new.v4.insert(net.network().to_bits(), net.netmask().to_bits(), number),
-                IpNet::V6(net) => new.v6.insert(net.network().to_bits(), net.netmask().to_bits(), number),
-            }
-        }
-        new
-    }
-}
-
-impl<A: Bits> Tables<A> {
-    /// Tells of each target that holds one of a page's records. `places` is only a buffer.
-    fn find<const N: usize>(
-        &self,
-        family: &Family<A, N>,
-        Page { runs, epoch, .. }: &Page,
-        places: &mut Vec<u32>,
-        hits: &mut Hits,
-    ) {
-        places.resize(places.len().max(family.destinations.len()), 0);
-        for Table { mask, filter, targets } in &self.0 {
-            let (mut count, mut run) = (0, 0);
-            for (destination, place) in family.destinations.iter().zip(0..) {
-                let bit = (*destination & *mask).bit();
-                places[count] = place;
-                count += (filter[bit / 64] >> (bit % 64) & 1) as usize;
-            }
-            for &place in &places[..count] {
-                let Some(target) = targets.get(&(family.destinations[place as usize] & *mask)) else {
-                    continue;
-                };
-                while runs.get(run + 1).is_some_and(|next| next.starts[A::FAMILY] <= place) {
-                    run += 1;
-                }
-                let (subnet, Rest { ports, epoch_offset, packets, bytes }) = family.rests[place as usize];
-                let subnet = subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
-                hits.tally(*target, epoch + Epoch::from(epoch_offset))
-                    .add(&runs[run].exporter, Seen { subnet, ports, packets, bytes });
-            }
-        }
-    }
-
-    fn insert(&mut self, network: A, mask: A, target: u32) {
-        let table = match self.0.iter().position(|table| table.mask == mask) {
-            Some(index) => &mut self.0[index],
-            None => self.0.push_mut(Table { mask, filter: Box::new([0; _]), targets: HashMap::default() }),
+    #[test]
+    fn every_peak_is_sent_exactly_and_ports_only_in_the_first_seconds_and_every_eighth() {
+        let row = Row {
+            customer: "acme".into(),
+            prefix: "10.0.0.0/16".parse().unwrap(),
+            limits: Limits::NONE,
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Default::default(),
         };
-        table.filter[network.bit() / 64] |= 1 << (network.bit() % 64);
-        table.targets.insert(network, target);
+        let (customers, policy) = (vec![row].into(), Policy::default());
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+        let (mut tallies, mut sent) = (Tallies::default(), Vec::new());
+        tallies.set_targets(["10.0.0.1/32".parse().unwrap()].into_iter(), &plan, 0);
+        tallies.exporters.extend([1, 2].map(|last| IpAddr::from([192, 0, 2, last])));
+        for epoch in 1..=36 {
+            let mut page = Page { epoch, ..Page::default() };
+            for (exporter, records) in [(0, 100_000), (1, if epoch > 20 { epoch } else { 1 })] {
+                page.runs.push(Run { exporter, starts: [page.v4.rests.len() as u32, 0] });
+                let rest = Rest { ports: [53, 80], epoch_offset: 0, packets: 1.0, bytes: 9.0 };
+                (0..records).for_each(|_| page.v4.push(0x0a00_0001, &[203, 0, 113, 0, 0, 0], rest));
+            }
+            tallies.add(&page);
+            tallies.poll(epoch, |_, attribution| sent.push(attribution));
+        }
+        let (described, others): (Vec<_>, Vec<_>) = sent.iter().partition(|it| it.detail.is_description());
+        assert_eq!(described.len(), 4 + 32 / 8);
+        let whole = Volume { packets: 100_000, bytes: 900_000 };
+        assert!(
+            described.iter().all(|it| it.detail.exporters.len() == 2 && it.detail.exporters[0].1 == whole)
+        );
+        assert_eq!(others.len(), 16 - 16 / 8);
+        for Attribution { epoch, detail, .. } in others {
+            let volume = Volume { packets: *epoch as u64, bytes: *epoch as u64 * 9 };
+            assert_eq!(detail.exporters, [([192, 0, 2, 2].into(), volume)]);
+        }
     }
 }

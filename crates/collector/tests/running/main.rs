@@ -228,7 +228,8 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     sleep_ms(4000).await;
 
     let notes = rig.notes(0);
-    let attributions: Vec<_> = notes.0.iter().flat_map(|delta| &delta.attributions).collect();
+    let mut attributions: Vec<_> = notes.0.iter().flat_map(|delta| &delta.attributions).collect();
+    attributions.sort_by_key(|attribution| attribution.target);
     let targets: Vec<_> = attributions.iter().map(|attribution| attribution.target.to_string()).collect();
     assert_eq!(targets, ["10.0.0.0/24", "10.0.0.1/32"]);
     let [(exporter, Volume { packets, .. })] = attributions[1].detail.exporters[..] else {

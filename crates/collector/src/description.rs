@@ -1,14 +1,11 @@
-//! One ruled target's second: each exporter's exact volume, and the heaviest ports and source networks.
-
-use std::net::IpAddr;
+//! One ruled target's second: its heaviest ports and source networks.
 
 use floodwall_model::{Volume, subnet_of};
 use floodwall_wire::delta::Detail;
 
 /// How many of the heaviest ports or networks are sent.
 const SENT: usize = 4;
-/// Ports and networks are taken from at most this many records, evenly spread over the second's. Exporters' volumes
-/// are taken from all: a rule's withdrawal rests on them.
+/// Ports and networks are taken from at most this many records, evenly spread over the second's.
 const KEPT: usize = 2048;
 
 /// What is kept of a record.
@@ -24,25 +21,22 @@ pub(crate) struct Seen {
 
 /// Packets and bytes, summed as floats because converting each record's would cost more than adding it.
 #[derive(Clone, Copy, Default)]
-struct Sum([f64; 2]);
+pub(crate) struct Sum([f64; 2]);
 
 impl Sum {
     #[inline]
-    fn add(&mut self, record: &Seen) {
+    pub(crate) fn add(&mut self, record: &Seen) {
         self.0 = [self.0[0] + f64::from(record.packets), self.0[1] + f64::from(record.bytes)];
     }
 
-    fn volume(self, weight: f64) -> Volume {
+    pub(crate) fn volume(self, weight: f64) -> Volume {
         let [packets, bytes] = self.0.map(|amount| (amount * weight + 0.5) as u64);
         Volume { packets, bytes }
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Tally {
-    /// In order, with the place of the last one added to.
-    exporters: Vec<(IpAddr, Sum)>,
-    last: usize,
+pub(crate) struct Description {
     /// The last record's lot. Multiples of the golden ratio fall in step with no period of the traffic.
     lot: u32,
     /// A record is kept if this many of its lot's top bits are zero.
@@ -50,13 +44,9 @@ pub(crate) struct Tally {
     kept: Vec<(u32, Seen)>,
 }
 
-impl Tally {
+impl Description {
     #[inline(always)]
-    pub(crate) fn add(&mut self, exporter: &IpAddr, record: Seen) {
-        if self.exporters.get(self.last).is_none_or(|(last, _)| last != exporter) {
-            self.turn_to(*exporter);
-        }
-        self.exporters[self.last].1.add(&record);
+    pub(crate) fn add(&mut self, record: Seen) {
         self.lot = self.lot.wrapping_add(0x9e37_79b9);
         if self.lot.leading_zeros() >= self.halvings {
             self.kept.push((self.lot, record));
@@ -67,33 +57,20 @@ impl Tally {
         }
     }
 
-    fn turn_to(&mut self, exporter: IpAddr) {
-        let found = self.exporters.binary_search_by_key(&exporter, |(other, _)| *other);
-        self.last = found.unwrap_or_else(|place| {
-            self.exporters.insert(place, (exporter, Sum::default()));
-            place
-        });
-    }
-
-    /// Sums it up, and leaves it empty for another second. `scratch` is only a buffer.
-    pub(crate) fn take_detail(&mut self, is_ipv6: bool, scratch: &mut Vec<(u64, u32)>) -> Detail {
+    /// Sums it up, with no exporters. `scratch` is only a buffer.
+    pub(crate) fn into_detail(self, is_ipv6: bool, scratch: &mut Vec<(u64, u32)>) -> Detail {
         let port =
             |which: usize| move |seen: &Seen| (seen.ports != [0, 0]).then_some(u64::from(seen.ports[which]));
         let network = |number: u64| match is_ipv6 {
             true => subnet_of((u128::from(number) << 80).to_be_bytes().into()),
             false => subnet_of(((number << 8) as u32).to_be_bytes().into()),
         };
-        let detail = Detail {
-            exporters: self.exporters.iter().map(|(exporter, sum)| (*exporter, sum.volume(1.0))).collect(),
+        Detail {
+            exporters: Vec::new(),
             source_ports: self.heaviest(port(0), |port| port as u16, scratch),
             destination_ports: self.heaviest(port(1), |port| port as u16, scratch),
             source_networks: self.heaviest(|seen| Some(seen.subnet), network, scratch),
-        };
-        self.exporters.clear();
-        self.kept.clear();
-        self.kept.shrink_to(KEPT / 32);
-        (self.lot, self.halvings) = (0, 0);
-        detail
+        }
     }
 
     fn heaviest<K>(
@@ -128,20 +105,16 @@ mod tests {
     use super::*;
 
     fn detail(ports: impl Iterator<Item = u16>) -> Detail {
-        let mut tally = Tally::default();
+        let mut description = Description::default();
         for port in ports {
-            tally.add(
-                &[192, 0, 2, 1].into(),
-                Seen { subnet: 0xcb_00_71, ports: [port, 80], packets: 1.0, bytes: 9.0 },
-            );
+            description.add(Seen { subnet: 0xcb_00_71, ports: [port, 80], packets: 1.0, bytes: 9.0 });
         }
-        tally.take_detail(false, &mut Vec::new())
+        description.into_detail(false, &mut Vec::new())
     }
 
     #[test]
-    fn a_large_flood_keeps_its_exact_volume_and_the_shares_of_ports_that_take_turns() {
+    fn a_large_flood_keeps_the_shares_of_ports_that_take_turns() {
         let detail = detail([53, 123, 389, 1900].into_iter().cycle().take(100_000));
-        assert_eq!(detail.exporters, [([192, 0, 2, 1].into(), Volume { packets: 100_000, bytes: 900_000 })]);
         assert_eq!(detail.source_ports.len(), 4);
         assert!(detail.source_ports.iter().all(|(_, volume)| volume.packets.abs_diff(25_000) < 250));
         assert_eq!(detail.source_networks[0].0.to_string(), "203.0.113.0/24");

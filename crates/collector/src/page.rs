@@ -1,0 +1,70 @@
+//! The records of some datagrams in a row, cut down to what an attribution needs.
+//!
+//! An IPv4 record takes 21 bytes and an IPv6 one 36, of which only the destination is read again unless a rule holds it.
+
+use floodwall_model::Epoch;
+
+#[derive(Clone, Default)]
+pub(crate) struct Page {
+    pub(crate) epoch: Epoch,
+    pub(crate) runs: Vec<Run>,
+    pub(crate) v4: Family<u32, 3>,
+    pub(crate) v6: Family<u128, 6>,
+}
+
+/// The records of one family, whose subnets have `N` bytes.
+#[derive(Clone, Default)]
+pub(crate) struct Family<A, const N: usize> {
+    pub(crate) destinations: Vec<A>,
+    /// Each source's subnet, and the rest.
+    pub(crate) rests: Vec<([u8; N], Rest)>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(Rust, packed)]
+pub(crate) struct Rest {
+    /// Both zero for a protocol without ports.
+    pub(crate) ports: [u16; 2],
+    /// Seconds from the page's epoch to the flow's last.
+    pub(crate) epoch_offset: i16,
+    /// Scaled, and for a long flow one second's share.
+    pub(crate) packets: f32,
+    pub(crate) bytes: f32,
+}
+
+/// Records in a row from one exporter.
+#[derive(Clone, Copy)]
+pub(crate) struct Run {
+    /// Its number in the tallies.
+    pub(crate) exporter: u32,
+    /// The place of its first, for IPv4 and IPv6.
+    pub(crate) starts: [u32; 2],
+}
+
+impl Page {
+    pub(crate) fn len(&self) -> usize {
+        self.runs.len() + self.v4.rests.len() + self.v6.rests.len()
+    }
+
+    /// Returns a copy with no room to spare. The page that is written to stays the same, and so stays in the cache.
+    pub(crate) fn take(&mut self) -> Self {
+        let copy = self.clone();
+        self.runs.clear();
+        self.v4.clear();
+        self.v6.clear();
+        copy
+    }
+}
+
+impl<A, const N: usize> Family<A, N> {
+    #[inline(always)]
+    pub(crate) fn push(&mut self, destination: A, source: &[u8; 6], rest: Rest) {
+        self.destinations.push(destination);
+        self.rests.push((*source.first_chunk().expect("no subnet is longer"), rest));
+    }
+
+    fn clear(&mut self) {
+        self.destinations.clear();
+        self.rests.clear();
+    }
+}

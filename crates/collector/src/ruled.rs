@@ -1,0 +1,192 @@
+//! The targets that have rules, and the search for their records in a page.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::ops::BitAnd;
+
+use floodwall_model::{Epoch, Plan, ShardId};
+use foldhash::fast::FixedState;
+use ipnet::IpNet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::description::Seen;
+use crate::page::{Family, Page, Rest};
+
+/// A table's filter has two to the power of this many bits.
+const FILTER_BITS: u32 = 15;
+/// A rule's record takes its ports and sources from one of its first seconds. In case that could not be committed, or its
+/// traffic came later, one second in so many is described too.
+const FIRST_SECONDS: Epoch = 4;
+const BETWEEN_DESCRIPTIONS: Epoch = 8;
+
+/// A ruled target, as its records find it.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    /// Never used again for another.
+    pub(crate) number: u32,
+    /// The same at every collector, so that they describe the same seconds.
+    phase: u8,
+    ruled_at: Epoch,
+}
+
+impl Target {
+    /// Whether its ports and sources are wanted for this second.
+    #[inline]
+    pub(crate) fn is_described(&self, epoch: Epoch) -> bool {
+        (epoch <= self.ruled_at + FIRST_SECONDS)
+            | ((epoch + Epoch::from(self.phase)) % BETWEEN_DESCRIPTIONS == 0)
+    }
+}
+
+/// A record that a target holds.
+pub(crate) struct Hit {
+    pub(crate) target: Target,
+    pub(crate) exporter: u32,
+    pub(crate) epoch: Epoch,
+    pub(crate) seen: Seen,
+}
+
+#[derive(Default)]
+pub(crate) struct Ruled {
+    plan: u64,
+    /// Each with the last call of `set` that named it.
+    by_net: HashMap<IpNet, (Target, u32), FixedState>,
+    by_number: HashMap<u32, (IpNet, ShardId), FixedState>,
+    calls: u32,
+    next_number: u32,
+    v4: Tables<u32>,
+    v6: Tables<u128>,
+    /// Only a buffer.
+    places: Vec<u32>,
+}
+
+impl Ruled {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_net.is_empty()
+    }
+
+    pub(crate) fn get(&self, number: u32) -> Option<(IpNet, ShardId)> {
+        self.by_number.get(&number).copied()
+    }
+
+    pub(crate) fn set(&mut self, nets: impl Iterator<Item = IpNet>, plan: &Plan, now: Epoch) {
+        let is_new_plan = std::mem::replace(&mut self.plan, plan.version) != plan.version;
+        self.calls = self.calls.wrapping_add(1);
+        for net in nets {
+            if let Some((_, call)) = self.by_net.get_mut(&net).filter(|_| !is_new_plan) {
+                *call = self.calls;
+            } else if let Some(shard) = plan.shard_for(net) {
+                let target = self.by_net.get(&net).map(|(target, _)| *target).unwrap_or_else(|| {
+                    self.next_number = self.next_number.wrapping_add(1);
+                    let phase = xxh3_64(net.to_string().as_bytes()) as u8;
+                    Target { number: self.next_number, phase, ruled_at: now }
+                });
+                self.by_net.insert(net, (target, self.calls));
+                self.by_number.insert(target.number, (net, shard));
+                insert(&mut self.v4, &mut self.v6, net, target);
+            }
+        }
+        let gone = self.by_net.extract_if(|_, (_, call)| *call != self.calls);
+        if gone.map(|(_, (target, _))| self.by_number.remove(&target.number)).count() > 0 {
+            (self.v4, self.v6) = Default::default();
+            self.by_net
+                .iter()
+                .for_each(|(net, (target, _))| insert(&mut self.v4, &mut self.v6, *net, *target));
+        }
+    }
+
+    /// Tells of each target that holds each of a page's records.
+    pub(crate) fn find(&mut self, page: &Page, mut each: impl FnMut(Hit)) {
+        self.v4.find(&page.v4, page, &mut self.places, &mut each);
+        self.v6.find(&page.v6, page, &mut self.places, &mut each);
+    }
+}
+
+fn insert(v4: &mut Tables<u32>, v6: &mut Tables<u128>, net: IpNet, target: Target) {
+    match net {
+        IpNet::V4(net) => v4.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+        IpNet::V6(net) => v6.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+    }
+}
+
+/// An address as a number.
+trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {
+    /// Zero for IPv4, and one for IPv6.
+    const FAMILY: usize;
+
+    fn folded(self) -> u64;
+
+    /// Its bit in a filter.
+    #[inline]
+    fn bit(self) -> usize {
+        (self.folded().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - FILTER_BITS)) as usize
+    }
+}
+
+impl Bits for u32 {
+    const FAMILY: usize = 0;
+
+    fn folded(self) -> u64 {
+        self.into()
+    }
+}
+
+impl Bits for u128 {
+    const FAMILY: usize = 1;
+
+    fn folded(self) -> u64 {
+        self as u64 ^ ((self >> 64) as u64).rotate_right(16)
+    }
+}
+
+/// A table for each prefix length. There are few lengths, so the cost does not grow with the number of rules.
+#[derive(Default)]
+struct Tables<A>(Vec<Table<A>>);
+
+struct Table<A> {
+    mask: A,
+    /// Rules out most other networks without a branch.
+    filter: Box<[u64; 1 << (FILTER_BITS - 6)]>,
+    targets: HashMap<A, Target, FixedState>,
+}
+
+impl<A: Bits> Tables<A> {
+    fn find<const N: usize>(
+        &self,
+        family: &Family<A, N>,
+        Page { runs, epoch, .. }: &Page,
+        places: &mut Vec<u32>,
+        each: &mut impl FnMut(Hit),
+    ) {
+        places.resize(places.len().max(family.destinations.len()), 0);
+        for Table { mask, filter, targets } in &self.0 {
+            let (mut count, mut run) = (0, 0);
+            for (destination, place) in family.destinations.iter().zip(0..) {
+                let bit = (*destination & *mask).bit();
+                places[count] = place;
+                count += (filter[bit / 64] >> (bit % 64) & 1) as usize;
+            }
+            for &place in &places[..count] {
+                let Some(&target) = targets.get(&(family.destinations[place as usize] & *mask)) else {
+                    continue;
+                };
+                while runs.get(run + 1).is_some_and(|next| next.starts[A::FAMILY] <= place) {
+                    run += 1;
+                }
+                let (subnet, Rest { ports, epoch_offset, packets, bytes }) = family.rests[place as usize];
+                let subnet = subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
+                let (exporter, epoch) = (runs[run].exporter, epoch + Epoch::from(epoch_offset));
+                each(Hit { target, exporter, epoch, seen: Seen { subnet, ports, packets, bytes } });
+            }
+        }
+    }
+
+    fn insert(&mut self, network: A, mask: A, target: Target) {
+        let table = match self.0.iter().position(|table| table.mask == mask) {
+            Some(index) => &mut self.0[index],
+            None => self.0.push_mut(Table { mask, filter: Box::new([0; _]), targets: HashMap::default() }),
+        };
+        table.filter[network.bit() / 64] |= 1 << (network.bit() % 64);
+        table.targets.insert(network, target);
+    }
+}
