@@ -34,7 +34,8 @@ The code did not become smaller. One file of 365 lines is now three of about 600
 - **A stall inside a queue that empties at once** shows only on the agent's clock, and with a step back in it, on neither. Both
   now begin a stall. The price is that a step ahead rations evidence too.
 - **Chance passed for a thin stream.** A lull of 110 ms and the noise of 150 samples a second made a window partial in 12 of the
-  simulator's 200 fixed seeds. The mixes pace their traffic evenly, and showed none. A lull is now followed only below half of the usual rate.
+  simulator's 200 fixed seeds. The mixes pace their traffic evenly, and showed none. A lull is now followed only from 90 ms, and only in a stream so thin that its debt takes 300 ms to send.
+  With 25 ms and a half, a flood that ended just after a lull opened a stall in 3 of some 10,000 seeds, and cost a burst in 11008067.
 - **A rate since the group last kept pace** never grew where other traffic pauses in each second. The mean since the start is taken too.
 - **Judging a pause in arrivals by the same ration** missed floods of two seconds at a worth of 20, since every rate starts at zero.
   Such a pause keeps its own, milder rule.

@@ -129,7 +129,8 @@ impl Watch {
         for (address, volume) in &sighted.exporters {
             raise(&mut share.exporters, *address, *volume);
         }
-        if !sighted.is_description() {
+        // Most seconds are not described, and name only the exporters that have passed their peaks.
+        if sighted.source_networks.is_empty() {
             return;
         }
         let sighted = without_copies(sighted, is_copy);

@@ -130,7 +130,8 @@ mod tests {
             tallies.add(&page);
             tallies.poll(epoch, |_, attribution| sent.push(attribution));
         }
-        let (described, others): (Vec<_>, Vec<_>) = sent.iter().partition(|it| it.detail.is_description());
+        let (described, others): (Vec<_>, Vec<_>) =
+            sent.iter().partition(|it| !it.detail.source_networks.is_empty());
         assert_eq!(described.len(), 4 + 32 / 8);
         let whole = Volume { packets: 100_000, bytes: 900_000 };
         assert!(

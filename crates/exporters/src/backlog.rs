@@ -11,6 +11,8 @@ use crate::usual::{Rate, Usual};
 
 /// A pause that is less than this longer than usual cannot lift three quarters of a limit over it.
 const HARMLESS: Ms = 130;
+/// A shorter pause is a steady agent's, whatever follows it.
+const LULL: Ms = 90;
 /// A pause counts only if this many samples were due in it.
 const LEAST_DEBT: f32 = 10.0;
 /// Arrivals that gain this much on their stamps come from a queue on the path. Jitter is less.
@@ -135,7 +137,7 @@ impl Backlog {
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
         let (usual, usual_pause) = self.habits();
         let sure = (turn.reading - last.reading).min(turn.arrived - last.arrived) - pause.lost;
-        let is_lull = sure > usual_pause + STEADY / 4 && usual * sure as f32 >= LEAST_DEBT;
+        let is_lull = sure >= LULL.max(usual_pause + STEADY / 4) && usual * sure as f32 >= LEAST_DEBT;
         if self.stall.is_none() && (pause.is_silence || is_lull) {
             self.stall = Some(Box::new(Stall::new(pause.placed.from, usual, usual_pause)));
         }

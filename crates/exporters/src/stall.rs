@@ -22,7 +22,9 @@ use crate::surplus::LEAST;
 const USUAL: f32 = 1.1;
 /// An agent that has slowed to this part of its fastest pace is no longer throttled.
 const SLOWED: f32 = 0.65;
-/// A stream is thin once it lacks this many samples at under half of its usual rate. Chance seldom does that.
+/// A stream is thin at under half of its usual rate, if what a lull owes then takes this long to send, and once it lacks
+/// this many samples. Chance seldom does that.
+const HARMFUL: f32 = 300.0;
 const THIN: f32 = 15.0;
 /// Samples are spread over a silence only while they come this much faster than usual.
 const FAST: f32 = 1.75;
@@ -73,7 +75,8 @@ pub(crate) struct Stall {
     lag: f32,
     short: f32,
     sent: f32,
-    /// The same against half of that rate, doubled, and when it had first made up for its last silence.
+    /// The length of the first pause, the shortfall against the rate of a [`THIN`] stream, and when it had first made up for its last silence.
+    lull: f32,
     thin: f32,
     made_up_at: Option<Ms>,
     /// What it has lately sent beyond its usual pace. If that was never much, traffic may only have paused.
@@ -108,6 +111,7 @@ impl Stall {
             lag: 0.0,
             short: 0.0,
             sent: 0.0,
+            lull: 0.0,
             thin: 0.0,
             made_up_at: None,
             surplus: 0.0,
@@ -158,7 +162,8 @@ impl Stall {
         if self.rations() || self.thin * self.usual >= THIN {
             self.lag = self.lag.max(self.short);
         }
-        self.thin += if self.moment.elapsed > 0.0 { (passed - pause.lost) as f32 } else { 0.0 };
+        *if self.moment.elapsed > 0.0 { &mut self.thin } else { &mut self.lull } +=
+            (passed - pause.lost) as f32;
 
         let moment = &mut self.moment;
         moment.elapsed += (length + pause.hidden).min(LONGEST) as f32;
@@ -199,7 +204,7 @@ impl Stall {
         let (arrived, missing) = (records as f32 / self.usual, pause.missing / self.usual);
         (self.sent, self.surplus) = (self.sent + arrived + missing, self.surplus + arrived + missing);
         self.short = (self.short - arrived - (missing - pause.lost as f32).max(0.0)).max(0.0);
-        self.thin = (self.thin - 2.0 * arrived).max(0.0);
+        self.thin = (self.thin - arrived * (HARMFUL / self.lull.max(1.0)).max(2.0)).max(0.0);
         if self.is_made_up() {
             self.made_up_at.get_or_insert(self.moment.now);
         }

@@ -67,8 +67,7 @@ pub struct Close {
 /// What a collector saw in one second of the traffic that a rule's target received.
 ///
 /// It is sent two seconds after that second ends, and reaches back to a second before the rule was made.
-/// Records that come later give another attribution of the same second. Only a rule's first seconds, and a few
-/// later ones, are [described](Detail::is_description).
+/// Records that come later give another attribution of the same second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attribution {
     pub target: IpNet,
@@ -83,13 +82,6 @@ pub struct Detail {
     pub source_ports: Vec<(u16, Volume)>,
     pub destination_ports: Vec<(u16, Volume)>,
     pub source_networks: Vec<(IpNet, Volume)>,
-}
-
-impl Detail {
-    /// If not, it has no ports or sources, and only the exporters that carried more than ever before.
-    pub fn is_description(&self) -> bool {
-        !self.source_networks.is_empty()
-    }
 }
 
 /// What a delta is taken to cost beside its own bytes, in memory and in time.
