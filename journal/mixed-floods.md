@@ -18,8 +18,9 @@ in 11 of 12,000 test floods, down from 41, and a soak still had 2 narrow first f
 3. **A class that had no traffic is trusted on little evidence.** For any other, evidence counts little until it is plain. With no evidence the heaviest goes first,
    but plain TCP ranks at a fifth of its weight and plain UDP at half.
 4. **A choice in doubt waits,** 750 ms at most. That is when a class was taken on a guess, or the remainder seems to be a flood. The wait delays a partial
-   filter, and seldom the one that stops the flood. After a guess the remainder needs only 4, since the guess risks more than that.
-5. **The choice stays open** for 8 s, from the same onset.
+   filter, and seldom the one that stops the flood. After a guess the remainder needs only 4, since the guess risks more than that, and a class other than TCP or UDP
+   needs only a remainder over the limit.
+5. **The choice stays open** for 8 s, from the same onset. A class that had begun to rise is added once that is plain.
 
 ## Old and new
 
@@ -28,13 +29,13 @@ within a second of the onset. Each row is six cases of 1,000 floods, on seeds th
 
 | restarted | worth | an innocent protocol taken | first filter too narrow | not stopped in 3 s |
 | --- | --- | --- | --- | --- |
-| 0 | 20 | 7 → 0 | 2,335 → 341 | 43 → 18 |
+| 0 | 20 | 7 → 0 | 2,335 → 345 | 43 → 19 |
 | 0 | 100 | 9 → 0 | 31 → 0 | 8 → 0 |
-| 2 | 20 | 800 → 1 | 4,795 → 777 | 2,998 → 83 |
+| 2 | 20 | 800 → 1 | 4,795 → 771 | 2,998 → 80 |
 | 2 | 100 | 236 → 0 | 559 → 1 | 236 → 0 |
-| 4 | 20 | 1,150 → 3 | 5,006 → 3,314 | 3,694 → 1,233 |
-| 4 | 100 | 1,537 → 2 | 3,948 → 279 | 1,251 → 11 |
-| 6 | 20 | 1,151 → 21 | 5,012 → 2,611 | 3,728 → 722 |
+| 4 | 20 | 1,150 → 3 | 5,006 → 3,221 | 3,694 → 1,224 |
+| 4 | 100 | 1,537 → 1 | 3,948 → 281 | 1,251 → 1 |
+| 6 | 20 | 1,151 → 20 | 5,012 → 1,180 | 3,728 → 303 |
 | 6 | 100 | 1,498 → 16 | 3,851 → 295 | 1,485 → 15 |
 
 With no restart and a worth of 100, the median and the 99th percentile of the time to stop a flood are no later in any case. At a worth of 20, five protocols at six times the limit are stopped
@@ -59,6 +60,7 @@ These are from the runs of the design, of 500 or 1,000 floods a case.
 - Searching further back for the onset found the start of the host's own traffic, in 14 of 1,000. Asking that the span prove the flood as well as any did not mend that, and lost the onsets that missing
   collectors had hidden. The search now goes further back only after a break.
 - A restarted collector's first alarm seemed to start its known past. Its routers can be heard later, and the export can have holes (seed 2006000618).
+- An unbroken run of alarms seemed to mean an unbroken past. A collector that is held up loses seconds to its socket, which shows only as a jump in its time of reading (seed 2009100067).
 
 ## What is left
 

@@ -105,6 +105,8 @@ struct Suspect {
     /// All the evidence that it carries a flood.
     evidence: f64,
     rank: f64,
+    /// It is no everyday class, and more than a trickle.
+    is_unusual: bool,
 }
 
 /// The span from a flood's onset to the end of its proof. The onset is where the traffic that a rule for `matched` leaves
@@ -187,6 +189,7 @@ impl Suspects {
                 rise: if has_doubled { rise } else { 0.0 },
                 evidence,
                 rank,
+                is_unusual: everyday.is_none() && this.load(it.all) >= LEAST_RISE,
             });
         }
         this.all.sort_by(|a, b| b.rank.total_cmp(&a.rank));
@@ -212,7 +215,12 @@ impl Suspects {
             }
             let has_risen = suspect.rise >= PLAIN && suspect.classes.without(taken.rising).is_empty();
             let is_owed = has_risen || (is_proved && taken.classes == matched);
-            let leaves_flood = self.flood_left(taken.classes) >= if taken.has_guess { LIKELY } else { PLAIN };
+            let leaves_flood = match taken.has_guess {
+                false => self.flood_left(taken.classes) >= PLAIN,
+                // A host that lived on an unusual class would have lost it to the guess already.
+                true if suspect.is_unusual && self.load(self.left(taken.classes).0) > 1.0 => true,
+                true => self.flood_left(taken.classes) >= LIKELY,
+            };
             if (is_owed || leaves_flood) && !suspect.classes.without(taken.classes).is_empty() {
                 taken.classes = (taken.classes | suspect.classes).as_matched();
                 taken.has_guess |= suspect.evidence < LIKELY;
@@ -221,11 +229,15 @@ impl Suspects {
         Taken { may_leave_flood: self.flood_left(taken.classes) >= POSSIBLE, ..taken }
     }
 
+    /// The traffic that a rule would leave, and the evidence that it has risen.
+    fn left(&self, matched: ClassSet) -> (Amount, f64) {
+        let left = self.all.iter().filter(|it| !it.classes.without(matched).is_empty());
+        left.fold(Default::default(), |(amount, rise), it| (amount + it.amount, rise + it.rise))
+    }
+
     /// The evidence that a rule would leave a part of the flood, or none if it surely leaves less than the limit.
     fn flood_left(&self, matched: ClassSet) -> f64 {
-        let left = self.all.iter().filter(|it| !it.classes.without(matched).is_empty());
-        let amount = left.clone().fold(Amount::default(), |sum, it| sum + it.amount);
-        let may_be_over = self.load(amount.plus_deviations(2.0)) > 1.0;
-        if may_be_over { self.excess(amount).max(left.map(|it| it.rise).sum()) } else { 0.0 }
+        let (amount, rise) = self.left(matched);
+        if self.load(amount.plus_deviations(2.0)) > 1.0 { self.excess(amount).max(rise) } else { 0.0 }
     }
 }

@@ -124,6 +124,15 @@ fn a_protocol_that_began_with_the_flood_is_added_as_soon_as_its_rise_is_plain() 
     );
 }
 
+#[test]
+fn with_no_known_past_a_burst_of_five_protocols_is_left_under_the_limit() {
+    let mut shard = shard();
+    shard.restarts = (0..6).map(|collector| (collector, 1000..ONSET)).collect();
+    FIVE.iter().for_each(|class| shard.send(&victim(), *class, 30, ONSET..ONSET + 1000));
+    let crossings = shard.play();
+    assert!(crossings[0].classes.protocols().count() >= 2, "{crossings:?}");
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
