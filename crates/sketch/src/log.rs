@@ -1,8 +1,9 @@
 //! The traffic of one second as it came, until it is sketched.
 //!
-//! Adding only appends, because counters that are touched at every tick are cold at every tick. Nearly every piece
-//! of IPv4 traffic takes twelve bytes.
+//! Adding touches only the end of the log, because counters that are touched at every tick are cold at every tick.
+//! A piece of IPv4 traffic takes twelve bytes, and holds up to fifteen records of a host that is very busy.
 
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 use floodwall_model::{Class, Count};
@@ -11,16 +12,22 @@ use crate::address::{Address, V6};
 use crate::radix;
 use crate::varint::gcd;
 
-/// Some traffic to one host. From the top: 4 bits of class, one that marks a large piece, one for a record, packets
-/// and bytes. A large piece has the index of its count in place of the last three.
+/// Some traffic to one host. From the top: 4 bits of class, one that marks a large piece, and then records, packets
+/// and bytes, each under a bit that shows when a sum overflows. A large piece has the index of its count there instead.
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
 pub(crate) struct Piece(u64);
 
 const CLASS_SHIFT: u32 = 60;
 const LARGE: u64 = 1 << 59;
-const PACKET_BITS: u32 = 24;
-const BYTE_BITS: u32 = 34;
+/// The lowest bit of each amount, and how many it has.
+const RECORDS: (u32, u32) = (54, 4);
+const PACKETS: (u32, u32) = (33, 20);
+const BYTES: (u32, u32) = (0, 32);
+const OVERFLOW: u64 = 1 << (RECORDS.0 + RECORDS.1) | 1 << (PACKETS.0 + PACKETS.1) | 1 << BYTES.1;
+
+/// How many of the latest pieces can be added to, as a power of two.
+const RECENT_BITS: u32 = 5;
 
 impl Piece {
     #[inline(always)]
@@ -35,11 +42,8 @@ impl Piece {
         if bits & LARGE != 0 {
             return large[(bits % LARGE) as usize];
         }
-        Count {
-            records: bits >> (PACKET_BITS + BYTE_BITS) & 1,
-            packets: (bits >> BYTE_BITS) % (1 << PACKET_BITS),
-            bytes: bits % (1 << BYTE_BITS),
-        }
+        let field = |(lowest, len): (u32, u32)| (bits >> lowest) % (1 << len);
+        Count { records: field(RECORDS), packets: field(PACKETS), bytes: field(BYTES) }
     }
 }
 
@@ -50,6 +54,8 @@ pub(crate) struct Log {
     pub(crate) large: Vec<Count>,
     /// It divides all the packets and bytes. Zero while there are none.
     pub(crate) unit: u64,
+    /// By a hash of its host and class, the place of a recent piece in either family.
+    recent: [u32; 1 << RECENT_BITS],
 }
 
 impl Log {
@@ -64,15 +70,21 @@ impl Log {
             self.unit = gcd(unit.into(), self.unit);
         }
         let Count { records, packets, bytes } = count;
-        let amounts = if records >> 1 | packets >> PACKET_BITS | bytes >> BYTE_BITS == 0 {
-            (records << PACKET_BITS | packets) << BYTE_BITS | bytes
+        let amounts = if records >> RECORDS.1 | packets >> PACKETS.1 | bytes >> BYTES.1 == 0 {
+            records << RECORDS.0 | packets << PACKETS.0 | bytes
         } else {
             self.add_large(count)
         };
         let piece = Piece((class as u64) << CLASS_SHIFT | amounts);
+        let slot =
+            |bits: u32| ((bits ^ class as u32).wrapping_mul(0x9e37_79b9) >> (32 - RECENT_BITS)) as usize;
         match host {
-            IpAddr::V4(host) => self.v4.push((host.to_bits(), piece)),
-            IpAddr::V6(host) => self.v6.push((host.into(), piece)),
+            IpAddr::V4(host) => {
+                push(&mut self.v4, &mut self.recent[slot(host.to_bits())], host.to_bits(), piece)
+            }
+            IpAddr::V6(host) => {
+                push(&mut self.v6, &mut self.recent[slot(host.to_bits() as u32)], host.into(), piece)
+            }
         }
     }
 
@@ -102,4 +114,19 @@ impl Log {
         self.large.clear();
         self.unit = 0;
     }
+}
+
+/// Adds a piece to the `recent` one if it fits there, and otherwise appends it. No processor could predict which.
+#[inline(always)]
+fn push<A: Address>(pieces: &mut Vec<(A, Piece)>, recent: &mut u32, host: A, Piece(new): Piece) {
+    let end = pieces.len();
+    pieces.push((host, Piece(new)));
+    let place = (*recent as usize).min(end);
+    let (other, Piece(old)) = pieces[place];
+    let sum = old.wrapping_add(new % LARGE);
+    let misfit = (old ^ new) >> CLASS_SHIFT | (old | new) & LARGE | sum & OVERFLOW;
+    let fits = (place < end) & (other == host) & (misfit == 0);
+    pieces[place].1 = Piece(select_unpredictable(fits, sum, old));
+    pieces.truncate(end + usize::from(!fits));
+    *recent = select_unpredictable(fits, place, end) as u32;
 }
