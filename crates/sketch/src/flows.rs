@@ -22,8 +22,7 @@ pub(crate) const RUNS: usize = 12;
 
 /// What is left of a flow, from the second under which it waits.
 #[derive(Clone, Copy)]
-struct Flow<A> {
-    host: A,
+struct Rest {
     volume: Volume,
     seconds: u16,
     /// Its class, below the milliseconds of its first second that passed before it began.
@@ -32,7 +31,36 @@ struct Flow<A> {
 
 const CLASS_BITS: u32 = 4;
 
-impl<A> Flow<A> {
+/// The rest of a flow of a few samples. Most are, and a minute of them waits at once.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct SmallRest(u64);
+
+impl SmallRest {
+    /// The bits of its packets, bytes, seconds and head.
+    const BITS: [u32; 4] = [16, 27, 7, 14];
+
+    #[inline]
+    fn new(Rest { volume, seconds, head }: Rest) -> Option<Self> {
+        let fields = [volume.packets, volume.bytes, seconds.into(), head.into()].into_iter().zip(Self::BITS);
+        let fits = fields.clone().all(|(field, bits)| field >> bits == 0);
+        fits.then(|| Self(fields.fold(0, |packed, (field, bits)| packed << bits | field)))
+    }
+
+    #[inline]
+    fn unpacked(self) -> Rest {
+        let mut packed = self.0;
+        let mut take = |at: usize| {
+            let field = packed % (1 << Self::BITS[at]);
+            packed >>= Self::BITS[at];
+            field
+        };
+        let (head, seconds, bytes, packets) = (take(3) as u16, take(2) as u16, take(1), take(0));
+        Rest { volume: Volume { packets, bytes }, seconds, head }
+    }
+}
+
+impl Rest {
     /// Takes off its first run, which starts at `epoch`. Returns that run's length as a power of two, and its rate.
     ///
     /// Each whole second gets the flow's mean rate, rounded down or up, so nothing is left over.
@@ -56,39 +84,56 @@ impl<A> Flow<A> {
 }
 
 /// Flows in blocks of one size, which are never moved and which the allocator can use again.
-struct Blocks<A>(Vec<Vec<Flow<A>>>);
+struct Blocks<T>(Vec<Vec<T>>);
 
-impl<A> Default for Blocks<A> {
+impl<T> Default for Blocks<T> {
     fn default() -> Self {
         Self(Vec::new())
     }
 }
 
-impl<A> Blocks<A> {
-    const LEN: usize = 256;
+impl<T> Blocks<T> {
+    const LEN: usize = 4096 / size_of::<T>();
 
     /// Returns the memory that the flow takes.
     #[inline]
-    fn push(&mut self, flow: Flow<A>) -> usize {
+    fn push(&mut self, flow: T) -> usize {
         match self.0.last_mut().filter(|block| block.len() < Self::LEN) {
             Some(block) => block.push(flow),
             None => self.0.push_mut(Vec::with_capacity(Self::LEN)).push(flow),
         }
-        size_of::<Flow<A>>()
+        size_of::<T>()
+    }
+
+    #[inline]
+    fn for_each(self, each: impl FnMut(T)) {
+        self.0.into_iter().flatten().for_each(each);
     }
 }
 
 #[derive(Default)]
 struct Waiting {
-    v4: Blocks<u32>,
-    v6: Blocks<V6>,
+    v4: Blocks<(u32, SmallRest)>,
+    v6: Blocks<(V6, SmallRest)>,
+    large: Blocks<(IpAddr, Rest)>,
+    bytes: usize,
+}
+
+impl Waiting {
+    #[inline(always)]
+    fn push(&mut self, host: IpAddr, rest: Rest) {
+        self.bytes += match (host, SmallRest::new(rest)) {
+            (IpAddr::V4(host), Some(rest)) => self.v4.push((host.to_bits(), rest)),
+            (IpAddr::V6(host), Some(rest)) => self.v6.push((host.into(), rest)),
+            (_, None) => self.large.push((host, rest)),
+        };
+    }
 }
 
 /// By the first second that each has yet to be counted in.
 #[derive(Default)]
 pub(crate) struct Flows {
     waiting: BTreeMap<Epoch, Waiting>,
-    bytes: usize,
     seconds: usize,
 }
 
@@ -99,15 +144,12 @@ impl Flows {
             (self.waiting.entry(start.epoch()).or_default(), (end - start.epoch()) as u16);
         let head = (start.0.rem_euclid(1000) as u16) << CLASS_BITS | class as u16;
         self.seconds += usize::from(seconds);
-        self.bytes += match host {
-            IpAddr::V4(host) => waiting.v4.push(Flow { host: host.to_bits(), volume, seconds, head }),
-            IpAddr::V6(host) => waiting.v6.push(Flow { host: host.into(), volume, seconds, head }),
-        };
+        waiting.push(host, Rest { volume, seconds, head });
     }
 
     /// The memory that they take.
     pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+        self.waiting.values().map(|waiting| waiting.bytes).sum()
     }
 
     /// The sum of their lengths.
@@ -125,36 +167,38 @@ impl Flows {
 
     /// Logs the runs that start at `epoch`, by their lengths as powers of two.
     pub(crate) fn take_runs(&mut self, epoch: Epoch, runs: &mut [Log; RUNS]) {
-        let Some(Waiting { v4, v6 }) = self.waiting.remove(&epoch) else { return };
+        let Some(Waiting { v4, v6, large, .. }) = self.waiting.remove(&epoch) else { return };
         let next = |power: usize| epoch + (1_i64 << power);
         let mut later: [Waiting; RUNS] =
             std::array::from_fn(|power| self.waiting.remove(&next(power)).unwrap_or_default());
-        self.take_family(epoch, v4, runs, later.each_mut().map(|waiting| &mut waiting.v4));
-        self.take_family(epoch, v6, runs, later.each_mut().map(|waiting| &mut waiting.v6));
-        let later =
-            later.into_iter().enumerate().filter(|(_, it)| !it.v4.0.is_empty() || !it.v6.0.is_empty());
+        v4.for_each(|(host, rest)| {
+            self.seconds -= log_run(host.ip(), rest.unpacked(), epoch, runs, &mut later)
+        });
+        v6.for_each(|(host, rest)| {
+            self.seconds -= log_run(host.ip(), rest.unpacked(), epoch, runs, &mut later)
+        });
+        large.for_each(|(host, rest)| self.seconds -= log_run(host, rest, epoch, runs, &mut later));
+        let later = later.into_iter().enumerate().filter(|(_, waiting)| waiting.bytes > 0);
         self.waiting.extend(later.map(|(power, waiting)| (next(power), waiting)));
     }
+}
 
-    fn take_family<A: Address>(
-        &mut self,
-        epoch: Epoch,
-        flows: Blocks<A>,
-        runs: &mut [Log; RUNS],
-        later: [&mut Blocks<A>; RUNS],
-    ) {
-        for mut flow in flows.0.into_iter().flatten() {
-            let (power, Volume { packets, bytes }) = flow.take_run(epoch);
-            self.seconds -= 1 << power;
-            if packets | bytes != 0 {
-                let class = Class::ALL[usize::from(flow.head) % Class::ALL.len()];
-                runs[power as usize].add(flow.host.ip(), class, Count { records: 0, packets, bytes }, 1);
-            }
-            if flow.seconds > 0 {
-                later[power as usize].push(flow);
-            } else {
-                self.bytes -= size_of_val(&flow);
-            }
-        }
+/// Logs a flow's first run, and has the rest wait for that run's end. Returns the run's seconds.
+#[inline(always)]
+fn log_run(
+    host: IpAddr,
+    mut rest: Rest,
+    epoch: Epoch,
+    runs: &mut [Log; RUNS],
+    later: &mut [Waiting; RUNS],
+) -> usize {
+    let (power, Volume { packets, bytes }) = rest.take_run(epoch);
+    if packets | bytes != 0 {
+        let class = Class::ALL[usize::from(rest.head) % Class::ALL.len()];
+        runs[power as usize].add(host, class, Count { records: 0, packets, bytes }, 1);
     }
+    if rest.seconds > 0 {
+        later[power as usize].push(host, rest);
+    }
+    1 << power
 }

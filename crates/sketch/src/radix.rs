@@ -6,15 +6,16 @@
 const RADIX_FROM: usize = 512;
 const DIGIT_BITS: u32 = 11;
 
-/// `other` is only a buffer.
+/// `buffer` only grows, so that sorts of all sizes can share it.
 #[inline]
-pub(crate) fn sort<T: Copy + Default>(items: &mut Vec<T>, other: &mut Vec<T>, key: impl Fn(&T) -> u64) {
+pub(crate) fn sort<T: Copy + Default>(items: &mut [T], buffer: &mut Vec<T>, key: impl Fn(&T) -> u64) {
     if items.len() < RADIX_FROM {
         return items.sort_unstable_by_key(key);
     }
     let first = key(&items[0]);
     let mut differing = items.iter().fold(0, |bits, item| bits | (key(item) ^ first));
-    other.resize(items.len(), T::default());
+    buffer.resize(buffer.len().max(items.len()), T::default());
+    let (mut other, mut items, mut is_in_buffer) = (&mut buffer[..items.len()], items, false);
     while differing != 0 {
         let shift = differing.trailing_zeros();
         differing &= u64::MAX.unbounded_shl(shift + DIGIT_BITS);
@@ -27,7 +28,10 @@ pub(crate) fn sort<T: Copy + Default>(items: &mut Vec<T>, other: &mut Vec<T>, ke
             other[*start as usize] = *item;
             *start += 1;
         }
-        std::mem::swap(items, other);
+        (items, other, is_in_buffer) = (other, items, !is_in_buffer);
+    }
+    if is_in_buffer {
+        other.copy_from_slice(items);
     }
 }
 

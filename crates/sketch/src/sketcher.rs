@@ -15,7 +15,7 @@ use crate::{Sample, Sketch};
 
 /// The most pieces that are logged in all, and the most memory that long flows wait in.
 const MOST_PIECES: usize = 5 << 18;
-const MOST_FLOW_BYTES: usize = 48 << 20;
+const MOST_FLOW_BYTES: usize = 32 << 20;
 /// Late records wait so many seconds for more of the same window, unless it is closed first.
 const LATE_WAIT: u64 = 4;
 /// So few late records are not worth keeping back.
@@ -203,8 +203,10 @@ impl Sketcher {
     /// Takes the runs that start up to these windows: of the shown parts, and of the earlier ones. More go if they
     /// take too much memory, the oldest first.
     fn take_flows(&mut self, through: [Epoch; 2]) {
+        let is_over = |it: &Self| it.shown.bytes() + it.earlier.bytes() > MOST_FLOW_BYTES;
+        let mut is_full = true;
         loop {
-            let is_full = self.shown.bytes() + self.earlier.bytes() > MOST_FLOW_BYTES;
+            is_full = is_full && is_over(self);
             let due = [&self.shown, &self.earlier]
                 .into_iter()
                 .zip(through)
