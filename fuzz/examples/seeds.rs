@@ -101,7 +101,7 @@ fn delta(sketch: Sketch) -> Delta {
         read_at: START,
         first_window: START.epoch(),
         seen_through: START,
-        closes: vec![Close { epoch: START.epoch(), plan: 1, total: sketch.total, gaps: Vec::new() }],
+        closes: vec![Close { epoch: START.epoch(), plan: 1, total: sketch.total, gaps: Vec::new(), is_never_whole: false }],
         sketches: vec![sketch],
         exports: Exports { parcels: vec![parcel], ..Exports::default() },
         sketched_through: START.epoch(),

@@ -258,10 +258,12 @@ impl Window {
         self.status == Status::Open || self.lacks.iter().any(Lack::is_awaited)
     }
 
-    /// Whether a running collector has yet to close it, so that no replica can have had all of it. A gap proves nothing:
-    /// a later close may have mended it, or another collector's copy made up for it.
+    /// Whether a collector's own word shows that no replica can have had all of it. Most gaps prove nothing: a later
+    /// close may have mended them, or another collector's copy made up for them.
     pub(crate) fn was_never_complete(&self) -> bool {
-        self.lacks.iter().any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)))
+        let mut closes = self.contributions.values().filter_map(|contribution| contribution.close.as_ref());
+        closes.any(|(_, close)| close.is_never_whole)
+            || self.lacks.iter().any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)))
     }
 
     /// The lacks that are worth telling. An open window is expected to lack the closes of running collectors, but it
@@ -374,7 +376,7 @@ mod tests {
     #[test]
     fn a_close_that_comes_again_changes_nothing() {
         let mut window = Window::new(Instant(0), Instant(0));
-        let close = Close { epoch: 0, plan: 1, total: Count::ZERO, gaps: Vec::new() };
+        let close = Close { epoch: 0, plan: 1, total: Count::ZERO, gaps: Vec::new(), is_never_whole: false };
         (0..2).for_each(|_| window.add_close((0, 0), 7, close.clone(), Instant(0)));
         assert_eq!(window.version, 1);
     }

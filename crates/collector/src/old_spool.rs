@@ -47,7 +47,7 @@ pub(crate) fn convert(frame: &[u8]) -> Option<Frame> {
     let closes = old.closes.into_iter().map(|OldClose(epoch, plan, total, gaps)| {
         let gaps =
             gaps.into_iter().map(|(exporter, _, part)| Gap { exporter, reason: Reason::BeforeUpgrade, part });
-        Close { epoch, plan, total, gaps: gaps.collect() }
+        Close { epoch, plan, total, gaps: gaps.collect(), is_never_whole: false }
     });
     Some(Frame::new(&Message::Delta(Delta {
         incarnation: old.incarnation,

@@ -33,6 +33,8 @@ struct Window {
     /// Until it is closed, those that are known so far.
     gaps: Vec<Gap>,
     is_closed: bool,
+    /// Its first close had a lasting gap.
+    is_never_whole: bool,
 }
 
 /// What waits for a shard's next delta.
@@ -132,8 +134,13 @@ impl Streams {
     }
 
     /// Closes a window on every shard, or closes it again with other gaps.
-    pub(crate) fn close(&mut self, epoch: Epoch, gaps: Vec<Gap>, plans: &Plans) {
+    pub(crate) fn close(&mut self, epoch: Epoch, mut gaps: Vec<Gap>, plans: &Plans) {
         let Some(window) = self.window(epoch, plans) else { return };
+        let is_lasting = |gap: &Gap| gap.reason.is_lasting();
+        window.is_never_whole |= !window.is_closed && gaps.iter().any(is_lasting);
+        if window.is_never_whole && !gaps.iter().any(is_lasting) {
+            gaps.extend(window.gaps.drain(..).filter(is_lasting));
+        }
         (window.gaps, window.is_closed) = (gaps, true);
         for shard in 0..window.plan.1.max(plans.at(epoch).shards) {
             self.shards.entry(shard).or_default().closes.insert(epoch);
@@ -147,7 +154,13 @@ impl Streams {
             let close = |epoch| {
                 let window = &self.windows[&epoch];
                 let total = window.totals.get(&shard).copied().unwrap_or_default();
-                Close { epoch, plan: window.plan.0, total, gaps: window.gaps.clone() }
+                Close {
+                    epoch,
+                    plan: window.plan.0,
+                    total,
+                    gaps: window.gaps.clone(),
+                    is_never_whole: window.is_never_whole,
+                }
             };
             stream.sequence += 1;
             let delta = Delta {
@@ -181,7 +194,13 @@ impl Streams {
         (epoch >= self.oldest).then(|| {
             self.windows.entry(epoch).or_insert_with(|| {
                 let (plan, totals) = (plans.at(epoch), BTreeMap::new());
-                Window { plan: (plan.version, plan.shards), totals, gaps: Vec::new(), is_closed: false }
+                Window {
+                    plan: (plan.version, plan.shards),
+                    totals,
+                    gaps: Vec::new(),
+                    is_closed: false,
+                    is_never_whole: false,
+                }
             })
         })
     }

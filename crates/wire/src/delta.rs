@@ -62,6 +62,8 @@ pub struct Close {
     pub total: Count,
     /// Empty if the collector has all of the window.
     pub gaps: Vec<Gap>,
+    /// Every close of this window has a lasting gap, the earlier and the later ones too. So it is never complete.
+    pub is_never_whole: bool,
 }
 
 /// What a collector saw in one second of the traffic that a rule's target received.

@@ -43,6 +43,15 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// Whether nothing can mend it: no later datagram, and no other collector's copy.
+    pub const fn is_lasting(self) -> bool {
+        use Reason::{Impossible, SocketDrop, TimeDoubt, TimeStep, TooManyExporters, Unusable, WarmingUp};
+        matches!(
+            self,
+            WarmingUp | Unusable | Impossible | SocketDrop | TooManyExporters | TimeStep | TimeDoubt
+        )
+    }
+
     pub const fn text(self) -> &'static str {
         match self {
             Self::WarmingUp => "warming up: its clock is still being measured",

@@ -71,7 +71,13 @@ impl Rig {
             bytes: 100,
             rate: 1,
         });
-        let close = Close { epoch: time.epoch() - 2, plan: 1, total: SECOND, gaps: Vec::new() };
+        let close = Close {
+            epoch: time.epoch() - 2,
+            plan: 1,
+            total: SECOND,
+            gaps: Vec::new(),
+            is_never_whole: false,
+        };
         self.sent += 1;
         Delta {
             incarnation: 0,

@@ -477,6 +477,17 @@ async fn a_collector_whose_closes_a_restarted_replica_has_yet_to_see_is_not_take
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_window_with_a_lasting_gap_is_still_shown_after_two_replicas_have_restarted_together() {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch();
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::WarmingUp, part: 1.0 }];
+    shard.run(5.0).await;
+    ["a", "b"].into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(5.0).await;
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_resumes_does_not_wait_for_the_slow_exporters_of_a_collector_that_began_later() {
     let mut shard = Shard::start().await;
     let epoch = shard.epoch();
