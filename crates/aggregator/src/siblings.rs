@@ -106,6 +106,11 @@ impl Siblings {
         self.live(now).count()
     }
 
+    /// The first by name of those that are heard and have caught up.
+    pub(crate) fn first_serving(&self, now: Instant) -> Option<&NodeName> {
+        self.live(now).find(|(_, sibling)| sibling.caught_up).map(|(name, _)| name)
+    }
+
     /// Whether a collector's silence is its own: some sibling is heard, and none hears the collector.
     pub(crate) fn confirm_silence(&self, collector: &NodeName, now: Instant) -> bool {
         self.count_live(now) > 0 && self.live(now).all(|(_, sibling)| sibling.silent.contains(collector))

@@ -39,9 +39,20 @@ impl Replica {
     /// A window's standing and its counts, or the reply to give in their place.
     pub fn window(&mut self, epoch: Epoch, now: Now) -> Result<(Standing, Snapshot), Reply> {
         match self.standing(epoch, now) {
+            Reply::Standing(standing)
+                if standing.status == Status::Open && self.leaves_counting_to_a_sibling(now) =>
+            {
+                Err(unavailable("the replica is short of processor time"))
+            }
             Reply::Standing(standing) => Ok((standing, self.windows.snapshot(epoch))),
             excuse => Err(excuse),
         }
+    }
+
+    /// Dashboards keep asking about the open windows, which any replica can answer for. If all are short of time, only
+    /// the first does, so that the other two have all of theirs for detection.
+    fn leaves_counting_to_a_sibling(&self, now: Now) -> bool {
+        self.is_behind && self.siblings.first_serving(now.instant).is_some_and(|first| *first < self.me)
     }
 
     pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {

@@ -16,6 +16,7 @@ const SECOND: Count = Count { records: 10, packets: 10, bytes: 1000 };
 
 struct Rig {
     replica: Replica,
+    sibling: &'static str,
     sketcher: Sketcher,
     /// Milliseconds since the start.
     ms: i64,
@@ -39,11 +40,16 @@ fn at(ms: i64) -> Now {
 
 impl Rig {
     fn new() -> Self {
+        Self::of("a", "b")
+    }
+
+    fn of(me: &str, sibling: &'static str) -> Self {
         let mut plan = plan();
         plan.members.retain(|member| ["a", "b", "x"].contains(&&*member.name));
         let plans = Plans::new(plan.into());
         Self {
-            replica: Replica::new("a".into(), 0, plans.clone(), Metrics::default(), at(0)),
+            replica: Replica::new(me.into(), 0, plans.clone(), Metrics::default(), at(0)),
+            sibling,
             sketcher: Sketcher::new(plans),
             ms: 0,
             sent: 0,
@@ -114,7 +120,7 @@ impl Rig {
                 delta if self.cut.contains(&delta.sequence) => self.lost.push(delta),
                 delta => self.replica.handle_delta(&"x".into(), delta, now),
             }
-            self.replica.handle_sibling(&"b".into(), Exchange::Beat(self.beat()), now);
+            self.replica.handle_sibling(&self.sibling.into(), Exchange::Beat(self.beat()), now);
             self.replica.handle_tick(now);
             for snapshot in self.replica.poll_summaries(now) {
                 snapshot.sum();
@@ -183,6 +189,15 @@ fn a_replica_that_is_behind_adds_nothing_up_unasked_and_asks_for_no_resend_and_l
     rig.run_to(54_000);
     assert!(rig.summaries >= summaries + 40 && rig.ack.as_ref().is_some_and(|ack| ack.credit_bytes > 0));
     assert!((START..START + 50).all(|epoch| rig.counted(epoch) == Some(SECOND)));
+}
+
+#[test]
+fn a_replica_that_is_behind_leaves_open_windows_to_the_first_and_still_answers_for_settled_ones() {
+    let mut rig = Rig::of("b", "a");
+    rig.run_to(10_000);
+    assert_eq!(rig.counted(START + 9), Some(SECOND));
+    rig.replica.set_behind(true);
+    assert_eq!([rig.counted(START + 9), rig.counted(START + 3)], [None, Some(SECOND)]);
 }
 
 #[test]
