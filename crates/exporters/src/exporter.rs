@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use floodwall_flow::{Datagram, Decoder, Format, Skip, StreamId};
+use floodwall_flow::{Datagram, Decoder, Format, Header, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 
 use crate::Flows;
@@ -285,6 +285,14 @@ impl Exporter {
             outlet,
         };
         self.streams.values_mut().for_each(|stream| stream.handle_time(now, &mut cx));
+    }
+
+    /// Takes in a datagram with the same bytes as an earlier one.
+    pub(crate) fn handle_repeat(&mut self, header: &Header, arrived: Ms) {
+        let arrived = self.local(arrived);
+        if let Some(stream) = self.streams.get_mut(&header.stream) {
+            stream.observe_repeat(header, arrived, &self.router);
+        }
     }
 
     fn retry<F: FnMut(&Flows<'_>)>(

@@ -168,6 +168,11 @@ impl Sequence {
         }
     }
 
+    /// Whether this number is the next, in a sequence that can be trusted.
+    pub(crate) fn expects(&self, number: u32) -> bool {
+        !self.is_broken() && number == self.next
+    }
+
     /// Takes in a datagram. `per_second` is how many numbers this stream uses in a second.
     pub(crate) fn observe(
         &mut self,

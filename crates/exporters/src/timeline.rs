@@ -52,6 +52,8 @@ pub(crate) struct Timeline {
     other_second: i64,
     /// Some flow time was not a whole second.
     fine_stamps: bool,
+    /// How many flows have come. The first can end on a whole second by chance.
+    flows_seen: usize,
     on_time_through: Ms,
     delayed_at: Ms,
 }
@@ -69,6 +71,7 @@ impl Timeline {
             uses_other: false,
             other_second: 0,
             fine_stamps: false,
+            flows_seen: 0,
             on_time_through: LONG_AGO,
             delayed_at: LONG_AGO,
         }
@@ -149,12 +152,12 @@ impl Timeline {
         wall.map(|wall| wall.clock.offset().moment_of(Stamp(0)))
     }
 
-    /// When the datagrams were sent that steps have affected since this was last asked.
+    /// See [`Clock::take_step`].
     #[inline]
     pub(crate) fn take_step(&mut self) -> Option<Span> {
-        let main = self.main.clock.stepped.take();
+        let main = self.main.clock.take_step();
         let Some(other) = self.other.as_mut().filter(|_| self.uses_other) else { return main };
-        main.into_iter().chain(other.clock.stepped.take()).reduce(Span::cover)
+        main.into_iter().chain(other.clock.take_step()).reduce(Span::cover)
     }
 
     pub(crate) fn handle_time(&mut self, now: Ms) {
@@ -174,6 +177,7 @@ impl Timeline {
                 self.use_other();
             }
         }
+        self.flows_seen = self.flows_seen.saturating_add(datagram.records.len());
         self.fine_stamps = self.fine_stamps
             || self.has_stamps()
                 && datagram.records.iter().any(|record| match record.times {
@@ -188,7 +192,7 @@ impl Timeline {
     fn use_other(&mut self) {
         let Some(other) = &mut self.other else { return };
         other.stamps = true;
-        other.clock.stepped = None;
+        other.clock.take_step();
         self.uses_other = self.main.stamps;
         if !self.uses_other {
             std::mem::swap(&mut self.main, other);
@@ -205,6 +209,11 @@ impl Timeline {
         {
             other.observe(datagram, dating, arrival);
         }
+    }
+
+    /// Takes in the header of a datagram with no flows.
+    pub(crate) fn observe_header(&mut self, header: &Header, arrival: Arrival) {
+        self.main.clock.observe(self.main.reading(header), std::iter::empty(), arrival);
     }
 
     /// When a datagram was sent: a moment, unless its header has whole seconds and it was delayed.
@@ -253,7 +262,7 @@ impl Timeline {
             arrived,
             reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
             unknown_span: timeout.unwrap_or(0),
-            fine_stamps: self.fine_stamps,
+            fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }
     }
 

@@ -7,8 +7,8 @@
 
 use crate::span::{LONG_AGO, Ms, SECOND};
 
-/// Leaves room for an offset's slew, and for seconds that begin inside a bin, under the 1.33 that is harmless.
-const PACE: f32 = 1.15;
+/// Leaves room under 1.33 for an offset's slew, seconds that begin inside a bin, and flows that a step has shortened.
+const PACE: f32 = 1.08;
 /// This many packets in a second, on top of innocent traffic, do not beat chance. A weak flood cannot spare any.
 const FEW: f32 = 45.0;
 const BIN: Ms = 50;
@@ -50,12 +50,12 @@ impl Ceiling {
         hidden.is_none_or(|hidden| self.judge(bin, packets, hidden))
     }
 
-    /// Whether more packets would be admitted whatever is hiding, so that they need not wait to find out.
+    /// Whether more packets are too few to beat chance if a step has doubled them, so that they need not wait.
     pub(crate) fn has_room(&self, mut packets: impl Iterator<Item = f32>) -> bool {
         let recent =
             self.seconds_through(self.latest - 2 * BINS_IN_A_SECOND).take(2 * BINS_IN_A_SECOND as usize + 1);
         let fullest = recent.map(|second| second.given).fold(0.0, f32::max);
-        packets.try_fold(fullest, |sum, more| Some(sum + more).filter(|sum| *sum <= FEW)).is_some()
+        packets.try_fold(fullest, |sum, more| Some(sum + more).filter(|sum| *sum <= 2.0 * FEW)).is_some()
     }
 
     fn advance(&mut self, to: i64) {
@@ -67,15 +67,12 @@ impl Ceiling {
 
     #[inline(never)]
     fn judge(&mut self, bin: i64, packets: f32, hidden: Ms) -> bool {
-        let earlier = self
-            .seconds_through(bin - 1 - hidden.min(LONGEST_STRETCH) / BIN)
-            .next()
-            .map_or(0.0, |second| second.given);
-        let most = (PACE * earlier).max(0.9 * earlier + FEW);
-        let fits = self
-            .seconds_through(bin)
-            .take(BINS_IN_A_SECOND as usize)
-            .all(|second| second.given - second.refused <= most);
+        let earlier = self.seconds_through(bin - 1 - hidden.min(LONGEST_STRETCH) / BIN);
+        let fits = self.seconds_through(bin).zip(earlier).take(BINS_IN_A_SECOND as usize).all(
+            |(second, earlier)| {
+                second.given - second.refused <= (PACE * earlier.given).max(0.8 * earlier.given + FEW)
+            },
+        );
         if !fits {
             self.bins[bin.rem_euclid(BINS) as usize].refused += packets;
         }

@@ -9,8 +9,8 @@ pub(super) struct Dial {
     pub(super) newest: Stamp,
     pub(super) newest_arrived: Ms,
     /// `newest` first arrived at `ticked_at`, and the reading before it last arrived at `ticked_after`.
-    pub(super) ticked_after: Ms,
-    pub(super) ticked_at: Ms,
+    ticked_after: Ms,
+    ticked_at: Ms,
     /// It has been seen to advance. Some exporters send a constant.
     pub(super) runs: bool,
     pub(super) whole_seconds: bool,
@@ -33,6 +33,11 @@ impl Dial {
 
     pub(super) fn watched_for(&self) -> Ms {
         self.newest_arrived - self.first.1
+    }
+
+    /// The pause in which its newest reading began.
+    pub(super) fn tick_seen_within(&self) -> Ms {
+        self.ticked_at - self.ticked_after
     }
 
     pub(super) fn advance(&mut self, header: Stamp, arrived: Ms) {

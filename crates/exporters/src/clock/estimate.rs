@@ -26,8 +26,6 @@ pub(super) struct Bounds {
 
 pub(super) struct Estimate {
     pub(super) offset: Offset,
-    /// The least that it can be, unless the clock has stepped ahead.
-    floor: Offset,
     /// Since when datagrams have been late.
     pub(super) late_since: Option<Ms>,
     /// The tightest bounds of the last rounds, and of the present one.
@@ -41,25 +39,13 @@ pub(super) struct Estimate {
 impl Estimate {
     pub(super) fn new(bounds: Bounds, now: Ms) -> Self {
         let (ended, round) = ([bounds; 3], bounds);
-        Self {
-            offset: bounds.high,
-            floor: bounds.low,
-            late_since: None,
-            ended,
-            round,
-            round_began: now,
-            uneven_at: now,
-        }
+        Self { offset: bounds.high, late_since: None, ended, round, round_began: now, uneven_at: now }
     }
 
-    /// Takes in a datagram. A rise of no more than `tolerance` is drift. Returns whether it proves a fall that no
-    /// better measurement explains.
+    /// Takes in a datagram. A rise of no more than `tolerance` is drift, and is followed while the stream is calm.
     #[inline]
-    pub(super) fn observe(&mut self, bounds: Bounds, tolerance: Ms, now: Ms) -> bool {
-        let has_fallen = self.floor - bounds.high >= STEADY && self.offset - bounds.high >= STEADY;
+    pub(super) fn observe(&mut self, bounds: Bounds, tolerance: Ms, is_calm: bool, now: Ms) {
         self.offset = self.offset.min(bounds.high);
-        self.floor =
-            if bounds.high < self.floor { bounds.low } else { self.floor.max(bounds.low).min(self.offset) };
         if bounds.low - self.offset > tolerance {
             self.late_since.get_or_insert(now);
         } else if bounds.high - self.offset <= tolerance {
@@ -68,17 +54,15 @@ impl Estimate {
         if now - self.round_began < ROUND {
             self.round =
                 Bounds { low: self.round.low.max(bounds.low), high: self.round.high.min(bounds.high) };
-            return has_fallen;
+            return;
         }
         let Bounds { low, high } = std::mem::replace(&mut self.round, bounds);
         self.ended = [self.ended[1], self.ended[2], Bounds { low: low.min(high), high }];
         self.round_began = now;
-        self.floor = self.floor + -CREEP;
-        self.end_round(tolerance, now);
-        has_fallen
+        self.end_round(tolerance, is_calm, now);
     }
 
-    fn end_round(&mut self, tolerance: Ms, now: Ms) {
+    fn end_round(&mut self, tolerance: Ms, is_calm: bool, now: Ms) {
         let [a, b, c] = self.ended;
         let (low, high) = (a.low.min(b.low).min(c.low), a.high.min(b.high).min(c.high));
         let highest_low = a.low.max(b.low).max(c.low);
@@ -88,7 +72,7 @@ impl Estimate {
         }
         // The tail of a delay that is draining says nothing of the clock.
         let is_late = |offset| highest_low.max(self.round.low) - offset > tolerance;
-        if is_small && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
+        if is_small && is_calm && (!is_late(self.offset) || highest_low - low <= LEVEL / 2) {
             let drifted = if high - low <= LEVEL { high } else { (self.offset + CREEP).clamp(low, high) };
             self.offset = drifted.min(self.round.high);
             self.late_since.take_if(|_| !is_late(self.offset));
@@ -100,9 +84,14 @@ impl Estimate {
         self.ended[2].high.min(self.round.high) - self.offset
     }
 
+    /// Whether the last round came sooner than the one before it, as they do while a delay drains.
+    pub(super) fn is_draining(&self) -> bool {
+        self.ended[1].high - self.ended[2].high > STEADY
+    }
+
     /// Whether datagrams have been late by the same amount for three rounds.
     pub(super) fn is_level(&self) -> bool {
-        self.uneven_at < self.round_began
+        self.uneven_at < self.round_began && self.ended[2].high - self.round.high <= LEVEL
     }
 
     /// Whether they have been late for so long that the delay must count as part of the clock.

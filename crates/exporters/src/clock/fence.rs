@@ -4,8 +4,8 @@
 //! is made up slowly. A large one is taken at once, and the time that is already filled is fenced off: what lands
 //! there is counted, but is no evidence. The fence need not know whether the clock stepped or a delay ended.
 
-use super::STEADY;
 use super::scale::Offset;
+use super::{EXACT, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND};
 
 /// The offset moves by a millisecond in this many. With a steady router's own step of 99 ms, a second then holds under
@@ -14,6 +14,8 @@ pub(super) const SLEW: Ms = 90;
 pub(super) const COARSE_SLEW: Ms = 200;
 /// The same in a disturbance, and in a stream's first seconds.
 pub(super) const QUICK_SLEW: Ms = 20;
+/// A delay that has passed for a step ends within this time, or is a part of the clock.
+const UNDONE_IN: Ms = 12 * SECOND;
 /// A fence stands for this much longer than its exporter's lag, since a stall may hold flows from before it.
 const MEMORY: Ms = 20 * SECOND;
 
@@ -36,44 +38,107 @@ impl Fence {
     }
 }
 
+/// A fall that was taken at once, and the part of it that came in the last second or two.
+#[derive(Clone, Copy)]
+pub(super) struct Fall {
+    pub(super) size: Ms,
+    pub(super) sudden: Ms,
+}
+
 pub(super) struct Placement {
     pub(super) offset: Offset,
     pub(super) fence: Fence,
     /// The latest moment at which a record has been placed.
     pub(super) filled: Ms,
+    /// See [`super::Scale::gaps`].
+    pub(super) gaps: Ms,
     slewed_at: Ms,
+    /// How far it had left to go at the start of this second and of the last, and when this one began.
+    left: ([Ms; 2], Ms),
+    /// The estimate before its last rise, the size of that, and when it began.
+    rise: (Offset, Ms, Ms),
     /// A rise that no record has been placed by. The first estimate after a step may be far too high.
     unused: Ms,
 }
 
 impl Placement {
     pub(super) fn new(offset: Offset, now: Ms) -> Self {
-        Self { offset, fence: Fence::NONE, filled: LONG_AGO, slewed_at: now, unused: 0 }
+        Self {
+            offset,
+            fence: Fence::NONE,
+            filled: LONG_AGO,
+            slewed_at: now,
+            gaps: 0,
+            left: ([0; 2], now),
+            rise: (offset, 0, now),
+            unused: 0,
+        }
     }
 
-    /// Moves towards `target`, at once if that is further below than `tolerated`. Returns whether it fenced.
-    pub(super) fn follow(&mut self, target: Offset, tolerated: Ms, slew: Ms, lag: Ms, now: Ms) -> bool {
+    /// Moves towards `target`, at once if that is further below than `tolerated`.
+    pub(super) fn follow(
+        &mut self,
+        target: Offset,
+        tolerated: Ms,
+        slew: Ms,
+        lag: Ms,
+        now: Ms,
+    ) -> Option<Fall> {
         if self.fence.stands() && now - self.fence.through > lag + MEMORY {
             self.fence = Fence::NONE;
         }
-        self.offset = self.offset + -(self.offset - target).clamp(0, std::mem::take(&mut self.unused));
+        let taken_back = (self.offset - target).clamp(0, std::mem::take(&mut self.unused));
+        (self.offset, self.fence.aged) = (self.offset + -taken_back, self.fence.aged + taken_back);
         let fall = self.offset - target;
         // No flow reaches back to what a stream filled before it fell idle.
         let is_idle = now - self.filled > lag + 5 * SECOND;
-        let is_jump = fall > tolerated;
-        if is_jump && self.filled > LONG_AGO {
-            self.raise(self.filled, 0);
-            self.fence.aged += fall;
-        }
-        let most = if is_jump || fall < -STEADY || is_idle {
-            fall.abs()
-        } else {
-            (now - self.slewed_at).max(0) / slew
-        };
+        let is_jump = is_idle || !(-STEADY..=tolerated).contains(&fall);
+        // A burst that is stretched may no longer beat chance, so a rise is never quick.
+        let slew = if fall < 0 { SLEW } else { slew };
+        let most = if is_jump { fall.abs() } else { (now - self.slewed_at).max(0) / slew };
         self.offset = self.offset + -fall.clamp(-most, most);
         self.slewed_at =
             if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };
-        is_jump && self.filled > LONG_AGO
+        let ([last, left], began) = self.left;
+        if is_jump || now - began >= SECOND {
+            self.left = ([self.offset - target, if is_jump { 0 } else { last }], now);
+        }
+        (fall > tolerated && self.filled > LONG_AGO).then_some(Fall { size: fall, sudden: fall - left })
+    }
+
+    /// Fences off the time that a fall would fill again.
+    pub(super) fn fence_off(&mut self, fall: Ms) {
+        self.raise(self.filled, 0);
+        self.fence.aged += fall;
+    }
+
+    /// Takes the estimate, and returns by how much it has lately risen, unless it has since fallen by more.
+    #[inline]
+    pub(super) fn risen(&mut self, target: Offset, now: Ms) -> Ms {
+        let (base, rise, at) = self.rise;
+        let rise = rise.max(target - base);
+        let stands = rise > EXACT && base - target <= STEADY && now - at <= UNDONE_IN;
+        self.rise = if stands { (base, rise, at) } else { (target, 0, now) };
+        self.rise.1
+    }
+
+    /// A steady clock has stepped ahead, and left stamps unused. Closing that gap at once keeps a burst in one piece.
+    pub(super) fn close_gap(&mut self, gap: Ms) {
+        self.offset = self.offset + if (1..STEADY).contains(&gap) { -gap } else { 0 };
+    }
+
+    /// Follows a step back that a header has proved. No fall undoes that.
+    pub(super) fn restart(&mut self, back: Ms, lag: Ms, now: Ms) {
+        self.raise(now.max(self.filled), 0);
+        self.set_back(back, lag);
+        self.rise = (self.offset, 0, now);
+    }
+
+    /// Follows a step back that no header showed.
+    pub(super) fn rise_to(&mut self, offset: Offset, lag: Ms) {
+        let back = (offset - self.offset).max(0);
+        self.gaps += back;
+        self.set_back(back, lag);
     }
 
     /// Fences off the time up to `through`. `back` is how far the clock may have been set back.
@@ -84,7 +149,7 @@ impl Placement {
 
     /// The clock was set back by `back`. Flows that were stamped before then land that much too late, unless they are
     /// too young for that to be believed.
-    pub(super) fn set_back(&mut self, back: Ms, lag: Ms) {
+    fn set_back(&mut self, back: Ms, lag: Ms) {
         (self.offset, self.unused) = (self.offset + back, self.unused + back.max(0));
         if self.fence.stands() && back <= lag + 2 * SECOND {
             self.raise(self.fence.through + back.min(lag + SECOND), back);

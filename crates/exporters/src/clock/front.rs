@@ -4,8 +4,8 @@
 //! therefore a bound on any step that the headers hide. The front also stands still while records keep coming, which a
 //! delay does not cause. It does that by chance too, or when a flood ends, so the stream waits to see whether it returns.
 
-use super::HARMLESS;
 use super::scale::{Offset, Stamp};
+use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND};
 use crate::usual::Usual;
@@ -16,8 +16,11 @@ const PATIENCE: Ms = 2_050;
 const GRACE: Ms = 450;
 /// Each datagram that moves the front forgives this much of its standing, so that a growing delay adds up to nothing.
 pub(super) const CREDIT: Ms = 50;
-/// With one record a second for this much of disorder, a front that is only unlucky is sure to return.
-const DISORDER_PER_RECORD: Ms = 30;
+/// A [`Front::surprise`] that chance often gives, and one that it does not.
+pub(super) const LUCK: Ms = 7;
+pub(super) const SURE: Ms = 11;
+/// A router with more flows in a second than this, and pauses between them, goes by a timer and not by a full datagram.
+const BUSY: Ms = 50;
 /// Long enough to show the disorder of a few flows.
 const ROUND: Ms = 2 * SECOND;
 /// A step is decided on within this time.
@@ -30,12 +33,34 @@ pub(super) struct Suspicion {
     /// The front's distance from arrival before it stood still.
     pub(super) usual: Offset,
     /// The records of the last second of the wait.
-    records: Ms,
+    pub(super) records: Ms,
+    /// The least that it has been late by in that second.
+    pub(super) late: Ms,
+}
+
+/// When a flow last ended much further behind the front than is usual.
+#[derive(Clone, Copy)]
+pub(super) struct Recession {
+    pub(super) at: Ms,
+    pub(super) by: Ms,
 }
 
 pub(super) struct Front {
     stamp: Stamp,
     arrived: Ms,
+    moved_at: Ms,
+    /// By how much a burst may come sooner than the usual pause.
+    usual_sooner: Usual,
+    soon_at: Ms,
+    /// By how much the last datagram left it later than usual. A burst that beats its timer makes it a second early.
+    pub(super) deviation: Ms,
+    /// When it last left a long stretch of stamps unused, as a step ahead makes it do.
+    pub(super) leapt_at: Ms,
+    /// The records of the present round, and those in a second of the last two.
+    records: Ms,
+    rates: [Ms; 2],
+    /// For how long it may stand still. A slow timer shows a step whole, and makes each wait a long one.
+    patience: Ms,
     /// For how long records have come without moving it.
     pub(super) standing: Ms,
     usual_standing: Usual,
@@ -45,8 +70,7 @@ pub(super) struct Front {
     /// The greatest disorder of the present round, and that of earlier ones. A step or two hardly raise the latter.
     round: (Ms, Ms),
     usual_disorder: Option<RecentMax>,
-    /// When a flow last ended much further behind than is usual, and by how much.
-    pub(super) receded: (Ms, Ms),
+    pub(super) receded: Recession,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
     pub(super) suspicion: Option<Suspicion>,
@@ -57,13 +81,21 @@ impl Front {
         Self {
             stamp,
             arrived,
+            moved_at: arrived,
+            deviation: 0,
+            soon_at: LONG_AGO,
+            usual_sooner: Usual::new(arrived),
+            leapt_at: LONG_AGO,
+            records: 0,
+            rates: [0; 2],
+            patience: HARMLESS,
             standing: 0,
             usual_standing: Usual::new(arrived),
             disorder: RecentMax::new(MEMORY, arrived),
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
-            receded: (LONG_AGO, 0),
+            receded: Recession { at: LONG_AGO, by: 0 },
             nearest: [Offset::between(stamp, arrived); 2],
             suspicion: None,
         }
@@ -78,21 +110,39 @@ impl Front {
         usual_pause: Ms,
     ) -> Stamp {
         let (before, mut latest, mut behind, mut records) = (self.stamp, Stamp(LONG_AGO), 0, 0);
+        let mut leap = 0;
         for end in ends {
+            leap = leap.max(end - before.max(latest));
             latest = latest.max(end);
             (behind, records) = (behind.max(before.max(latest) - end), records + 1);
         }
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };
         self.gap.observe(gap.min(SECOND), arrived);
+        let expected = pause.min(usual_pause.max(self.gap.get()));
         self.standing =
-            (self.standing + pause.min(usual_pause) - advance - advance.min(pause).min(CREDIT)).max(0);
+            (self.standing + expected - advance - (advance / 2).min(arrived - self.moved_at).min(CREDIT))
+                .max(0);
+        self.moved_at = if advance > 0 { arrived } else { self.moved_at };
+        self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
+        self.records += records;
         (self.stamp, self.arrived) = (before + advance, arrived);
+        self.leapt_at =
+            if leap > SECOND / 2 && leap * self.rate() > SURE * SECOND { arrived } else { self.leapt_at };
+        let sooner = if pause > EXACT { usual_pause - pause } else { 0 };
+        let is_soon = sooner > self.usual_sooner.get() + HARMLESS && self.rate() > BUSY;
+        self.usual_sooner.observe(sooner, arrived);
+        self.soon_at = if is_soon { arrived } else { self.soon_at };
+        self.deviation =
+            if self.soon_at + EXACT >= arrived { -SECOND } else { self.distance() - self.usual_distance() };
         self.observe_disorder(behind, arrived);
         let distance = self.distance();
         self.nearest[0] = self.nearest[0].min(distance);
         if let Some(suspicion) = &mut self.suspicion {
-            suspicion.records += if arrived - suspicion.since > PATIENCE - SECOND { records } else { 0 };
+            if arrived - suspicion.since > PATIENCE - SECOND {
+                suspicion.records += records;
+                suspicion.late = suspicion.late.min(distance - suspicion.usual);
+            }
             if advance > 0 && distance - suspicion.usual <= HARMLESS + CREDIT {
                 (self.suspicion, self.standing) = (None, 0);
             }
@@ -103,13 +153,14 @@ impl Front {
     fn observe_disorder(&mut self, behind: Ms, now: Ms) {
         self.disorder.observe(behind, now);
         let most = self.usual_disorder.as_ref().map_or(Ms::MAX, |usual| usual.get() * 3 / 2 + CREDIT);
-        if behind > most {
-            self.receded = (now, self.disorder.get());
+        if behind > most && self.rate() > 0 {
+            self.receded = Recession { at: now, by: self.disorder.get() };
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
             let seen = (self.round.1 + self.gap.get()).min(most);
             self.usual_disorder.get_or_insert(RecentMax::new(4 * MEMORY, now)).observe(seen, now);
+            self.rates = [std::mem::take(&mut self.records) * SECOND / (now - self.round.0), self.rates[0]];
             (self.round, self.nearest) = ((now, 0), [self.distance(), self.nearest[0]]);
         }
     }
@@ -121,7 +172,7 @@ impl Front {
 
     /// Whether it has stood still for longer than is usual, and has not returned.
     pub(super) fn is_behind(&self) -> bool {
-        self.suspicion.is_some() || self.standing > HARMLESS.max(self.usual_standing.get() * 5 / 4)
+        self.suspicion.is_some() || self.standing > self.patience.max(self.usual_standing.get() * 5 / 4)
     }
 
     /// Its distance from arrival, and the least of the last few seconds.
@@ -138,23 +189,28 @@ impl Front {
         (self.nearest, self.suspicion, self.standing) = (self.nearest.map(|nearest| nearest + back), None, 0);
     }
 
-    /// Whether flows came so thinly in the last second of a wait that the front is late for want of them.
-    pub(super) fn is_thin(&self, wait: Suspicion) -> bool {
-        wait.records * DISORDER_PER_RECORD <= self.disorder.get().min(SECOND)
+    /// Its flows in a second, before any rise of the last second or two.
+    pub(super) fn rate(&self) -> Ms {
+        self.rates[0].min(self.rates[1])
     }
 
-    /// By how much it is late after a wait, if chance cannot explain that. Among flows in no order, the chance that
-    /// none of the last `late` has left is about exp(-rate * late² / (2 * disorder)).
-    pub(super) fn surely_late(&self, wait: Suspicion) -> Option<Ms> {
-        let late = (self.distance() - wait.usual).clamp(0, MEMORY);
-        let disorder = self.disorder.get().clamp(1, SECOND);
-        (wait.records * late * late.min(2 * disorder) > 20 * SECOND * disorder).then_some(late)
+    /// Whether it has few flows at present.
+    pub(super) fn is_thin(&self) -> bool {
+        self.rates[0].max(self.records * SECOND / ROUND) <= BUSY
+    }
+
+    /// How unlikely it is that flows in no order leave the front this late by chance, as a negative logarithm. `rate` is
+    /// their number in a second, and none of the last `late` milliseconds' worth may have left.
+    pub(super) fn surprise(&self, late: Ms, rate: Ms) -> Ms {
+        let (late, disorder) = (late.clamp(0, MEMORY), self.disorder.get().clamp(1, SECOND));
+        rate * late * late / (2 * SECOND * disorder)
     }
 
     /// Gives the wait that ends now without the front's return, if there is one.
     pub(super) fn handle_time(&mut self, now: Ms, is_heard: bool) -> Option<Suspicion> {
         if self.suspicion.is_none() && self.is_behind() {
-            self.suspicion = Some(Suspicion { since: now, usual: self.usual_distance(), records: 0 });
+            self.suspicion =
+                Some(Suspicion { since: now, usual: self.usual_distance(), records: 0, late: MEMORY });
         }
         if now - self.arrived < HARMLESS && self.suspicion.is_none_or(|suspicion| suspicion.since == now) {
             self.usual_standing.observe(self.standing, now);

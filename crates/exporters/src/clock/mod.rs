@@ -17,19 +17,22 @@
 
 mod ceiling;
 mod dial;
+mod disturbance;
 mod estimate;
 mod fence;
 mod front;
 mod scale;
+mod steps;
 
 pub(crate) use self::ceiling::Ceiling;
 use self::dial::Dial;
+use self::disturbance::Disturbance;
 use self::estimate::Estimate;
 pub(crate) use self::fence::Fence;
 use self::fence::{COARSE_SLEW, Placement, QUICK_SLEW, SLEW};
-use self::front::{CREDIT, Front, MEMORY};
+use self::front::{Front, LUCK, MEMORY, SURE};
 pub(crate) use self::scale::{Offset, Stamp};
-use crate::pace::RecentMax;
+use self::steps::{AFTERMATH, FOLLOWED_IN, Steps};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -39,6 +42,8 @@ pub(crate) const STEADY: Ms = 100;
 pub(crate) const EXACT: Ms = 50;
 /// A flow that ends further than this from its sending has no believable time.
 pub(crate) const BELIEVABLE: Span = Span { from: -600 * SECOND, to: SECOND };
+/// A step back that is this short cannot lift three quarters of a limit over it.
+const HARMLESS: Ms = 150;
 /// The quickest datagrams take up to this long. Where that and whole seconds could together make records over [`EXACT`]
 /// late, they are placed up to this much earlier.
 const PATH: Ms = 20;
@@ -46,18 +51,10 @@ const PATH: Ms = 20;
 const LONGEST_TICK: Ms = 1_200;
 /// A new one's flows wait this long for the tick. If it has not come by then it is about to, which says as much.
 const FIRST_WAIT: Ms = 910;
-/// A step back that is this short cannot lift three quarters of a limit over it.
-const HARMLESS: Ms = 150;
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
-/// A step's windows are partial for this long, since it may have taken a delay into the offset.
-const FOLLOWED_IN: Ms = 4_900;
-/// A step ahead can make a delay seem over. If the delay is draining, the offset falls within this time.
-const AFTERMATH: Ms = 2 * SECOND;
-/// A step takes any delay into the offset. Windows wait this long to see whether the delay ends.
-const ABSORBED: Ms = 8_500;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
-const ODD_MEMORY: Ms = 600 * SECOND;
+const HABIT: Ms = 30 * SECOND;
 
 /// When a datagram came, and what is usual for its stream.
 #[derive(Clone, Copy)]
@@ -76,11 +73,11 @@ pub(crate) struct Scale {
     pub(crate) header: Ms,
     pub(crate) lateness: Ms,
     pub(crate) fence: Fence,
-    /// The step back that may be hiding, unless it would be harmless.
+    /// The longest stretch of stamps that a step back may have crowded, unless it would be harmless.
     pub(crate) hidden: Option<Ms>,
     /// The gaps that following steps back has left in the placed time, added up.
-    pub(crate) raised: Ms,
-    /// A flow with an unbelievable end may have been stamped by a clock that has since stepped.
+    pub(crate) gaps: Ms,
+    /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
 }
 
@@ -89,38 +86,16 @@ pub(crate) struct Clock {
     estimate: Estimate,
     placement: Placement,
     front: Option<Front>,
+    disturbance: Disturbance,
+    steps: Steps,
     usual_pause: Ms,
     first_heard: Ms,
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
-    /// The last unusual pause in arrivals.
-    pause: Span,
-    /// A step back could be hiding. That ends between these two moments, once the front is on time.
-    disturbance: Option<Span>,
-    /// How far the front is behind the arrivals outside disturbances.
-    usual_lag: Ms,
-    /// The most that it has been later than that since it was last calm.
-    lateness: Ms,
-    /// The length of the unusual pauses since the stream was last calm.
-    paused: Ms,
-    /// Windows from its start on are not yet known to be right. They are at its end, unless the offset jumps by then.
-    doubt: Span,
-    /// When a datagram last came late, and the latest that one has been since they began to be.
-    late: (Ms, Ms),
-    /// The front has been late by this much since then, and the next datagram is to follow it.
+    /// When the front stood still, and how late it has stayed. The next datagram follows that step.
     front_stepped: Option<(Ms, Ms)>,
-    /// The estimate has fallen by a step, and no record has been placed by it yet.
-    has_fallen: bool,
-    remainder: Ms,
-    raised: Ms,
     /// When flows with unbelievable ends began to come, and when they last did.
-    odd: Span,
-    /// Until then the offset has only just jumped, and lateness cannot be measured against it.
-    shaken_until: Ms,
-    /// The longest that stamps have lately stood still while datagrams kept their pace.
-    stood: RecentMax,
-    /// The time whose traffic a step may have misplaced, until the stream takes note.
-    pub(crate) stepped: Option<Span>,
+    unbelievable: Span,
 }
 
 impl Clock {
@@ -132,24 +107,13 @@ impl Clock {
             dial,
             estimate,
             front: None,
+            disturbance: Disturbance::NONE,
+            steps: Steps::new(arrived),
             usual_pause: SECOND,
             first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
-            pause: Span::at(LONG_AGO),
-            disturbance: None,
-            usual_lag: 0,
-            lateness: 0,
-            paused: 0,
-            doubt: Span::at(LONG_AGO),
-            late: (LONG_AGO, 0),
             front_stepped: None,
-            has_fallen: false,
-            remainder: 0,
-            raised: 0,
-            odd: Span::at(LONG_AGO),
-            shaken_until: LONG_AGO,
-            stood: RecentMax::new(MEMORY, arrived),
-            stepped: None,
+            unbelievable: Span::at(LONG_AGO),
         }
     }
 
@@ -182,7 +146,8 @@ impl Clock {
 
     /// How closely its records are placed.
     pub(crate) fn precision(&self) -> Ms {
-        self.coarseness() + (self.placement.offset - self.estimate.offset).max(0)
+        let placed = self.placement.offset;
+        self.coarseness() + (placed - self.estimate.offset).max(self.target() - placed).max(0)
     }
 
     pub(crate) fn offset(&self) -> Offset {
@@ -191,11 +156,16 @@ impl Clock {
 
     /// Since when a step back may have misplaced its records.
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
-        (self.doubt.to > self.dial.newest_arrived).then_some(self.doubt.from)
+        self.steps.doubted_since(self.dial.newest_arrived)
+    }
+
+    /// The time whose traffic steps may have misplaced since this was last asked.
+    pub(crate) fn take_step(&mut self) -> Option<Span> {
+        self.steps.spoiled.take()
     }
 
     pub(crate) fn is_disturbed(&self) -> bool {
-        self.disturbance.is_some()
+        self.disturbance.is_on()
     }
 
     /// Whether records must wait for a new clock's first tick.
@@ -216,7 +186,7 @@ impl Clock {
 
     /// A jump hides whether the front would have returned.
     pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
-        self.disturb(now, now);
+        self.disturbance.extend(now, now);
     }
 
     /// No delay makes the headers run back while the sequence runs on.
@@ -235,76 +205,67 @@ impl Clock {
     /// Takes in a datagram, with each flow's end relative to its header.
     #[inline]
     pub(crate) fn observe(&mut self, header: Stamp, ends: impl Iterator<Item = Ms>, arrival: Arrival) {
-        let (now, runs_back) = (arrival.at, self.runs_back(header, arrival));
+        let (Arrival { at: now, order, lag, .. }, runs_back) = (arrival, self.runs_back(header, arrival));
         // A backlog that comes out of order shows a step back by an older datagram with a later header.
-        if arrival.order == Order::Late && self.age(header) < -STEADY && now - self.pause.to < SECOND {
+        if order == Order::Late && self.age(header) < -STEADY && now - self.steps.pause.to < SECOND {
             self.placement.raise((self.placement.offset.moment_of(header) + self.grain()).min(now), SECOND);
-            self.note_step(Span { from: self.pause.from, to: now });
+            self.steps.spoil_doubted(Span::at(now), lag, now);
         }
-        if arrival.order == Order::Late || (header < self.dial.newest && !runs_back) {
+        if order == Order::Late || (header < self.dial.newest && !runs_back) {
             return;
         }
-        let (last_heard, advance) = (self.dial.newest_arrived, header - self.dial.newest);
-        self.observe_pause(last_heard, arrival);
-        self.dial.advance(header, now);
-        if runs_back {
-            self.front = None;
+        let (pause, advance) = (now - self.dial.newest_arrived, header - self.dial.newest);
+        let (before, was_late) = (self.estimate.offset, self.estimate.late_since);
+        // The pauses that a delay makes are not usual.
+        self.usual_pause = arrival.pause.min(if was_late.is_some() { self.usual_pause } else { Ms::MAX });
+        let unusual = pause - self.usual_pause;
+        self.steps.note_pause(unusual, now);
+        if unusual > HARMLESS {
+            // A backlog that takes longer than this to drain is too slow to hide anything.
+            self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
+            self.steps.doubt(now - pause, now, if self.dial.whole_seconds { AFTERMATH } else { 0 });
         }
+        self.dial.advance(header, now);
+        self.front.take_if(|_| runs_back);
         let latest_end = self.observe_flows(header, ends, runs_back, now);
-        if !self.dial.whole_seconds || self.dial.ticked_at - self.dial.ticked_after <= STEADY {
+        if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
         }
-        let (bounds, before, was_late) =
-            (self.dial.bounds(latest_end), self.estimate.offset, self.estimate.late_since);
+        let bounds = self.dial.bounds(latest_end);
         if runs_back || !self.runs() {
             self.estimate = Estimate::new(bounds, now);
         } else {
-            self.has_fallen |= self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), now);
+            let blur = if self.dial.tick_seen_within() <= EXACT { 0 } else { self.coarseness() };
+            self.estimate.observe(
+                bounds,
+                blur.max(STEADY - 1),
+                !(self.disturbance.is_on() && self.steps.has_paused(now)),
+                now,
+            );
         }
-        let front_stepped = self.front_stepped.take();
         if runs_back {
-            self.placement.raise(now.max(self.placement.filled), 0);
-            self.placement.set_back(self.estimate.offset - before, arrival.lag);
-            return self.note_jump(SECOND / 2, now, arrival.lag);
+            self.placement.restart(self.estimate.offset - before, lag, now);
+            self.front_stepped = None;
+            self.note_jump(SECOND / 2, true, now, lag);
+            self.disturbance.shake(now, lag, false);
+        } else if was_late.or(self.estimate.late_since).is_some() || self.front_stepped.is_some() {
+            self.observe_lateness(bounds.low - self.estimate.offset, was_late, (pause, advance), arrival);
         }
-        if let Some(since) = self.estimate.late_since {
-            let late = bounds.low - self.estimate.offset;
-            self.late = (now, late.max(if was_late.is_some() { self.late.1 } else { 0 }));
-            self.disturb(now, now + MEMORY);
-            self.doubt((since - self.grain() - STEADY).min(now - late), now + AFTERMATH);
-            if !self.dial.whole_seconds {
-                self.note_short_advance((now - last_heard).min(self.usual_pause) - advance, now);
-            }
-        } else if was_late
-            .is_some_and(|since| now - since > SECOND / 4 && self.is_step(self.late.1, since, now))
+        if !self.dial.whole_seconds && unusual <= 0 && before - self.estimate.offset > PATH {
+            self.placement.close_gap((advance - self.usual_pause).min(before - self.estimate.offset));
+        }
+        if self.estimate.is_draining() {
+            self.steps.prolong(now);
+        }
+        if bounds.high - self.estimate.offset < STEADY {
+            self.steps.note_on_time();
+        }
+        if self.front.as_ref().is_some_and(|front| front.receded.at == now && front.receded.by > 2 * HARMLESS)
         {
-            // A step ahead has undone it.
-            self.note_step(Span { from: self.doubt.from - arrival.lag, to: now - self.grain() });
+            self.disturbance.extend(now + SECOND, now + MEMORY);
         }
-        let rise = self.estimate.rise();
-        let level = self.estimate.late_since.filter(|_| self.estimate.is_level()).map(|since| (since, rise));
-        if let Some((since, late)) =
-            front_stepped.or(level).filter(|(since, late)| self.is_step(*late, *since, now))
-        {
-            self.follow_step_back(rise.clamp(0, late + STEADY), late, since, arrival.lag, now);
-        } else if self.estimate.has_lasted(now) {
-            self.follow_step_back(rise, rise, LONG_AGO, arrival.lag, now);
-        }
-    }
-
-    fn observe_pause(&mut self, last_heard: Ms, Arrival { at: now, pause, .. }: Arrival) {
-        // The pauses that a delay makes are not usual.
-        self.usual_pause =
-            if self.estimate.late_since.is_some() { self.usual_pause.min(pause) } else { pause };
-        let length = now - last_heard - self.usual_pause;
-        if self.estimate.late_since.is_none() && now - self.pause.to > 2 * SECOND {
-            self.paused = 0;
-        }
-        if length > STEADY {
-            self.paused += length;
-            self.pause = Span { from: now - length, to: now };
-            // A backlog that takes longer than this to drain is too slow to hide anything.
-            self.disturb(now, now + 2 * SECOND + 4 * length.min(MEMORY));
+        if self.estimate.offset - before > EXACT && was_late.is_some() {
+            self.steps.spoil_doubted(Span::at(now), lag, now);
         }
     }
 
@@ -319,187 +280,196 @@ impl Clock {
     ) -> Option<Stamp> {
         // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
         let ahead = if ran_back { 0 } else { now - self.estimate.offset.moment_of(header) };
-        let believable = BELIEVABLE.from..ahead.max(BELIEVABLE.to);
-        let odd = &mut self.odd;
+        let grain = self.grain();
+        let (believable, seen) = (BELIEVABLE.from..ahead.max(BELIEVABLE.to), &mut self.unbelievable);
         let is_believable = |end: &Ms| {
             if !believable.contains(end) {
-                *odd = Span { from: if now - odd.to < ODD_MEMORY { odd.from } else { now }, to: now };
+                *seen = Span { from: if now - seen.to < HABIT { seen.from } else { now }, to: now };
             }
             believable.contains(end)
         };
-        let mut ends = ends.filter(is_believable).map(|end| header + end).peekable();
+        // Just after a jump, a flow that ends after its header was stamped before it.
+        let last = if ran_back || now < self.disturbance.shaken_until { grain } else { Ms::MAX };
+        let mut ends =
+            ends.filter(is_believable).filter(|end| *end <= last).map(|end| header + end).peekable();
         let first = *ends.peek()?;
-        if self.front.is_none() && self.placement.filled == LONG_AGO && self.dial.watched_for() < 2 * SECOND {
+        if self.front.is_none()
+            && self.placement.filled == LONG_AGO
+            && self.dial.watched_for() < 2 * SECOND
+            && self.dial.tick_seen_within() > SECOND / 2
+        {
             self.starting_until = Some(now + FIRST_WAIT);
         }
         Some(self.front.get_or_insert_with(|| Front::new(first, now)).observe(ends, now, self.usual_pause))
     }
 
-    /// A fine header has advanced by this much less than the time since the last.
-    fn note_short_advance(&mut self, short: Ms, now: Ms) {
-        self.stood.observe(short, now);
-        if short > HARMLESS && self.front.is_none() {
-            // Samples have no ends that the ceiling could go by.
-            self.placement.raise(self.placement.filled, 0);
+    /// Takes a datagram that is `late`, or follows one that was, and follows a step back if that is the cause.
+    #[cold]
+    fn observe_lateness(
+        &mut self,
+        late: Ms,
+        was_late: Option<Ms>,
+        (pause, advance): (Ms, Ms),
+        arrival: Arrival,
+    ) {
+        let Arrival { at: now, lag, .. } = arrival;
+        if let Some(since) = self.estimate.late_since {
+            self.disturbance.extend(now, now + MEMORY);
+            self.steps.note_late(late, since - self.grain() - STEADY, now);
+            let stood = if self.dial.whole_seconds { 0 } else { pause.min(self.usual_pause) - advance };
+            self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
+            if stood > HARMLESS * if self.front.is_some() { 2 } else { 1 } {
+                // The header has all but proved a step, and samples have no ends that the ceiling could go by.
+                let header = self.placement.offset.moment_of(self.dial.newest);
+                self.placement.raise(self.placement.filled.max(header + stood), stood);
+            }
+        } else if let Some(since) = was_late.filter(|since| now - since > SECOND / 4) {
+            // A step ahead can undo a step back, or hide a delay.
+            if self.is_step(self.steps.latest, since, now) {
+                self.steps.spoil_doubted(Span::at(now - self.grain()), lag, now);
+            } else if pause - self.usual_pause <= STEADY && advance - self.grain() - self.usual_pause > EXACT
+            {
+                self.steps.absorb(now);
+            }
         }
-    }
-
-    /// Whether a lateness is the clock's doing. A delay begins with a pause, or grows by degrees, and leaves flows in
-    /// their order. A step does none of that.
-    fn is_step(&self, rise: Ms, since: Ms, now: Ms) -> bool {
-        let is_idle = self.dial.whole_seconds && self.front.is_none();
-        let has_stood = now - since < MEMORY
-            && rise <= SECOND + 2 * self.usual_pause + STEADY
-            && 2 * self.paused < rise
-            && (is_idle || self.stood.get() >= ((rise - CREDIT) / 2).max(rise * 3 / 4 - STEADY));
-        let has_receded = self.front.as_ref().is_some_and(|front| {
-            let (at, by) = front.receded;
-            at > since - 2 * SECOND && rise <= by + STEADY
-        });
-        has_stood || has_receded
-    }
-
-    fn follow_step_back(&mut self, rise: Ms, late: Ms, since: Ms, lag: Ms, now: Ms) {
+        let rise = self.estimate.rise();
+        let level = self.estimate.late_since.filter(|_| self.estimate.is_level()).map(|since| (since, rise));
+        let step = self
+            .front_stepped
+            .take()
+            .or(level)
+            .filter(|(since, late)| *late <= STEADY + PATH / 2 || self.is_step(*late, *since, now));
+        let Some((since, late)) = step.or(self.estimate.has_lasted(now).then_some((LONG_AGO, rise))) else {
+            return;
+        };
+        let rise = rise.clamp(0, late + STEADY);
         self.estimate.raise(rise, now);
         self.front.iter_mut().for_each(|front| front.follow(late));
-        (self.lateness, self.usual_lag) = (0, self.usual_lag + late - rise);
-        let back = (self.estimate.offset - self.placement.offset).max(0);
-        self.placement.set_back(back, lag);
-        self.raised += back;
-        // A router that turns its flows' times into times of day as they leave has moved them back by the step.
-        let moved = if self.dial.whole_seconds { rise.min(SECOND - 2 * STEADY) } else { 0 };
-        let from = self.doubted_since().unwrap_or(now) - moved - lag;
-        // Flows from before a jump make the front stand still too, and that step has been noted.
-        let to = if since > self.shaken_until { since - self.grain() + FOLLOWED_IN } else { now };
-        self.note_step(Span { from, to: to.max(now) });
-        self.doubt.to = now;
+        self.disturbance.follow(late - rise);
+        self.placement.rise_to(self.estimate.offset, lag);
+        let to = now.max(since - self.grain() + FOLLOWED_IN);
+        self.steps.spoil_doubted(Span { from: now, to }, lag, now);
+        self.steps.settle(now);
     }
 
-    /// The offset has jumped. The step may have gone unseen for as long as `unseen`, or since a pause began.
-    fn note_jump(&mut self, unseen: Ms, now: Ms, lag: Ms) {
-        let paused = (now - self.pause.to < SECOND).then_some(self.pause.from);
-        let from = self.doubted_since().into_iter().chain(paused).fold(now - unseen, Ms::min) - lag;
-        self.note_step(Span { from, to: now - self.usual_pause - self.grain() + FOLLOWED_IN });
-        self.placement.fence.earliest = from;
-        if now - self.late.0.max(self.pause.to) < AFTERMATH {
-            self.doubt = Span { from: now, to: now + ABSORBED };
-        }
-        self.shaken_until = now + lag.min(2 * SECOND) + SECOND;
-        self.disturb(self.shaken_until, self.shaken_until + MEMORY);
+    /// Whether a lateness is the clock's doing. No delay puts flows out of their order.
+    fn is_step(&self, late: Ms, since: Ms, now: Ms) -> bool {
+        let could_hide = now - since < MEMORY && late <= SECOND + 2 * self.usual_pause + STEADY;
+        let mut receded = self.front.iter().map(|front| front.receded);
+        // A small lateness costs little if it is mistaken, and among few flows in no order the front often stands still.
+        let is_luck = |front: &Front| {
+            late > 2 * HARMLESS && front.surprise(self.steps.stood.get(), front.rate()) < LUCK
+        };
+        (could_hide
+            && self.steps.is_sudden(late)
+            && !(self.dial.whole_seconds && self.front.as_ref().is_none_or(is_luck)))
+            || receded.any(|receded| receded.at > since - 2 * SECOND && late <= 2 * receded.by + STEADY)
     }
 
-    fn doubt(&mut self, from: Ms, to: Ms) {
-        let span = Span { from, to };
-        self.doubt = if self.doubt.to > self.dial.newest_arrived { self.doubt.cover(span) } else { span };
-    }
-
-    fn note_step(&mut self, affected: Span) {
-        self.stepped = Some(self.stepped.map_or(affected, |earlier| earlier.cover(affected)));
-    }
-
-    /// Begins or lengthens a disturbance.
-    fn disturb(&mut self, at_least: Ms, at_most: Ms) {
-        let ends = self.disturbance.unwrap_or(Span::at(LONG_AGO));
-        self.disturbance = Some(Span { from: ends.from.max(at_least), to: ends.to.max(at_most) });
-    }
-
-    /// By how much the front is later than is usual.
-    fn lateness(&self) -> Ms {
-        self.front.as_ref().map_or(0, |front| front.distance() - self.estimate.offset - self.usual_lag)
+    /// The offset has jumped, by a step that may have gone unseen for this long.
+    fn note_jump(&mut self, unseen: Ms, is_new: bool, now: Ms, lag: Ms) {
+        let to = if is_new { now - self.usual_pause - self.grain() + FOLLOWED_IN } else { now };
+        let sent = Span { from: now - unseen, to };
+        self.placement.fence.earliest = self.steps.spoil_doubted(sent, lag, now);
+        self.steps.absorb(now);
     }
 
     pub(crate) fn handle_time(&mut self, now: Ms) {
         self.starting_until.take_if(|until| now >= *until);
-        let is_waiting = self.is_waiting();
-        if is_waiting {
-            self.disturbance.iter_mut().for_each(|ends| ends.from = ends.from.max(now + EXACT));
-        }
-        let is_on_time = self.estimate.late_since.is_none() && self.lateness() <= STEADY;
-        self.disturbance.take_if(|ends| now > if is_on_time { ends.from } else { ends.to });
-        if let Some(front) =
-            self.front.as_ref().filter(|_| self.disturbance.is_none() || now < self.shaken_until)
-        {
-            self.usual_lag = front.usual_distance() - self.estimate.offset;
-            self.lateness = if is_waiting { self.lateness } else { 0 };
-        }
-        self.lateness = self.lateness.max(self.lateness());
+        let (is_late, waits, grain) = (self.estimate.late_since.is_some(), self.is_waiting(), self.grain());
+        self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
         // A fine header shows any step by itself, so only whole seconds go by the front.
-        let Some(front) = self.front.as_mut().filter(|_| self.dial.whole_seconds) else {
-            return self.stood.observe(0, now);
-        };
-        self.stood.observe(front.standing, now);
-        let suspicion = front.suspicion;
+        let front = self.front.as_mut().filter(|_| grain > 0);
+        self.steps.stood.observe(front.as_ref().map_or(0, |front| front.standing), now);
+        let Some(front) = front else { return };
+        self.disturbance.observe_front(front, now);
+        // A router that turns its flows' times into times of day as they leave moves them back by the step.
+        let doubted = front.suspicion.map(|wait| wait.since - HARMLESS - front.standing.min(SECOND));
         let is_heard = now - self.dial.newest_arrived <= SECOND;
-        if let Some(wait) = front.handle_time(now, is_heard) {
-            if is_heard
-                && self.estimate.late_since.is_none()
-                && front.is_thin(wait)
-                && now > self.shaken_until
-            {
-                self.disturbance = None;
-            } else {
-                self.front_stepped = front.surely_late(wait).map(|late| (wait.since, late));
-                self.disturb(now, now + 2 * SECOND);
+        match front.handle_time(now, is_heard) {
+            // It is late only for want of traffic.
+            Some(wait) if is_heard && !is_late && front.surprise(wait.late, wait.records) < LUCK => {}
+            Some(wait) => {
+                // Flows from before a jump make the front stand still too, and a closely seen tick says more.
+                let is_sure = front.surprise(wait.late, wait.records) > SURE
+                    && wait.late * wait.records > SURE * SECOND;
+                let is_needed =
+                    self.usual_pause > EXACT + PATH && wait.since > self.disturbance.shaken_until + SECOND;
+                self.front_stepped = (is_sure && is_needed).then_some((wait.since, wait.late));
+                self.disturbance.extend(now, now + 2 * SECOND);
             }
+            None => {}
         }
-        if let Some(wait) = suspicion {
-            self.doubt(
-                wait.since - self.grain() - STEADY,
-                now + if self.front_stepped.is_some() { AFTERMATH } else { 0 },
-            );
+        if let Some(from) = doubted {
+            self.steps.doubt(from, now, if self.front_stepped.is_some() { 2 * SECOND } else { STEADY });
         }
     }
 
+    /// The offset by which records would best be placed.
+    fn target(&self) -> Offset {
+        self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH)
+    }
+
     /// Prepares to place a datagram's records.
+    #[inline]
     pub(crate) fn place(&mut self, header: Stamp, arrived: Ms, lag: Ms) -> Scale {
-        let target = self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH);
+        let target = self.target();
+        let risen = self.placement.risen(target, arrived);
         if !self.runs() {
             self.placement.offset = Offset::between(header, arrived);
         } else if self.dial.whole_seconds && self.front.is_none() {
             // Its whole seconds have stamped no flow, so there is nothing to keep apart.
             self.placement.offset = target;
         } else {
-            let is_coarse = self.coarseness() > EXACT + PATH;
-            let has_fallen = std::mem::take(&mut self.has_fallen);
-            let tolerated = if is_coarse && !has_fallen { 2 * (self.coarseness() + STEADY) } else { STEADY };
-            let is_quick =
-                arrived < self.shaken_until + 2 * SECOND || arrived - self.first_heard < FOLLOWED_IN;
-            let slew = if is_quick {
-                QUICK_SLEW
-            } else if is_coarse {
-                COARSE_SLEW
-            } else {
-                SLEW
-            };
-            let fall = self.placement.offset - target;
-            if self.placement.follow(target, tolerated, slew, lag, arrived) {
-                // Records that a coarse clock misplaced by less than this were as exact as it allows.
-                let is_within_precision = is_coarse && fall - self.remainder <= self.coarseness() + STEADY;
-                if !is_within_precision || self.doubted_since().is_some() || arrived < self.shaken_until {
-                    self.note_jump((self.grain() - fall).max(SECOND / 2), arrived, lag);
-                } else {
-                    self.disturb(arrived + SECOND, arrived + MEMORY);
-                }
-            }
-            self.remainder = self.placement.offset - target;
+            self.follow(target, risen, arrived, lag);
         }
-        let Placement { offset, fence, .. } = self.placement;
+        let Placement { offset, fence, gaps, .. } = self.placement;
+        let front = self.front.as_ref();
         Scale {
             header: offset.moment_of(header),
             lateness: offset - target,
             fence,
-            hidden: self.hidden(arrived),
-            raised: self.raised,
-            has_stepped: fence.stands() || (self.front.is_some() && arrived - self.odd.from < AFTERMATH),
+            hidden: front.and_then(|front| self.disturbance.hidden(front, self.estimate.offset, arrived)),
+            gaps,
+            has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }
     }
 
-    /// A step back is no longer than the flows' disorder, nor than the front's lateness.
-    fn hidden(&self, arrived: Ms) -> Option<Ms> {
-        let front = self.front.as_ref().filter(|_| self.disturbance.is_some())?;
-        let is_unknown = arrived <= self.shaken_until || arrived - front.receded.0 < SECOND;
-        let late = if is_unknown { Ms::MAX } else { self.lateness.max(self.lateness()) };
-        (late.min(front.reach()) > HARMLESS).then(|| front.reach())
+    /// Moves the placement towards the estimate. What a steady router could explain is slewed, and the rest is fenced.
+    fn follow(&mut self, target: Offset, risen: Ms, now: Ms, lag: Ms) {
+        let blur = Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0);
+        let has_leapt = self.front.as_ref().is_some_and(|front| front.leapt_at >= now);
+        let is_quick =
+            now < self.disturbance.shaken_until + 2 * SECOND || now - self.first_heard < FOLLOWED_IN;
+        let is_quick = is_quick || (blur == 0 && (risen > 0 || self.steps.was_late(now)));
+        let slew = match (is_quick, blur) {
+            (true, _) => QUICK_SLEW,
+            (false, 0) => SLEW,
+            (false, _) => COARSE_SLEW,
+        };
+        // A step that hid in a delay shows only as a small fall at its end, or undoes a rise.
+        let is_suspect = blur == 0
+            && (risen > STEADY
+                || self.steps.doubted_since(now + STEADY).is_some() && self.steps.was_late(now));
+        let tolerated =
+            if is_suspect { EXACT } else { STEADY } + if has_leapt { blur.min(SECOND / 2) } else { blur };
+        let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
+        // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
+        let is_undoing = (1..=SECOND + STEADY).contains(&risen);
+        let is_unfenced = is_undoing && self.front.as_ref().is_some_and(Front::is_thin);
+        if !is_unfenced {
+            self.placement.fence_off(fall.size);
+        }
+        self.disturbance.shake(now, lag, is_unfenced);
+        if fall.sudden > blur.max(EXACT) {
+            let unseen =
+                if is_undoing { self.grain() + SECOND } else { (self.grain() - fall.size).max(SECOND / 2) };
+            self.note_jump(unseen, !is_undoing, now, lag);
+        } else if self.steps.doubted_since(now + STEADY).is_some() {
+            // A coarse clock finds such a fall late. Its records were as exact as its health said, unless a delay hid it.
+            self.steps.spoil_doubted(Span::at(now), lag, now);
+            self.steps.doubt(now, now, 3 * SECOND);
+        }
     }
 
     /// Records have been placed up to this moment.

@@ -72,6 +72,7 @@ impl Exporters {
         if seen != Seen::Never {
             exporter.counters.duplicate_datagrams += 1;
             if seen == Seen::FromThisPort || !is_open || header.stream.source.port() != source.port() {
+                exporter.handle_repeat(&header, arrived);
                 return Ok(());
             }
             // Its stream still needs to see its number.

@@ -85,7 +85,7 @@ impl Batch<'_> {
             counted += count;
             if let Some(span) = placer.place_usual(record.times).filter(|_| is_usual) {
                 let is_evidence =
-                    is_evidence && self.ceiling.admit(span.to - placer.main.raised, packets(records), hidden);
+                    is_evidence && self.ceiling.admit(span.to - placer.main.gaps, packets(records), hidden);
                 extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
                 extent.add(span);
             } else {
@@ -126,12 +126,11 @@ impl Batch<'_> {
             flows.rate = lowest.get();
         }
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
-        if placed.span.to > placed.fence.through && !placed.is_astray {
-            flows.is_evidence &= self.ceiling.admit(
-                stamped.to - self.placer.main.raised,
-                packets(flows.records),
-                self.placer.hidden(),
-            );
+        let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
+        if beyond > 0.0 && !placed.is_astray {
+            let (end, packets) =
+                (stamped.to - self.placer.main.gaps, packets(flows.records) * beyond.min(1.0));
+            flows.is_evidence &= self.ceiling.admit(end, packets, self.placer.hidden());
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);
@@ -153,7 +152,7 @@ impl Batch<'_> {
         placed: &Placed<'_>,
         cx: &mut Context<'_, '_, F>,
     ) -> u64 {
-        let (&Placed { span, fence, is_astray, .. }, sent) = (placed, self.placer.sent);
+        let &Placed { span, fence, is_astray, .. } = placed;
         let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
         let part = beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
         // A step may have made the flow older than any that windows wait for.
@@ -161,7 +160,7 @@ impl Batch<'_> {
         let moved = |time: Ms| {
             if is_astray { time.max(earliest) } else { time.max(earliest.min(time + fence.aged)) }
         };
-        let to = if beyond > 0 { span.to } else { moved(span.to).min(sent.to) };
+        let to = if beyond > 0 { span.to } else { moved(span.to).min(self.placer.arrived) };
         let from = moved(span.from).min(to);
         if is_astray {
             self.steps.add(Reason::ClockStep, Span { from: from.min(to - self.lag), to }, 1.0);

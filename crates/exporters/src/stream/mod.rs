@@ -6,7 +6,7 @@ mod waits;
 
 use std::collections::VecDeque;
 
-use floodwall_flow::{Datagram, Skip, StreamId};
+use floodwall_flow::{Datagram, Header, Skip, StreamId};
 use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -119,6 +119,22 @@ impl Stream {
             && self.sequence.repeats(&numbers, arrived)
     }
 
+    /// Takes in a datagram with the same bytes as an earlier one. IPFIX messages with no records are all alike until
+    /// their header ticks, and they show how closely the tick has been seen.
+    pub(crate) fn observe_repeat(&mut self, header: &Header, arrived: Ms, router: &Router) {
+        if header.uptime_ms.is_none()
+            && self.timeline.age(header) == 0
+            && self.sequence.expects(header.sequence)
+        {
+            self.timeline.observe_header(header, self.arrival(arrived, Order::Unknown, router));
+            self.pace.observe(arrived, 0, 0);
+        }
+    }
+
+    fn arrival(&self, at: Ms, order: Order, router: &Router) -> Arrival {
+        Arrival { at, order, pause: self.pace.median_pause(), lag: self.lags.unsent(router) }
+    }
+
     /// Takes in a datagram's header and counters, and returns when it was sent.
     pub(crate) fn observe<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>) -> Span
     where
@@ -128,12 +144,7 @@ impl Stream {
         let order = self.sequence.order(&numbers, arrived);
         // Messages that use no number share one, so nothing shows whether they were overtaken.
         let proved = if order == Order::Next && numbers.step == Some(0) { Order::Unknown } else { order };
-        let arrival = Arrival {
-            at: arrived,
-            order: proved,
-            pause: self.pace.median_pause(),
-            lag: self.lags.unsent(cx.router),
-        };
+        let arrival = self.arrival(arrived, proved, cx.router);
         if !self.waiting.is_empty() && self.timeline.jumps(&datagram.header, arrival) {
             self.timeline.prepare_for_jump(arrived);
             self.release(cx);

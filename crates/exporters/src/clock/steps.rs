@@ -1,0 +1,118 @@
+//! Which windows a step has spoiled, and which cannot be called right yet.
+//!
+//! A late stream has been delayed, or its clock has stepped back. Its windows are in doubt until that is known. If the
+//! lateness ends by itself, it was a delay, and they are right. If the offset moves first, all of them are spoiled.
+
+use super::STEADY;
+use super::front::{CREDIT, MEMORY};
+use crate::pace::RecentMax;
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+
+/// A step's windows are partial for this long, since it may have taken a delay into the offset.
+pub(super) const FOLLOWED_IN: Ms = 4_900;
+/// A step ahead can make a delay seem over. If the delay is draining, the offset falls within this time.
+pub(super) const AFTERMATH: Ms = 2 * SECOND;
+/// After a step that met a delay, windows wait this long for the fall that shows the delay's end.
+const ABSORBED: Ms = 8_500;
+
+pub(super) struct Steps {
+    /// The traffic sent from its start on is in doubt. The doubt is over at its end.
+    doubt: Span,
+    /// The last unusual pause in arrivals, and the length of all those since the stream was last on time.
+    pub(super) pause: Span,
+    paused: Ms,
+    /// When a datagram last came late, and the most that one has been late since they began to be.
+    late_at: Ms,
+    pub(super) latest: Ms,
+    /// The longest that stamps have lately stood still while datagrams kept their pace.
+    pub(super) stood: RecentMax,
+    /// The time whose traffic steps may have misplaced, until the stream takes note.
+    pub(super) spoiled: Option<Span>,
+}
+
+impl Steps {
+    pub(super) fn new(now: Ms) -> Self {
+        let (never, stood) = (Span::at(LONG_AGO), RecentMax::new(MEMORY, now));
+        Self { doubt: never, pause: never, paused: 0, late_at: LONG_AGO, latest: 0, stood, spoiled: None }
+    }
+
+    pub(super) fn doubted_since(&self, now: Ms) -> Option<Ms> {
+        (self.doubt.to > now).then_some(self.doubt.from)
+    }
+
+    /// Doubts what was sent since `from`, until a while after `now`.
+    pub(super) fn doubt(&mut self, from: Ms, now: Ms, length: Ms) {
+        let span = Span { from, to: now + length };
+        self.doubt = if self.doubt.to >= now { self.doubt.cover(span) } else { span };
+    }
+
+    /// Takes how much longer than usual the pause before a datagram was.
+    #[inline]
+    pub(super) fn note_pause(&mut self, length: Ms, now: Ms) {
+        if length > STEADY {
+            // A silence clears no doubt.
+            self.doubt.to += if self.doubt.to > now - length { length } else { 0 };
+            (self.paused, self.pause) = (self.paused + length, Span { from: now - length, to: now });
+        }
+    }
+
+    /// Whether a datagram has lately been late, so that the router is not steady.
+    pub(super) fn was_late(&self, now: Ms) -> bool {
+        now - self.late_at < ABSORBED
+    }
+
+    /// Whether a pause may be why datagrams are late.
+    pub(super) fn has_paused(&self, now: Ms) -> bool {
+        self.paused > 0 && now - self.pause.to < ABSORBED
+    }
+
+    /// A datagram has come on time, so no earlier pause explains a later lateness.
+    #[inline]
+    pub(super) fn note_on_time(&mut self) {
+        (self.paused, self.latest) = (0, 0);
+    }
+
+    /// A datagram is `late`, and a step back since `from` could be the cause.
+    pub(super) fn note_late(&mut self, late: Ms, from: Ms, now: Ms) {
+        (self.late_at, self.latest) = (now, self.latest.max(late));
+        let from = from.min(now - late);
+        self.doubt(if self.pause.to == now { from.min(self.pause.from) } else { from }, now, AFTERMATH);
+    }
+
+    /// Whether a lateness began as a step does. A delay begins with a pause, or grows by degrees.
+    pub(super) fn is_sudden(&self, late: Ms) -> bool {
+        let least = ((late - CREDIT) / 2).max(late * 3 / 4 - STEADY);
+        2 * self.paused < late && self.stood.get() >= least
+    }
+
+    pub(super) fn spoil(&mut self, span: Span) {
+        self.spoiled = Some(self.spoiled.map_or(span, |earlier| earlier.cover(span)));
+    }
+
+    /// Spoils what is in doubt, and what was sent in `sent`. Traffic is up to `lag` older. Returns its earliest moment.
+    pub(super) fn spoil_doubted(&mut self, sent: Span, lag: Ms, now: Ms) -> Ms {
+        let paused = (now - self.pause.to < SECOND).then_some(self.pause.from);
+        let from = self.doubted_since(now).into_iter().chain(paused).fold(sent.from, Ms::min) - lag;
+        self.spoil(Span { from, to: sent.to });
+        from
+    }
+
+    /// Keeps up a doubt about a delay, since the delay has not yet drained.
+    pub(super) fn prolong(&mut self, now: Ms) {
+        if self.doubt.to > now + STEADY {
+            self.doubt(now, now, AFTERMATH);
+        }
+    }
+
+    /// The offset has risen by all the lateness, and nothing more is in doubt.
+    pub(super) fn settle(&mut self, now: Ms) {
+        self.doubt.to = now;
+    }
+
+    /// The clock has stepped. Any delay that there was may now be a part of the offset.
+    pub(super) fn absorb(&mut self, now: Ms) {
+        if now - self.late_at.max(self.pause.to) < AFTERMATH {
+            self.doubt(now, now, ABSORBED);
+        }
+    }
+}
