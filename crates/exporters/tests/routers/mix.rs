@@ -12,6 +12,10 @@ pub(crate) const FAULTS: Range<i64> = 8_000..20_000;
 pub(crate) const END: i64 = 50_000;
 /// How long a slower path stays so.
 const SLOWER_FOR: i64 = 6_000;
+/// A step is followed within this long.
+pub(crate) const FOLLOWED_IN: i64 = 5_000;
+/// An exporter is steady while its clock and its arrivals keep their distance to within this.
+pub(crate) const STEADY: i64 = 100;
 
 pub(crate) struct Dice(pub(crate) i64);
 
@@ -30,6 +34,8 @@ impl Dice {
 pub(crate) enum Fault {
     /// The clock in its headers steps: the time of day for IPFIX, and the uptime for the others.
     Step { by: i64 },
+    /// The time of day steps in a NetFlow router, whose flows are stamped by its uptime.
+    DayStep { by: i64 },
     /// The path holds its datagrams, and then sends them on at `speed` percent.
     Queue { length: i64, speed: i64 },
     /// The path has been slow by this much since the first datagram, and drains at `speed` percent.
@@ -50,7 +56,7 @@ pub(crate) struct Mix {
     pub(crate) lag: i64,
     pub(crate) disorder: i64,
     pub(crate) flow_ms: i64,
-    stamps_at_export: bool,
+    pub(crate) stamps_at_export: bool,
     pub(crate) jitter: i64,
     /// Samples for other destinations every 5 ms, and for how long in each second they pause.
     others: usize,
@@ -58,6 +64,8 @@ pub(crate) struct Mix {
     /// From then on, a flood on the other destinations adds this many.
     pub(crate) others_flood: Option<(i64, usize)>,
     pub(crate) faults: Vec<(i64, Fault)>,
+    /// Its faults are too small to be disturbances.
+    pub(crate) is_steady: bool,
 }
 
 impl Mix {
@@ -88,12 +96,13 @@ impl Mix {
             others_pause: if others > 0 { dice.pick(&[0, 110, 300]) } else { 0 },
             others_flood: None,
             faults: Vec::new(),
+            is_steady: false,
         }
     }
 
     /// A steady exporter. In half of them the clock or the path moves, by so little that it stays steady.
     pub(crate) fn draw_steady(dice: &mut Dice) -> Self {
-        let mut mix = Self::draw(dice);
+        let mut mix = Self { is_steady: true, ..Self::draw(dice) };
         let (by, speed) = (dice.roll(10..100 - mix.jitter), dice.pick(&[125, 100_000]));
         let moves = [
             Fault::Step { by: dice.pick(&[-by, by]) },
@@ -122,6 +131,12 @@ impl Mix {
             };
             mix.faults.push((dice.roll(FAULTS), fault));
         }
+        // Dice of its own leave the rest of each seed as the journal knows it.
+        let mut dice = Dice(!dice.0);
+        if matches!(mix.format, Format::NetflowV5 | Format::NetflowV9) && dice.roll(0..3) == 0 {
+            let by = dice.pick(&[-1, 1]) * dice.pick(&[150, 300, 1_000, 3_000, 3_600_000]);
+            mix.faults.push((dice.roll(FAULTS), Fault::DayStep { by }));
+        }
         mix
     }
 
@@ -133,7 +148,7 @@ impl Mix {
             Fault::Queue { .. } | Fault::Slower { .. } => true,
             Fault::Stall { .. } => format != Format::Sflow,
             // A delay that was there from the first datagram is part of the clock, and its end is a step ahead.
-            Fault::Step { .. } | Fault::DelayEnds { .. } => false,
+            Fault::Step { .. } | Fault::DayStep { .. } | Fault::DelayEnds { .. } => false,
         });
         mix
     }
@@ -149,8 +164,13 @@ impl Mix {
         rig.network(move |sent| vec![mix.arrival(sent) - sent]);
         // While it catches up: its speed, how often it sends, and the hundred thousandths of a record that it may.
         let (mut throttle, mut allowance, mut caught_up) = (None, 0, Vec::new());
-        let (mut next, mut last) = (rig.now, rig.now);
+        let (mut next, mut last, mut sends) = (rig.now, rig.now, Vec::new());
+        let mut precisions = Vec::new();
         for now in rig.now..END {
+            if now % 250 == 0 {
+                precisions
+                    .extend(rig.exporters.health().first().map(|health| (now, health.clock_precision_ms)));
+            }
             let router = rig.router();
             router.per_second = Some(rate(now));
             router.others = if now % 1_000 < self.others_pause { 0 } else { self.others };
@@ -160,6 +180,7 @@ impl Mix {
                 match *fault {
                     Fault::Step { by } if now == *at && self.format == Format::Ipfix => router.wall += by,
                     Fault::Step { by } if now == *at => router.uptime += by,
+                    Fault::DayStep { by } if now == *at => router.wall += by,
                     Fault::Stall { length, speed, every } if (*at..at + length).contains(&now) => {
                         (router.sending, throttle, allowance) = (false, Some((speed, every)), 0);
                     }
@@ -176,6 +197,7 @@ impl Mix {
             let (is_sending, most, before) = (router.sending, router.most_at_once, router.exported.len());
             let sent = rig.run_to(now + 1).router().exported.len() - before;
             if is_sending {
+                sends.push(now);
                 (next, last, allowance) = (now + dice.roll(self.pauses.clone()), now, allowance % 100_000);
                 caught_up.extend(throttle.take_if(|_| sent < most).map(|_| next));
             }
@@ -183,30 +205,47 @@ impl Mix {
         let lasts = |&(at, fault): &(i64, Fault)| {
             let drained = |delay: i64, speed: i64| delay * speed / (speed - 100);
             let end = match fault {
-                Fault::Step { .. } => at + 5_000,
+                Fault::Step { .. } | Fault::DayStep { .. } => at + FOLLOWED_IN,
                 Fault::Queue { length, speed } => at + drained(length, speed),
                 // The delay was part of the clock, and its end is a step ahead.
-                Fault::DelayEnds { delay, speed } => at + drained(delay, speed) + 5_000,
+                Fault::DelayEnds { delay, speed } => at + drained(delay, speed) + FOLLOWED_IN,
                 Fault::Slower { delay, speed, .. } => at + SLOWER_FOR + drained(delay, speed),
-                // Where samples have no times, only the pace of the next second shows that a backlog has ended.
-                Fault::Stall { .. } => {
-                    caught_up.iter().copied().find(|end| *end > at).unwrap_or(END)
-                        + if self.format == Format::Sflow { 1_000 } else { 0 }
+                Fault::Stall { length, .. } => {
+                    caught_up.iter().copied().find(|end| *end > at + length).unwrap_or(END)
                 }
             };
             at..self.arrival(end)
         };
-        Run { disturbances: self.faults.iter().map(lasts).collect(), rig, mix: self.clone() }
+        Run {
+            disturbances: self.faults.iter().map(lasts).collect(),
+            sends,
+            precisions,
+            rig,
+            mix: self.clone(),
+        }
     }
 
-    /// Whether a flood then sends the same bytes as an innocent backlog. An sFlow agent that stalls, while its uptime stands
-    /// still, pauses and then sends more than usual. So does one whose path becomes slower just as a flood begins.
-    pub(crate) fn hides_a_backlog(&self, flood: Range<i64>) -> bool {
-        let is_near = |at: &i64| (flood.start - 1_000..flood.end).contains(at);
-        self.format == Format::Sflow
-            && self.faults.iter().any(|(at, fault)| {
-                matches!(fault, Fault::Slower { delay: 101.., is_gradual: false, .. }) && is_near(at)
-            })
+    /// How long a record may be on its way from its first packet to a datagram.
+    pub(crate) fn reach(&self) -> i64 {
+        self.lag + self.disorder + self.flow_ms + self.pauses.end
+    }
+
+    /// By how much the clock and the arrivals can part without that showing. Jitter blurs it, and whole seconds add a pause.
+    pub(crate) fn unseen(&self) -> i64 {
+        STEADY + self.jitter + 1 + if self.format == Format::Ipfix { self.pauses.end } else { 0 }
+    }
+
+    /// Whether its headers have whole seconds, and come too seldom to show the tick within 50 ms.
+    pub(crate) fn is_coarse(&self) -> bool {
+        self.format == Format::Ipfix && self.pauses.end > 51
+    }
+
+    /// Whether a path that becomes slower sends the same bytes as a step back, so that its end is a step ahead. Irregular
+    /// pauses hide that it made a pause, and whole seconds that it grew by degrees.
+    fn passes_for_a_step(&self, delay: i64, is_gradual: bool) -> bool {
+        let growth =
+            if is_gradual && self.format == Format::Ipfix { self.pauses.end + self.disorder } else { 0 };
+        delay <= self.unseen() + growth + self.pauses.end - self.pauses.start
     }
 
     pub(crate) fn arrival(&self, sent: i64) -> i64 {
@@ -238,19 +277,131 @@ pub(crate) struct Run {
     pub(crate) rig: Rig,
     /// For each fault: from its start until its backlog has arrived, or until five seconds after a step.
     pub(crate) disturbances: Vec<Range<i64>>,
+    /// When it sent datagrams.
+    sends: Vec<i64>,
+    /// The precision that its health stated, and when.
+    precisions: Vec<(i64, i64)>,
 }
 
 impl Run {
-    /// A step beside another fault sends the same bytes as a delay that stays, and may be taken for one for this long.
-    pub(crate) fn hidden_for(&self, fault: usize) -> i64 {
-        let (at, Fault::Step { .. } | Fault::DelayEnds { .. }) = self.mix.faults[fault] else { return 0 };
-        let mut others = self.disturbances.iter().enumerate().filter(|(other, _)| *other != fault);
-        if others.any(|(_, other)| other.start < self.disturbances[fault].end && at < other.end + 2_000) {
-            25_000
-        } else {
-            0
+    /// The disturbance of a fault, as far as windows go. A step cannot be measured while a delay changes, so its five
+    /// seconds run from the end of the faults that it meets.
+    pub(crate) fn unsettled(&self, fault: usize) -> Range<i64> {
+        let own = self.disturbances[fault].clone();
+        if matches!(self.mix.faults[fault].1, Fault::Slower { delay, is_gradual, .. } if self.mix.passes_for_a_step(delay, is_gradual))
+        {
+            return own.start..own.end + FOLLOWED_IN;
         }
+        if !matches!(self.mix.faults[fault].1, Fault::Step { .. } | Fault::DelayEnds { .. }) {
+            return own;
+        }
+        let delays = self
+            .disturbances
+            .iter()
+            .zip(&self.mix.faults)
+            .enumerate()
+            .filter(|(other, (span, _))| *other != fault && span.start < own.end && own.start < span.end);
+        let end = delays.map(|(_, (span, (_, kind)))| match kind {
+            Fault::Step { .. } | Fault::DayStep { .. } | Fault::DelayEnds { .. } => span.end,
+            _ => span.end + FOLLOWED_IN,
+        });
+        own.start..end.fold(own.end, i64::max)
     }
+
+    /// How far off an IPFIX router that sends seldom may be around a moment, by its health. That is believed up to two of
+    /// its pauses, and a steady move each way.
+    pub(crate) fn stated_precision(&self, at: i64) -> i64 {
+        let turns = self
+            .mix
+            .faults
+            .iter()
+            .map(|(_, fault)| if let Fault::Stall { every, .. } = fault { *every } else { 0 });
+        let pause = turns.fold(self.mix.pauses.end, i64::max);
+        if self.mix.format != Format::Ipfix || pause <= 51 {
+            return 0;
+        }
+        let from = self.precisions.partition_point(|(time, _)| *time < at - 2_000);
+        let stated = self.precisions[from..].iter().take_while(|(time, _)| *time <= at + 2_000);
+        stated.map(|(_, precision)| *precision).max().unwrap_or(0).min(2 * (pause + STEADY))
+    }
+
+    /// Whether a step back that no header shows moves flows that are stamped as they leave. They then send the same bytes
+    /// as records that are later than ever.
+    pub(crate) fn passes_for_late_records(&self) -> bool {
+        self.mix.stamps_at_export
+            && self.mix.faults.iter().any(|&(at, fault)| {
+                let (before, after) = self.sends_around(at);
+                matches!(fault, Fault::Step { by: by @ ..0 } if -by < 1_000 + after - before)
+            })
+    }
+
+    /// The datagrams on either side of a moment.
+    fn sends_around(&self, at: i64) -> (i64, i64) {
+        let next = self.sends.partition_point(|sent| *sent < at);
+        (self.sends[next - 1], self.sends.get(next).copied().unwrap_or(END))
+    }
+
+    /// Whether a fault is a step back that sends the same bytes as a delay that stays: no header runs backwards, and
+    /// another fault gives the pause in which the delay would have grown.
+    pub(crate) fn passes_for_a_delay(&self, fault: usize) -> bool {
+        let (at, Fault::Step { by: by @ ..0 }) = self.mix.faults[fault] else { return false };
+        let (before, after) = self.sends_around(at);
+        let blur = if self.mix.format == Format::Ipfix { self.mix.disorder } else { 0 };
+        let meets_a_delay = self.disturbances.iter().zip(&self.mix.faults).any(|(span, (_, kind))| {
+            !matches!(kind, Fault::Step { .. } | Fault::DayStep { .. })
+                && span.start < at + FOLLOWED_IN
+                && at < span.end
+        });
+        meets_a_delay && -by <= after - before + blur
+    }
+
+    /// Whether the datagrams on either side of a moment keep the distance between clock and arrival, as they do when
+    /// faults cancel one another.
+    pub(crate) fn keeps_distance_at(&self, at: i64) -> bool {
+        let (before, after) = self.sends_around(at);
+        let steps = self.mix.faults.iter().map(|(at, fault)| match fault {
+            Fault::Step { by } if (before + 1..=after).contains(at) => *by,
+            _ => 0,
+        });
+        let delay = |sent| self.mix.arrival(sent) - sent;
+        (delay(after) - delay(before) - steps.sum::<i64>()).abs() <= self.mix.unseen()
+    }
+
+    /// A small step ahead does not show in whole seconds, and sends the same bytes as a hole in the traffic. These are
+    /// the victim's samples read that way.
+    pub(crate) fn read_at_their_stamps(&self) -> Option<Vec<Evidence>> {
+        let [(at, Fault::Step { by: by @ 1.. })] = self.mix.faults[..] else { return None };
+        let mut samples = self.truth();
+        for sample in &mut samples {
+            let has_left = sample.at < self.mix.arrival(self.sends_around(at).1);
+            for time in [&mut sample.start, &mut sample.end] {
+                let is_before = if self.mix.stamps_at_export { has_left } else { *time < at };
+                *time += if is_before { 0 } else { by };
+            }
+        }
+        (self.mix.format == Format::Ipfix).then_some(samples)
+    }
+
+    /// An sFlow path that becomes slower near a flood's start sends the same bytes as an agent that stalls while its
+    /// uptime stands still. These are the victim's samples read that way: spread evenly from the silence to `flood`'s end.
+    pub(crate) fn read_as_a_backlog(&self, flood: Range<i64>) -> Option<Vec<Evidence>> {
+        let is_near =
+            |at: i64| self.mix.format == Format::Sflow && (flood.start - 1_000..flood.end).contains(&at);
+        let (silence, delay) = self.mix.faults.iter().find_map(|&(at, fault)| match fault {
+            Fault::Slower { delay, is_gradual: false, .. } if delay > STEADY && is_near(at) => {
+                Some((at, delay))
+            }
+            _ => None,
+        })?;
+        let (mut samples, end) = (self.truth(), flood.end + delay);
+        for sample in samples.iter_mut().filter(|sample| sample.end >= silence) {
+            let stamp = sample.end + delay;
+            (sample.start, sample.end, sample.at) =
+                if sample.end < flood.end { (silence, end, end) } else { (stamp, stamp, stamp) };
+        }
+        Some(samples)
+    }
+
     /// The victim's samples in true time, as they arrived.
     pub(crate) fn truth(&self) -> Vec<Evidence> {
         let mut is_for_victim = vec![false; self.rig.truth.len()];
