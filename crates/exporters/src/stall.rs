@@ -169,7 +169,7 @@ impl Stall {
         moment.elapsed += (length + pause.hidden).min(LONGEST) as f32;
         moment.earliest = (moment.elapsed - self.lag - self.usual_pause as f32).max(moment.earliest);
         moment.now = now;
-        if is_over || self.lag <= 0.0 {
+        if is_over || self.has_run_out() {
             return true;
         }
 
@@ -218,11 +218,19 @@ impl Stall {
     /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
     pub(crate) fn late(&self) -> Option<Late> {
         let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
-        let to =
-            if self.lag <= 0.0 { to } else { to.min(self.settled.max(self.made_up_at.unwrap_or(LONG_AGO))) };
+        let to = if self.has_run_out() {
+            to
+        } else {
+            to.min(self.settled.max(self.made_up_at.unwrap_or(LONG_AGO)))
+        };
         let to = to.max(self.ration.as_ref().map_or(LONG_AGO, |ration| ration.spread_until));
         let from = if self.is_long { self.began } else { from };
         (from <= to).then_some(Late { span: Span { from, to }, is_long: self.is_long })
+    }
+
+    /// Whether the bound is no more than every sample's wait for its datagram.
+    fn has_run_out(&self) -> bool {
+        self.lag <= self.usual_pause as f32
     }
 
     fn is_made_up(&self) -> bool {

@@ -450,3 +450,10 @@ fn an_agent_whose_traffic_ends_in_a_stall_has_complete_windows_again() {
         rig.run_to(90_000).assert_complete(complete_from..80);
     }
 }
+
+#[test]
+fn a_flood_that_begins_as_a_backlog_ends_is_all_evidence_once_the_slowest_drain_would_be_over() {
+    let rig = throttled(200, 10, |now| if now < 16_100 { 200 } else { 1_000 });
+    assert!(rig.counted.iter().filter(|flow| flow.at > 25_500).all(|flow| flow.is_evidence));
+    rig.assert_complete(27..36);
+}
