@@ -22,6 +22,9 @@ use crate::{FREE_BYTES, HORIZON, LEAST_KEPT, QUARTER, SECOND};
 const WARM: [u16; 4] = [224, 339, 448, 547];
 /// A quarter with less than this is not added to its neighbours. If they are warm with it, they are warm alone.
 const NOTABLE: u8 = 96;
+/// A target with less than this in a quarter is not asked whether it is a proved flood, which would leave its traffic out of
+/// wider targets'. So that much of a flood does count for them.
+const MAY_BE_FLOODED: u8 = 48;
 /// A table doubles when it has had this many signs for each cell.
 const SIGNS_PER_CELL: usize = 2;
 const FEWEST_CELLS: usize = 1 << 12;
@@ -47,6 +50,8 @@ struct Mark<const N: usize> {
     length: u8,
     quarter: u16,
     weight: u8,
+    /// The mark before it is the same sign's, on a narrower target.
+    follows: bool,
 }
 
 #[derive(Default)]
@@ -68,8 +73,9 @@ impl Table {
 
     #[inline]
     fn get(&self, quarter: i64, hash: u64) -> u16 {
-        let [first, second] = self.places(hash).map(|place| self.cells.get(place).copied().unwrap_or(0));
-        if self.quarter == quarter { first.min(second).into() } else { 0 }
+        let ([first, second], cell) =
+            (self.places(hash), |place: usize| self.cells.get(place).copied().unwrap_or(0));
+        if self.quarter == quarter { cell(first).min(cell(second)).into() } else { 0 }
     }
 
     /// Raises neither cell further than it must, and returns the target's new weight.
@@ -127,30 +133,41 @@ impl Warmth {
         IpAddr: From<[u8; N]>,
     {
         let mut settle = |this: &mut Self, marks: &[Mark<N>]| {
-            for Mark { hash, host, length, quarter, weight } in marks.iter().copied() {
-                if usize::from(length) < 8 * N && is_explained(host.into(), length) {
+            let mut narrower = 0;
+            for Mark { hash, host, length, quarter, weight, follows } in marks.iter().copied() {
+                narrower = if follows { narrower } else { u8::MAX * u8::from(usize::from(length) < 8 * N) };
+                if narrower >= MAY_BE_FLOODED && is_explained(host.into(), length) {
                     continue;
                 }
                 let quarter = newest - (newest - i64::from(quarter)).rem_euclid(QUARTERS.into());
-                if this.add(hash, quarter, weight, now) >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
+                let own = this.add(hash, quarter, weight, now);
+                narrower = narrower.max(own);
+                if own >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
                     warm.push(Warm { host: host.into(), length, quarter });
                 }
             }
         };
-        let (mut marks, mut count) =
-            ([Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0 }; BATCH + 2], 0);
+        let (mut marks, mut count) = (
+            [Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0, follows: false }; BATCH + 2],
+            0,
+        );
         let subnet_length = subnet_of([0; N].into()).prefix_len();
         signs.for_each(
             #[inline(always)]
             |Sign { host, quarter, weights, row_length }| {
-                for (length, weight) in [8 * N as u8, subnet_length, row_length].into_iter().zip(weights) {
+                let mut follows = false;
+                let table = &self.tables[usize::from(quarter % QUARTERS)];
+                let mut mark = |length: u8, weight: u8| {
                     if weight > 0 {
-                        let (hash, table) =
-                            (hash_of(host, length), &self.tables[usize::from(quarter % QUARTERS)]);
+                        let hash = hash_of(host, length);
                         prefetch_index(&table.cells, table.places(hash)[0]);
-                        (marks[count], count) = (Mark { hash, host, length, quarter, weight }, count + 1);
+                        marks[count] = Mark { hash, host, length, quarter, weight, follows };
+                        (count, follows) = (count + 1, true);
                     }
-                }
+                };
+                mark(8 * N as u8, weights[0]);
+                mark(subnet_length, weights[1]);
+                mark(row_length, weights[2]);
                 if count >= BATCH {
                     settle(self, &marks[..std::mem::take(&mut count)]);
                 }
@@ -172,15 +189,17 @@ impl Warmth {
     }
 
     fn is_warm(&self, hash: u64, quarter: i64) -> bool {
-        // The sums of the quarters from the third before it.
-        let mut sums = [0; 2 * WARM.len()];
-        for (nth, quarter) in (1..sums.len()).zip(quarter + 1 - WARM.len() as i64..) {
-            sums[nth] = sums[nth - 1] + self.tables[place(quarter)].get(quarter, hash);
-        }
-        let most = |count: usize| {
-            (WARM.len()..WARM.len() + count).fold(0, |most, end| (sums[end] - sums[end - count]).max(most))
+        let at = |step: i64| self.tables[place(quarter + step)].get(quarter + step, hash);
+        // Beside its own: the sums of the nearest one, two and three quarters, before it and after it.
+        let sums = |side: i64| {
+            let (first, second, third) = (at(side), at(2 * side), at(3 * side));
+            [first, first + second, first + second + third]
         };
-        (1..).zip(WARM).fold(false, |is_warm, (count, warm)| is_warm | (most(count) >= warm))
+        let (own, [b1, b2, b3], [a1, a2, a3]) = (at(0), sums(-1), sums(1));
+        (own >= WARM[0])
+            | (own + b1.max(a1) >= WARM[1])
+            | (own + b2.max(a2).max(b1 + a1) >= WARM[2])
+            | (own + b3.max(a3).max(b2 + a1).max(b1 + a2) >= WARM[3])
     }
 
     /// Whether a target is warm in a quarter, and that has not been said in this second.
@@ -226,6 +245,9 @@ fn place(quarter: i64) -> usize {
 fn hash_of<const N: usize>(host: [u8; N], length: u8) -> u64 {
     let mut bytes = [0; 16];
     bytes[16 - N..].copy_from_slice(&host);
-    let prefix = u128::from_be_bytes(bytes).unbounded_shr((8 * N as u32).saturating_sub(length.into()));
-    FixedState::default().hash_one(prefix ^ u128::from(length) << 120)
+    let (address, host_bits) = (u128::from_be_bytes(bytes), (8 * N as u32).saturating_sub(length.into()));
+    match N {
+        4 => FixedState::default().hash_one(address as u64 >> host_bits | u64::from(length) << 32),
+        _ => FixedState::default().hash_one(address.unbounded_shr(host_bits) ^ u128::from(length) << 120),
+    }
 }

@@ -6,6 +6,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use floodwall_wire::alarm::{Alarm, Families, Sign, Sum};
 use ipnet::IpNet;
 
+use crate::QUARTER;
+
 pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     /// The prefix lengths of a host, a subnet and a block of subnets.
     const LENGTHS: [u8; 3];
@@ -20,7 +22,7 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     fn subnet(self) -> Self;
 
     /// Adds a sign of traffic to the address.
-    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8);
+    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8);
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>>;
 
@@ -49,8 +51,13 @@ impl Address for Ipv4Addr {
     }
 
     #[inline(always)]
-    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8) {
-        alarm.signs.0.push(Sign { host: self.octets(), quarter, weights, row_length });
+    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8) {
+        alarm.signs.0.push(Sign {
+            host: self.octets(),
+            quarter: (slice / QUARTER as u64) as u16,
+            weights,
+            row_length,
+        });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {
@@ -77,8 +84,13 @@ impl Address for Ipv6Addr {
     }
 
     #[inline(always)]
-    fn sign(self, alarm: &mut Alarm, quarter: u16, weights: [u8; 3], row_length: u8) {
-        alarm.signs.1.push(Sign { host: self.octets(), quarter, weights, row_length });
+    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8) {
+        alarm.signs.1.push(Sign {
+            host: self.octets(),
+            quarter: (slice / QUARTER as u64) as u16,
+            weights,
+            row_length,
+        });
     }
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>> {

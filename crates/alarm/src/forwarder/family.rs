@@ -13,6 +13,7 @@ use super::outgoing::Outgoing;
 use super::recent::{Recent, Tick};
 use super::record::{Origin, Record};
 use super::routes::Route;
+use super::signs::Traffic;
 use super::sums::Sums;
 use super::totals::{Owner, Totals};
 use super::watched::Watched;
@@ -22,8 +23,7 @@ use crate::{BACKFILL_MS, is_wide, slice_of};
 const BATCH: usize = 256;
 
 pub(super) struct Family<A> {
-    /// Each with its sampling rate.
-    staged: Vec<(Record<A>, f32)>,
+    staged: Vec<(Record<A>, Traffic)>,
     filter: Filter<A>,
     recent: Recent<A>,
     /// This tick's.
@@ -48,8 +48,8 @@ impl<A: Address> Family<A> {
 
     /// Returns whether it is time to sift.
     #[inline(always)]
-    pub(super) fn stage(&mut self, record: Record<A>, rate: f32) -> bool {
-        self.staged.push((record, rate));
+    pub(super) fn stage(&mut self, record: Record<A>, origin: &Origin) -> bool {
+        self.staged.push((record, Traffic::of(&record, origin)));
         self.staged.len() >= BATCH
     }
 
@@ -59,7 +59,7 @@ impl<A: Address> Family<A> {
             (watched[(place - count) % BATCH], places[count % BATCH]) = (place as u8, place as u8);
             count += usize::from(!self.filter.may_contain(record.host));
         }
-        places[..count].iter().for_each(|place| self.recent.push(self.staged[usize::from(*place)].0));
+        places[..count].iter().for_each(|place| self.recent.push(&self.staged[usize::from(*place)].0));
         let unwatched = count;
         for place in &watched[..self.staged.len() - unwatched] {
             let record = &self.staged[usize::from(*place)].0;
@@ -82,12 +82,13 @@ impl<A: Address> Family<A> {
             .for_each(|(route, _)| route.chances = route.chances.of_host_alone());
         let (mut drawn, mut draws, mut signing) = ([0u8; BATCH], [0.0; BATCH], 0);
         for (nth, (place, (route, _))) in places.iter().zip(&self.found).enumerate() {
-            let ((Record { amounts, .. }, rate), draw) = (staged(place), out.random.f32());
+            let ((_, traffic), draw) = (staged(place), out.random.f32());
             (drawn[signing % BATCH], draws[signing % BATCH]) = (nth as u8, draw);
-            signing += usize::from(route.chances.may_sign([amounts[0] * rate, amounts[1] * rate], draw));
+            signing += usize::from(route.chances.may_sign(traffic.amounts, draw));
         }
         for (nth, draw) in drawn[..signing].iter().map(|nth| usize::from(*nth)).zip(draws) {
-            out.add_signs(&staged(&places[nth]).0, self.found[nth].0, draw);
+            let (record, traffic) = staged(&places[nth]);
+            out.add_signs(record, *traffic, self.found[nth].0, draw);
         }
         self.staged.clear();
     }
@@ -130,8 +131,12 @@ impl<A: Address> Family<A> {
             let arrived = out.origin(run).arrived;
             let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
             let Sum { host, tag, lag, length, packets, bytes, .. } = sum;
-            let (origin, amounts, draw) = (run as u16, [packets as f32, bytes as f32], out.random.f32());
-            out.add_signs(&Record { host, origin, amounts, lag, length, tag }, route, draw);
+            let (origin, amounts, draw) = (run as u16, [packets as i64, bytes as i64], out.random.f32());
+            let record = Record { host, origin, amounts, lag, length, tag };
+            let traffic = Traffic::of(&record, out.origin(run));
+            if route.chances.may_sign(traffic.amounts, draw) {
+                out.add_signs(&record, traffic, route, draw);
+            }
             out.add_sum(run, Sum { age, ..sum }, route);
         });
         self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route));

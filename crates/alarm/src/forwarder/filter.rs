@@ -12,6 +12,17 @@ const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
 /// The fewest and the most words. Every record reads the filter, so it has only one for each entry or two.
 const WORDS: [usize; 2] = [64, 1 << 16];
 
+/// An entry's bits are one of these, rotated. Each has four, and no two are rotations of each other.
+const PATTERNS: [u64; 64] = {
+    let (mut patterns, mut nth) = ([0; 64], 0);
+    while nth < 64 {
+        let (first, second) = (1 + nth % 8, 9 + nth / 8);
+        patterns[nth] = 1 | 1 << first | 1 << (first + second) | 1 << (2 * first + second + 17 + nth / 8);
+        nth += 1;
+    }
+    patterns
+};
+
 pub(super) struct Filter<A> {
     /// A power of two of them.
     words: Box<[u64]>,
@@ -53,9 +64,8 @@ impl<A: Address> Filter<A> {
     /// An entry's word, and its four bits there.
     #[inline(always)]
     fn place(&self, level: usize, number: u64) -> (usize, u64) {
-        let hash = spread(number ^ (level as u64) << 49 ^ (level as u64) << 33, 40);
-        let bit = |nth: usize| 1 << ((hash >> (6 * nth)) % 64);
-        (((hash >> 24) * self.words.len()) >> 16, bit(0) | bit(1) | bit(2) | bit(3))
+        let hash = spread(number ^ (level as u64) << 49 ^ (level as u64) << 33, 28);
+        (((hash >> 12) * self.words.len()) >> 16, PATTERNS[hash % 64].rotate_left((hash >> 6) as u32))
     }
 
     #[inline(always)]

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, NodeName, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Treatment};
-use floodwall_wire::alarm::{Alarm, Tag, Watch};
+use floodwall_wire::alarm::{Alarm, SLICE_MS, Tag, Watch};
 use floodwall_wire::dual::Source;
 
 use self::family::Family;
@@ -38,6 +38,8 @@ const BETWEEN_FILTERS: Duration = Duration::from_secs(2);
 /// For this many seconds after a row moves, its former shard gets its traffic too, and so sees whole a burst that
 /// straddles the move.
 const OVERLAP_SECONDS: i64 = 2;
+/// A record's packets and bytes count up to this, so that no sum of them overflows.
+const MOST: u64 = 1 << 46;
 /// Times of sending are rounded to this many slices, so that they seldom part a run.
 const DELAY_STEP: i64 = 8;
 
@@ -128,19 +130,24 @@ impl Forwarder {
             (self.origin, self.origin_number) = (origin, number);
         }
         // A flow's end is not part of it, or flows that follow each other would share a slice.
-        let first = slice_of(sample.start.min(sample.end));
-        let last = slice_of(sample.end.plus_ms(-1)).max(first);
+        let slice_of = |ms: i64| (ms.max(0) as u64 / SLICE_MS as u64) as i64;
+        let first = slice_of(sample.start.0.min(sample.end.0));
+        let last = slice_of(sample.end.0.saturating_sub(1)).max(first);
         let Ok(lag) = (self.origin.arrived - last).try_into() else { return };
-        let mut amounts = [sample.packets as f32, sample.bytes as f32];
+        let mut amounts = [sample.packets.min(MOST) as i64, sample.bytes.min(MOST) as i64];
         let length = (last - first).try_into().unwrap_or_else(|_| {
-            amounts = amounts.map(|amount| amount * f32::from(u16::MAX) / (last - first) as f32);
+            amounts = amounts.map(|amount| amount * i64::from(u16::MAX) / (last - first));
             u16::MAX
         });
         let tag = Tag::new(sample.class, sample.treatment == Treatment::Doubted, sample.protocol_unknown);
-        let (origin, rate) = (self.origin_number, sample.rate as f32);
+        let origin = self.origin_number;
         let is_full = match sample.dst {
-            IpAddr::V4(host) => self.v4.stage(Record { host, origin, amounts, lag, length, tag }, rate),
-            IpAddr::V6(host) => self.v6.stage(Record { host, origin, amounts, lag, length, tag }, rate),
+            IpAddr::V4(host) => {
+                self.v4.stage(Record { host, origin, amounts, lag, length, tag }, &self.origin)
+            }
+            IpAddr::V6(host) => {
+                self.v6.stage(Record { host, origin, amounts, lag, length, tag }, &self.origin)
+            }
         };
         if is_full {
             self.sift();

@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use super::address::Address;
 use super::record::{Origin, Record};
 use super::routes::{Route, Routes};
-use super::signs::Traffic;
-use crate::{QUARTER, slice_of};
+use super::signs::{Traffic, Weights};
+use crate::{HORIZON, QUARTER, slice_of};
 
 pub(super) struct Outgoing {
     pub(super) routes: Routes,
@@ -53,37 +53,47 @@ impl Outgoing {
 
     /// Adds a record's signs. `draw` is random, from 0 to 1.
     #[inline(always)]
-    pub(super) fn add_signs<A: Address>(&mut self, record: &Record<A>, route: Route, draw: f32) {
+    pub(super) fn add_signs<A: Address>(
+        &mut self,
+        record: &Record<A>,
+        traffic: Traffic,
+        route: Route,
+        draw: f32,
+    ) {
         let Some(kind) = self.routes.kind(route).filter(|_| !record.tag.is_doubted()) else { return };
-        let (Origin { rate, arrived, .. }, host) = (*self.origin(record.origin.into()), record.host.into());
-        let amounts = [record.amounts[0] * rate as f32, record.amounts[1] * rate as f32];
-        let last = arrived - i64::from(record.lag);
-        let traffic = Traffic {
-            class: record.tag.class(),
-            amounts,
-            slices: last - i64::from(record.length)..=last,
-            arrived,
-        };
-        let own = self.routes.shard(kind, host, u8::MAX);
-        kind.weighing.draw((&traffic, route.chances), draw, &mut self.random, |quarter, weights| {
+        let weights = kind.weighing.weigh(route.chances, record.tag.class(), traffic.amounts, draw);
+        let is_instant = (record.length == 0) & (i32::from(record.lag) <= HORIZON);
+        match self
+            .alarms
+            .get_mut(usize::from(kind.home))
+            .filter(|_| is_instant & kind.is_whole() & self.former.is_none())
+        {
+            Some(alarm) => {
+                record.host.sign(alarm, traffic.last, weights.round(1.0, self.random.f32()), kind.row_length)
+            }
+            None => self.spread_signs(record, traffic.last, route, weights),
+        }
+    }
+
+    /// The same for a flow that lasts, or whose signs go to several shards.
+    #[inline(never)]
+    fn spread_signs<A: Address>(&mut self, record: &Record<A>, last: u64, route: Route, weights: Weights) {
+        let (host, Some(kind)) = (record.host.into(), self.routes.kind(route)) else { return };
+        let (own, former) = (self.routes.shard(kind, host, u8::MAX), self.former.as_ref());
+        weights.spread((record, last), &mut self.random, |slice, [of_host, of_subnet, of_row]| {
             let mut send = |shard, weights: [u8; 3]| {
                 if weights != [0; 3] {
-                    record.host.sign(
-                        alarm_for(&mut self.alarms, shard),
-                        quarter as u16,
-                        weights,
-                        kind.row_length,
-                    );
+                    record.host.sign(alarm_for(&mut self.alarms, shard), slice, weights, kind.row_length);
                 }
             };
-            if own == kind.home && self.former.is_none() {
-                return send(own, weights);
+            if own == kind.home && former.is_none() {
+                return send(own, [of_host, of_subnet, of_row]);
             }
             for (shard, length, weights) in
-                [(own, u8::MAX, [weights[0], weights[1], 0]), (kind.home, 0, [0, 0, weights[2]])]
+                [(own, u8::MAX, [of_host, of_subnet, 0]), (kind.home, 0, [0, 0, of_row])]
             {
                 send(shard, weights);
-                let former = self.former.as_ref().and_then(|former| former.find_shard(host, length));
+                let former = former.and_then(|former| former.find_shard(host, length));
                 former.filter(|former| *former != shard).into_iter().for_each(|former| send(former, weights));
             }
         });

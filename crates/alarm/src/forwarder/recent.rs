@@ -4,12 +4,15 @@
 //! So each tick's records are sorted into groups by a hash of their subnet, and a watch reads only its own group.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::Time;
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
+use itertools::Itertools;
+use prefetch_index::prefetch_index;
 
 use super::address::{Address, spread};
 use super::filter::Filter;
@@ -17,10 +20,11 @@ use super::record::{Origin, Record};
 use crate::{FREE_BYTES, HORIZON, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
-const GROUP_BITS: u8 = 7;
-const GROUPS: usize = 1 << GROUP_BITS;
-/// A tick with fewer records than this is not sorted.
-const FEWEST_SORTED: usize = 64;
+/// A tick has a group for about this many records, and at most two to the power of `GROUP_BITS`.
+const GROUP_SIZE: usize = 8;
+const GROUP_BITS: u8 = 10;
+/// Up to this many groups of every tick fit the processor's cache.
+const FETCHED_AHEAD: usize = 32;
 /// Past this many bytes the oldest ticks go early. They hold four million IPv4 records.
 const MOST_BYTES: usize = 48 << 20;
 
@@ -36,7 +40,7 @@ pub(super) struct Tick {
 /// A record, with all but its host in 64 bits, which are zero once it has been sent.
 ///
 /// From the lowest, those are the origin's 16, the tag's 6, and one that says if the record is *large*. A small record
-/// then has its length, lag, packets and bytes in [`SMALL`] bits. A large one has 16 each for its length and lag, and
+/// then has its length, lag, packets and bytes in the rest. A large one has 16 each for its length and lag, and
 /// the next entry holds its amounts.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(4))]
@@ -46,20 +50,31 @@ struct Entry<A> {
 }
 
 const IS_LARGE: u64 = 1 << 22;
-const SMALL: [u32; 4] = [9, 9, 6, 17];
+const TIME_BITS: u32 = 9;
+const PACKET_BITS: u32 = 6;
+const BYTE_BITS: u32 = 17;
 /// Added to a small record's lag, as a flow can seem to end a little after it arrived.
 const EARLY: i16 = 16;
 
 struct Block<A> {
     tick: Tick,
     entries: Box<[Entry<A>]>,
-    /// Where each group ends, if they are sorted.
-    ends: Option<Box<[u32; GROUPS]>>,
+    /// Where each group starts, and the last one ends. There is a power of two of groups.
+    starts: Box<[u32]>,
 }
 
 impl<A> Block<A> {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.entries) + size_of_val(&*self.tick.origins)
+        size_of::<Self>()
+            + size_of_val(&*self.entries)
+            + size_of_val(&*self.starts)
+            + size_of_val(&*self.tick.origins)
+    }
+
+    /// The places of the groups that hold these of the finest groups, which are in order.
+    fn groups<'a>(starts: &'a [u32], finest: &'a [usize]) -> impl Iterator<Item = Range<usize>> + 'a {
+        let groups = finest.iter().map(|group| (group * (starts.len() - 1)) >> GROUP_BITS).dedup();
+        groups.map(|group| starts[group] as usize..starts[group + 1] as usize)
     }
 }
 
@@ -75,24 +90,23 @@ impl<A: Address> Recent<A> {
         Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0 }
     }
 
-    #[inline]
-    pub(super) fn push(&mut self, Record { host, origin, amounts, lag, length, tag }: Record<A>) {
+    #[inline(always)]
+    pub(super) fn push(&mut self, record: &Record<A>) {
+        let Record { host, origin, amounts: [packets, bytes], lag, length, tag } = *record;
         let head = u64::from(origin) | u64::from(tag.0) << 16;
-        let [packets, bytes] = amounts.map(|amount| u64::from(amount as u32));
-        let fields = [length.into(), lag.wrapping_add(EARLY).cast_unsigned().into(), packets, bytes];
-        let (mut small, mut excess) = (0, 0);
-        for (field, bits) in fields.into_iter().zip(SMALL).rev() {
-            (small, excess) = (small << bits | field, excess | field >> bits);
+        let (early, [packets, bytes]) =
+            (u64::from(lag.wrapping_add(EARLY).cast_unsigned()), [packets as u64, bytes as u64]);
+        if (u64::from(length) | early) >> TIME_BITS | packets >> PACKET_BITS | bytes >> BYTE_BITS == 0 {
+            let small =
+                ((bytes << PACKET_BITS | packets) << TIME_BITS | early) << TIME_BITS | u64::from(length);
+            self.entries.push(Entry { host, bits: head | small << 23 });
+        } else if record.amounts != [0; 2] {
+            let times = u64::from(length) | u64::from(lag.cast_unsigned()) << 16;
+            let amounts = u64::from((record.amounts[0] as f32).to_bits())
+                | u64::from((record.amounts[1] as f32).to_bits()) << 32;
+            self.entries.push(Entry { host, bits: head | IS_LARGE | times << 23 });
+            self.entries.push(Entry { host, bits: amounts });
         }
-        if excess == 0 {
-            return self.entries.push(Entry { host, bits: head | small << 23 });
-        } else if amounts == [0.0; 2] {
-            return;
-        }
-        let times = u64::from(length) | u64::from(lag.cast_unsigned()) << 16;
-        let [packets, bytes] = amounts.map(|amount| u64::from(amount.to_bits()));
-        self.entries
-            .extend([head | IS_LARGE | times << 23, packets | bytes << 32].map(|bits| Entry { host, bits }));
     }
 
     /// Puts this tick's records with the earlier ones, and forgets those that need no longer be `kept`.
@@ -106,21 +120,22 @@ impl<A: Address> Recent<A> {
         if self.entries.is_empty() {
             return;
         }
-        let mut entries: Box<[_]> = self.entries[..].into();
-        let ends = (entries.len() >= FEWEST_SORTED).then(|| {
-            let mut places = Box::new([0; GROUPS]);
-            self.entries.iter().for_each(|entry| places[group_of(entry.host)] += 1);
-            places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
-            for entry in &self.entries {
-                let place = &mut places[group_of(entry.host)];
-                entries[*place as usize] = *entry;
-                *place += 1;
-            }
-            places
-        });
+        let groups = (self.entries.len() / GROUP_SIZE).next_power_of_two().min(1 << GROUP_BITS);
+        let group_of =
+            |entry: &Entry<A>| (finest_group(entry.host.prefix(A::LENGTHS[1])) * groups) >> GROUP_BITS;
+        let (mut entries, mut starts): (Box<[_]>, Box<[u32]>) =
+            (self.entries[..].into(), vec![0; groups + 1].into());
+        // Each place first counts the group before it, then is that group's start, and moves on to its end.
+        self.entries.iter().for_each(|entry| starts[group_of(entry) + 1] += 1);
+        starts.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        for entry in &self.entries {
+            let place = &mut starts[group_of(entry) + 1];
+            entries[*place as usize] = *entry;
+            *place += 1;
+        }
         self.entries.clear();
-        self.entries.shrink_to(4 * entries.len().max(FEWEST_SORTED));
-        let block = Block { tick: tick.clone(), entries, ends };
+        self.entries.shrink_to(4 * entries.len().max(256));
+        let block = Block { tick: tick.clone(), entries, starts };
         self.bytes += block.bytes();
         self.blocks.push_back(block);
     }
@@ -132,37 +147,42 @@ impl<A: Address> Recent<A> {
         reaches: impl Fn(&Tick) -> bool,
         mut each: impl FnMut(&Record<A>, Origin),
     ) {
-        let groups = prefixes.iter().fold(0u128, |groups, prefix| {
-            let subnets = A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
-            subnets
-                .map_or(u128::MAX, |all| all.fold(groups, |set, it| set | 1 << spread(it, GROUP_BITS.into())))
-        });
-        let groups: Vec<usize> = (0..GROUPS).filter(|group| groups >> group & 1 == 1).collect();
-        let filter = Filter::of(prefixes.iter().copied());
-        let blocks = self.blocks.iter_mut().rev().take_while(|block| reaches(&block.tick));
-        for Block { tick, entries, ends } in blocks {
-            let mut read = |entries: &mut [Entry<A>]| {
+        let subnets = |prefix: &IpNet| A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
+        let groups: Vec<usize> = match prefixes.iter().map(subnets).collect::<Option<Vec<_>>>() {
+            Some(subnets) => {
+                subnets.into_iter().flatten().map(finest_group).sorted_unstable().dedup().collect()
+            }
+            None => (0..1 << GROUP_BITS).collect(),
+        };
+        let count = self.blocks.iter().rev().take_while(|block| reaches(&block.tick)).count();
+        let (from, filter) = (self.blocks.len() - count, Filter::of(prefixes.iter().copied()));
+        // All of this is cold, so the misses of one pass overlap.
+        if groups.len() <= FETCHED_AHEAD {
+            for Block { starts, .. } in self.blocks.range(from..) {
+                groups
+                    .iter()
+                    .for_each(|group| prefetch_index(starts, (group * (starts.len() - 1)) >> GROUP_BITS));
+            }
+            for Block { entries, starts, .. } in self.blocks.range(from..) {
+                Block::<A>::groups(starts, &groups).for_each(|places| prefetch_index(entries, places.start));
+            }
+        }
+        for Block { tick, entries, starts } in self.blocks.range_mut(from..) {
+            for places in Block::<A>::groups(starts, &groups) {
                 let mut entries =
-                    entries.iter_mut().filter(|entry| filter.may_contain(entry.host) && entry.bits != 0);
+                    entries[places].iter_mut().filter(|it| filter.may_contain(it.host) && it.bits != 0);
                 while let Some(record) = take_record(&mut entries) {
                     each(&record, tick.origins[usize::from(record.origin)]);
                 }
-            };
-            let Some(ends) = ends else {
-                read(entries);
-                continue;
-            };
-            for group in &groups {
-                let start = group.checked_sub(1).map_or(0, |before| ends[before]);
-                read(&mut entries[start as usize..ends[*group] as usize]);
             }
         }
     }
 }
 
+/// The group of a subnet's number, in a tick that has all groups.
 #[inline]
-fn group_of<A: Address>(host: A) -> usize {
-    spread(host.prefix(A::LENGTHS[1]), GROUP_BITS.into())
+fn finest_group(subnet: u64) -> usize {
+    spread(subnet, GROUP_BITS.into())
 }
 
 /// Unpacks the next record, and marks it as sent.
@@ -176,15 +196,17 @@ fn take_record<'a, A: Address + 'a>(
     let (origin, tag, mut rest) = (bits as u16, Tag((bits >> 16) as u8 % 64), bits >> 23);
     if bits & IS_LARGE != 0 {
         let both = take()?.bits;
-        let amounts = [both as u32, (both >> 32) as u32].map(f32::from_bits);
+        let amounts = [both as u32, (both >> 32) as u32].map(|bits| f32::from_bits(bits) as i64);
         return Some(Record { host, origin, amounts, lag: (rest >> 16) as i16, length: rest as u16, tag });
     }
-    let [length, lag, packets, bytes] = SMALL.map(|bits| {
-        let field = rest % (1 << bits);
+    let mut field = |bits: u32| {
+        let all = rest;
         rest >>= bits;
-        field
-    });
-    let amounts = [packets as f32, bytes as f32];
+        all % (1 << bits)
+    };
+    let (length, lag, packets, bytes) =
+        (field(TIME_BITS), field(TIME_BITS), field(PACKET_BITS), field(BYTE_BITS));
+    let amounts = [packets as i64, bytes as i64];
     Some(Record { host, origin, amounts, lag: lag as i16 - EARLY, length: length as u16, tag })
 }
 
@@ -198,7 +220,7 @@ mod tests {
 
     #[test]
     fn small_and_large_records_come_back_whole_and_only_once() {
-        let amounts = [[1.0, 64.0], [63.0, 131_071.0], [64.0, 4000.0], [2.0, 131_072.0], [3e12, 5e15]];
+        let amounts = [[1, 64], [63, 131_071], [64, 4000], [2, 131_072], [3 << 36, 5 << 43]];
         let all = iproduct!(amounts, [-17, -16, 0, 495, 496, i16::MAX], [0, 511, 512, u16::MAX], [0, 63]);
         let records: Vec<_> = (all.zip(0..))
             .map(|((amounts, lag, length, tag), n)| {
@@ -207,7 +229,7 @@ mod tests {
             })
             .collect();
         let mut recent = Recent::new();
-        records.iter().for_each(|record| recent.push(*record));
+        records.iter().for_each(|record| recent.push(record));
         let origins = vec![Origin::default(); 256].into();
         recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), origins }, LONGEST);
 

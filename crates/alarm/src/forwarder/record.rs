@@ -20,8 +20,8 @@ pub(super) struct Record<A> {
     pub(super) host: A,
     /// The number of its origin among those of its tick.
     pub(super) origin: u16,
-    /// Packets and bytes, before scaling.
-    pub(super) amounts: [f32; 2],
+    /// Packets and bytes, before scaling. They are signed because those convert to floats in one instruction.
+    pub(super) amounts: [i64; 2],
     /// How many slices before its arrival its last slice is.
     pub(super) lag: i16,
     /// How many slices it has before its last.

@@ -29,6 +29,13 @@ pub(super) struct Kind {
     cut: Option<u32>,
 }
 
+impl Kind {
+    #[inline]
+    pub(super) fn is_whole(&self) -> bool {
+        self.cut.is_none()
+    }
+}
+
 pub(super) struct Routes {
     pub(super) plan: Arc<Plan>,
     pub(super) all: Ranges<Route>,

@@ -1,10 +1,11 @@
 //! Draws the signs of some traffic, for the targets that hold its host.
 
-use std::ops::RangeInclusive;
-
 use floodwall_model::{Class, ClassSet, Level, Limit, Row, subnet_of};
 use floodwall_wire::alarm::WHOLE_LOAD;
+use wide::bytemuck::cast;
+use wide::{f32x4, i32x4, u32x4};
 
+use super::record::{Origin, Record};
 use crate::{HORIZON, QUARTER};
 
 /// The least weight of a sign is between these. Under a high limit a sign stands for many records even at the lowest,
@@ -28,34 +29,39 @@ impl Chance {
         )
     }
 
-    fn max(self, other: Self) -> Self {
-        Self([0, 1].map(|unit| self.0[unit].max(other.0[unit])))
+    fn packed(self) -> u32 {
+        u32::from(self.0[0]) << 16 | u32::from(self.0[1])
     }
 
-    /// In whichever unit is nearer to the limit.
-    #[inline(always)]
-    fn of(self, amounts: [f32; 2]) -> f32 {
-        let part = |unit: usize| amounts[unit] * f32::from_bits(u32::from(self.0[unit]) << 16);
-        if part(0) > part(1) { part(0) } else { part(1) }
+    fn max(self, other: Self) -> Self {
+        Self([0, 1].map(|unit| self.0[unit].max(other.0[unit])))
     }
 }
 
 /// A row's chances for a host, a subnet and the row. A host's is the highest of any class, and a level that the row does
-/// not have has none.
+/// not have has none. A packet's is in the upper half of each number, where it is read as a float as it stands.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Chances([Chance; 3]);
+pub(super) struct Chances([u32; 3]);
 
 impl Chances {
+    /// Each level's, in whichever unit is nearer to its limit.
+    #[inline(always)]
+    fn of(self, [packets, bytes]: [f32; 2]) -> f32x4 {
+        let both = u32x4::from_array([self.0[0], self.0[1], self.0[2], 0]);
+        let (of_packet, of_byte): (f32x4, f32x4) = (cast(both & u32x4::splat(0xffff_0000)), cast(both << 16));
+        (of_packet * packets).fast_max(of_byte * bytes)
+    }
+
     /// Whether so many packets and bytes may give any sign. `draw` is random, from 0 to 1.
     #[inline(always)]
-    pub(super) fn may_sign(&self, amounts: [f32; 2], draw: f32) -> bool {
-        (draw < self.0[0].of(amounts)) | (draw < self.0[1].of(amounts)) | (draw < self.0[2].of(amounts))
+    pub(super) fn may_sign(self, amounts: [f32; 2], draw: f32) -> bool {
+        f32x4::splat(draw).simd_lt(self.of(amounts)).any()
     }
 
     /// For traffic that is no part of any wider target's.
     #[inline]
     pub(super) fn of_host_alone(self) -> Self {
-        Self([self.0[0], Chance::default(), Chance::default()])
+        Self([self.0[0], 0, 0])
     }
 }
 
@@ -67,14 +73,56 @@ pub(super) struct Weighing {
     by_class: Box<[(ClassSet, Chance)]>,
 }
 
-/// Some traffic to one host, spread evenly over its slices.
+/// What a record's signs go by, beside the record itself.
+#[derive(Clone, Copy)]
 pub(super) struct Traffic {
-    pub(super) class: Class,
-    /// Scaled.
+    /// Its packets and bytes, scaled.
     pub(super) amounts: [f32; 2],
-    pub(super) slices: RangeInclusive<i64>,
-    /// The slice in which it arrived.
-    pub(super) arrived: i64,
+    /// Its last slice.
+    pub(super) last: u64,
+}
+
+impl Traffic {
+    #[inline(always)]
+    pub(super) fn of<A>(record: &Record<A>, Origin { rate, arrived, .. }: &Origin) -> Self {
+        let amounts = [record.amounts[0] as f32 * *rate as f32, record.amounts[1] as f32 * *rate as f32];
+        Self { amounts, last: (arrived - i64::from(record.lag)) as u64 }
+    }
+}
+
+/// The weight of some traffic on its host, subnet and row. It is zero or at least the least, and right on average.
+#[derive(Clone, Copy)]
+pub(super) struct Weights(f32x4);
+
+impl Weights {
+    /// Rounds a part of each up or down by a random number from 0 to 1.
+    #[inline(always)]
+    pub(super) fn round(self, part: f32, random: f32) -> [u8; 3] {
+        let [host, subnet, row, _] =
+            (self.0 * part + random).fast_min(f32x4::splat(255.0)).fast_trunc_int().to_array();
+        [host as u8, subnet as u8, row as u8]
+    }
+
+    /// Calls `sign` with the slice and the weights of signs that are evenly spaced over the part of a record's flow that
+    /// counts. There is no more than about one in a quarter second.
+    pub(super) fn spread<A>(
+        self,
+        (record, last): (&Record<A>, u64),
+        random: &mut fastrand::Rng,
+        mut sign: impl FnMut(u64, [u8; 3]),
+    ) {
+        let slices = (i32::from(record.length) + 1).min(HORIZON + 1 - i32::from(record.lag));
+        let (part, phase) = (slices as f32 / (f32::from(record.length) + 1.0), random.f32());
+        let most = self.0.to_array().into_iter().fold(0.0, f32::max) * part / LEAST_WEIGHT[1];
+        let count = if slices > 0 { (most as i32).min(slices / QUARTER as i32 + 1).max(1) } else { 0 };
+        for nth in 0..count {
+            let before = ((nth as f32 + phase) * slices as f32 / count as f32) as i32;
+            sign(
+                last.wrapping_sub(before.min(slices - 1) as u64),
+                self.round(part / count as f32, random.f32()),
+            );
+        }
+    }
 }
 
 impl Weighing {
@@ -97,49 +145,23 @@ impl Weighing {
         let all = (!row.limits.by_class.is_empty()).then_some((ClassSet::ALL, chances[0]));
         let by_class: Box<[_]> = by_class.chain(all).collect();
         chances[0] = by_class.iter().fold(chances[0], |highest, (_, chance)| highest.max(*chance));
-        (Self { least_weights, by_class }, Chances(chances))
+        (Self { least_weights, by_class }, Chances(chances.map(Chance::packed)))
     }
 
-    /// Calls `sign` with the quarter and the weights of each sign. The weights in each quarter are right on average.
+    /// `draw` is random, from 0 to 1.
     #[inline(always)]
-    pub(super) fn draw(
-        &self,
-        (traffic, Chances(mut chances)): (&Traffic, Chances),
-        draw: f32,
-        random: &mut fastrand::Rng,
-        mut sign: impl FnMut(i64, [u8; 3]),
-    ) {
+    pub(super) fn weigh(&self, mut chances: Chances, class: Class, amounts: [f32; 2], draw: f32) -> Weights {
         if !self.by_class.is_empty() {
-            let applying = self.by_class.iter().filter(|(classes, _)| classes.contains(traffic.class));
-            chances[0] = applying.fold(Chance::default(), |highest, (_, chance)| highest.max(*chance));
+            chances.0[0] = self.host_chance(class);
         }
-        // In multiples of each level's least weight.
-        let multiple = |level: usize| {
-            let chance = chances[level].of(traffic.amounts);
-            if chance > 1.0 { chance } else { f32::from(u8::from(draw < chance)) }
-        };
-        let (multiples, rounding) = ([multiple(0), multiple(1), multiple(2)], random.f32());
-        let weights = |part: f32| {
-            let weight = |level: usize| {
-                (multiples[level] * part * f32::from(self.least_weights[level]) + rounding) as u8
-            };
-            [weight(0), weight(1), weight(2)]
-        };
-        let (first, last) = (*traffic.slices.start(), *traffic.slices.end());
-        let start = first.max(traffic.arrived - i64::from(HORIZON));
-        if start > last {
-            return;
-        } else if first / QUARTER == last / QUARTER {
-            return sign(last / QUARTER, weights(1.0));
-        }
-        // Evenly spaced over the part of the flow that counts, and no more than about one in a quarter.
-        let (slices, phase) = ((last + 1 - start) as f32, random.f32());
-        let part = slices / (last + 1 - first) as f32;
-        let most = multiples[0].max(multiples[1]).max(multiples[2]) * part;
-        let count = most.min(slices / QUARTER as f32 + 1.0).max(1.0) as u32;
-        for nth in 0..count {
-            let slice = start + ((nth as f32 + phase) * slices / count as f32) as i64;
-            sign(slice.min(last) / QUARTER, weights(part / count as f32));
-        }
+        let (chances, [host, subnet, row]) = (chances.of(amounts), self.least_weights);
+        let least = i32x4::from_array([host.into(), subnet.into(), row.into(), 0]).round_float();
+        Weights((chances.fast_max(f32x4::ONE) * least) & f32x4::splat(draw).simd_lt(chances))
+    }
+
+    #[inline(never)]
+    fn host_chance(&self, class: Class) -> u32 {
+        let applying = self.by_class.iter().filter(|(classes, _)| classes.contains(class));
+        applying.fold(Chance::default(), |highest, (_, chance)| highest.max(*chance)).packed()
     }
 }

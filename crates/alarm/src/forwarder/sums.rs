@@ -14,7 +14,7 @@ const BATCH: usize = 256;
 /// A host, the number of a run, and a sum's tag, age, lag and length.
 type Key<A> = (A, u32, u64);
 
-pub(super) struct Sums<A>(Combiner<Key<A>, [f64; 2]>);
+pub(super) struct Sums<A>(Combiner<Key<A>, [i64; 2]>);
 
 impl<A> Default for Sums<A> {
     fn default() -> Self {
@@ -25,10 +25,10 @@ impl<A> Default for Sums<A> {
 impl<A: Address> Sums<A> {
     #[inline(always)]
     pub(super) fn add(&mut self, record: &Record<A>, run: u32, age: i16) {
-        let fields = [record.tag.0.into(), age.cast_unsigned(), record.lag.cast_unsigned(), record.length];
-        let fields = fields.into_iter().fold(0, |all, field| all << 16 | u64::from(field));
+        let times = u32::from(age.cast_unsigned()) << 16 | u32::from(record.lag.cast_unsigned());
+        let fields = (u64::from(record.tag.0) << 32 | u64::from(times)) << 16 | u64::from(record.length);
         let sum = self.0.entry((record.host, run, fields));
-        *sum = [sum[0] + f64::from(record.amounts[0]), sum[1] + f64::from(record.amounts[1])];
+        *sum = [sum[0].saturating_add(record.amounts[0]), sum[1].saturating_add(record.amounts[1])];
     }
 
     /// Gives out each sum, with its run and its route. `found` is only a buffer.

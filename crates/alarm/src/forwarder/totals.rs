@@ -75,7 +75,7 @@ impl<A: Address> Totals<A> {
             ((last - i64::from(record.length)).div_euclid(TOTAL_SLICES), last.div_euclid(TOTAL_SLICES));
         let key = Key(end << 24 | (end - start) << 8 | i64::from(record.tag.0));
         self.is_overdue |= end < self.sent_in - 1;
-        let scaled = |unit: usize| f64::from(record.amounts[unit]) * f64::from(origin.rate);
+        let scaled = |unit: usize| record.amounts[unit] as f64 * f64::from(origin.rate);
         match sums.iter_mut().rfind(|(there, _)| *there == key) {
             Some((_, sum)) => *sum = [sum[0] + scaled(0), sum[1] + scaled(1)],
             None => sums.push((key, [scaled(0), scaled(1)])),
