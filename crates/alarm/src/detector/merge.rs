@@ -21,6 +21,9 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
+/// At twice that, it counts only the signs that were read in this much of each second. That holds a whole quarter, in which
+/// a flood of twice the limit is warm.
+const COUNTED_MS: i64 = 375;
 /// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -30,8 +33,11 @@ impl Detector {
         let plan = self.plan.clone();
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
-        self.add_signs(&plan, &alarm.signs.0);
-        self.add_signs(&plan, &alarm.signs.1);
+        let is_starved = self.is_skipping && self.now.ms_since(alarm.read_at) > 2 * STALE_MS;
+        if !is_starved || alarm.read_at.0.rem_euclid(1000) < COUNTED_MS {
+            self.add_signs(&plan, &alarm.signs.0);
+            self.add_signs(&plan, &alarm.signs.1);
+        }
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));

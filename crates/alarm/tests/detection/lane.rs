@@ -429,3 +429,14 @@ fn a_replica_that_is_behind_proves_new_floods_and_says_that_it_has_not_heard_all
     let heard = [1, 4, 7].map(|second| shard.detector.has_heard(0, START.epoch() + second));
     assert_eq!(heard, [Some(true), Some(false), Some(true)]);
 }
+
+#[test]
+fn a_starved_replica_proves_a_lasting_flood_within_two_seconds_of_reading_its_start() {
+    for onset in (1000..2000).step_by(50) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.stale_ms = 600;
+        shard.detector.set_behind(true);
+        shard.send(&victim(), Udp, 200, onset..onset + 4000);
+        assert!(delay(&shard.play()[0], onset + 600) < 2000, "onset {onset}");
+    }
+}
