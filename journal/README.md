@@ -20,6 +20,7 @@ the sketch. The files follow the data's path.
 - [Judging two million hosts over a sliding second](detection.md)
 - [The test of chance](chance.md)
 - [The alarm lane](alarm-lane.md)
+- [Counting signs by the time of their traffic](signs-by-time.md)
 - [Choosing the protocols of a mixed flood](mixed-floods.md)
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)

@@ -6,11 +6,12 @@ In 0.3.0 one stream served counting and detection. The [test of chance](chance.m
 its weights, and the windows' logs kept three seconds and no squares. The same logs made a long flow cost once for each second, let one collector's
 clock clear every collector's evidence, and made every dense carpet wait for the slowest router anywhere. So detection got a lane of its own.
 
-## The design
+## The first design
 
 A collector sends *signs*, a random draw of each target's traffic, and keeps two seconds of records. A replica pours the signs into leaky buckets.
 When one overflows it asks the collectors to watch that target, and gets exact sums from two seconds back. Only exact sums prove.
-What a rule already matches comes as totals by the half second. `crates/alarm/src/lib.rs` has the argument.
+What a rule already matches comes as totals by the half second. The buckets and the two seconds
+later gave way to [signs by the time of their traffic](signs-by-time.md), which has the present design.
 
 | decision | other option | why |
 | --- | --- | --- |
@@ -55,7 +56,7 @@ Huge pages gave the cluster 7% at half the load and 1% at the whole, for a third
 - **That a subnet is judged after its hosts.** A backlog brings a host's whole flood at once, and the subnet could be first on the agenda. Three of 4,800
   simulator seeds got an over-wide rule. A wide target now proves each heavy host for itself before it counts that traffic.
 
-## The price of thinning
+## The price of thinning, as it first was
 
 A burst is missed if its signs never overflow the bucket. For a prompt burst of 1.5 times the limit that is 5.2 standard deviations away. But a burst that
 arrives in parts, from exporters that are seconds apart, fills the bucket only with each part. Under 200,000 signs and sums a second each counts up to
@@ -79,10 +80,7 @@ and the rest is not provable by itself. The contract asks for that burst too, an
 The thinned lane stays. The comparison is unfair to the whole one, whose sums go through logs that were designed for few targets. A whole lane on
 dense rings was not built, and the tidy load suggests that it should be: there 0.3.0, which is such a lane, takes 0.7 of this version's CPU.
 
-## What is left
+## What was left
 
-- **The tidy load is slower than in 0.3.0.** It sends 0.40 signs a record at about 150 ns in each replica, and 3.5 counting bytes.
-- **Starved replicas block late.** At half of their CPU, skipping stale signs passes the black-box scenario, where the replicas need 0.17 of a core. In the benchmark blocks still took up to
-  8.6 s. That run was not profiled. Windows are added up on other threads, which took 48% of a healthy replica and share its ration, so look there first.
-- **A replica's profile** at a quarter of the carrier: taking in signs and sums 15%, adding up sketches over 18% with another 6% in its hash table, the kernel 19%, judging 3%.
-  Each counter of that sum is 400 bytes, freshly zeroed.
+The tidy load was slower than in 0.3.0, starved replicas blocked up to 8.6 s late, and adding up windows took half of a replica. [Signs by time](signs-by-time.md)
+and [the counting lane](counting-lane.md) say what became of these.
