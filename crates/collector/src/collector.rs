@@ -25,7 +25,7 @@ const LONGEST_DELTA: Duration = Duration::from_millis(250);
 /// Samples go to the lanes in batches of this many, which stay in the processor's nearest cache.
 const BATCH: usize = 128;
 /// Room for this many is kept while the load is light, and while it is heavy.
-const ROOM: [usize; 2] = [8 * BATCH, 1 << 17];
+const ROOM: [usize; 2] = [8 * BATCH, 1 << 18];
 
 /// What a collector keeps across a restart.
 #[derive(Default)]
@@ -126,18 +126,30 @@ impl Collector {
 
     /// Lets `read` hand a few milliseconds' datagrams to the intake, while two more threads feed the lanes with what
     /// the last call brought. The results are those of [`Self::handle_datagram`].
-    pub(crate) fn read_beside_lanes<T>(&mut self, read: impl FnOnce(&mut Intake) -> T) -> T {
+    ///
+    /// `read` returns whether the socket is empty. It is called again while a lane is still busy, as it is for tens of
+    /// milliseconds when it sketches.
+    pub(crate) fn read_beside_lanes(&mut self, mut read: impl FnMut(&mut Intake) -> bool) -> bool {
         self.tick_in_backlog(self.intake.read_through);
         self.heavy_at = self.intake.sink.now.instant;
-        self.feed_lanes_beside(read)
+        self.feed_lanes_beside(|intake, are_busy| {
+            loop {
+                let is_empty = read(intake);
+                if is_empty || !are_busy() || intake.sink.samples.all.len() >= ROOM[1] * 3 / 4 {
+                    return is_empty;
+                }
+            }
+        })
     }
 
-    fn feed_lanes_beside<T>(&mut self, other_work: impl FnOnce(&mut Intake) -> T) -> T {
+    fn feed_lanes_beside<T>(&mut self, other_work: impl FnOnce(&mut Intake, &dyn Fn() -> bool) -> T) -> T {
         std::mem::swap(&mut self.intake.sink.samples, &mut self.spare);
         let result = std::thread::scope(|scope| {
-            scope.spawn(|| self.spare.forward(&mut self.forwarder));
-            scope.spawn(|| self.spare.count(&mut self.counting, &mut self.attributions));
-            other_work(&mut self.intake)
+            let lanes = [
+                scope.spawn(|| self.spare.forward(&mut self.forwarder)),
+                scope.spawn(|| self.spare.count(&mut self.counting, &mut self.attributions)),
+            ];
+            other_work(&mut self.intake, &|| lanes.iter().any(|lane| !lane.is_finished()))
         });
         self.spare.clear(ROOM[1]);
         result
@@ -147,7 +159,7 @@ impl Collector {
         let is_heavy = self.intake.sink.now.instant - self.heavy_at < Duration::from_secs(1);
         let samples = &mut self.intake.sink.samples;
         if is_heavy && samples.all.len() > ROOM[0] {
-            return self.feed_lanes_beside(|_| ());
+            return self.feed_lanes_beside(|_, _| ());
         }
         samples.forward(&mut self.forwarder);
         samples.count(&mut self.counting, &mut self.attributions);
