@@ -1,12 +1,11 @@
 //! Watches the pauses of a stream whose records have no time but their datagram's, as in sFlow.
 //!
-//! A pause that is longer than usual begins a [`Stall`]. One that shows only in the arrivals is most likely a queue on
-//! the path. But an agent's uptime can stand still while it stalls, so that begins a [`Surplus`].
+//! A pause that is longer than usual begins a [`Stall`]. One that only the arrivals show begins a [`Suspicion`].
 
 use crate::clock::STEADY;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::stall::{LONGEST, Late, Pause, Stall};
-use crate::surplus::{LEAST, Surplus};
+use crate::stall::{LEAST, LONGEST, Late, Pause, Stall};
+use crate::suspicion::Suspicion;
 use crate::usual::{Rate, Usual};
 
 /// A pause that is less than this longer than usual cannot lift three quarters of a limit over it.
@@ -15,8 +14,6 @@ const HARMLESS: Ms = 130;
 const LULL: Ms = 90;
 /// A pause counts only if this many samples were due in it.
 const LEAST_DEBT: f32 = 10.0;
-/// Arrivals that gain this much on their stamps come from a queue on the path. Jitter is less.
-const DRAINED: Ms = 30;
 /// A clock that steps, or a delay that ends, can hide this much of a silence.
 const LONGEST_HIDDEN: Ms = 5 * SECOND;
 
@@ -36,15 +33,6 @@ pub(crate) struct Turn {
     /// The sequence numbers that it uses.
     pub(crate) numbers: u32,
     pub(crate) records: usize,
-}
-
-/// A silence that only the arrivals show.
-struct Suspicion {
-    surplus: Surplus,
-    /// A drain that takes longer is too slow to matter.
-    until: Ms,
-    /// The distance of the arrivals from the stamps after it. A queue shows itself by draining.
-    queued: Ms,
 }
 
 /// What a datagram has shown, and what is to be done with its samples.
@@ -188,18 +176,10 @@ impl Backlog {
     fn suspect(&mut self, turn: &Turn, pause: Pause) -> bool {
         let (length, distance) = (pause.placed.to - pause.placed.from, turn.arrived - turn.reading);
         if pause.may_be_silence && !pause.is_silence {
-            self.suspicion = Some(Suspicion {
-                surplus: Surplus::new(self.habits().0, length + pause.hidden),
-                until: pause.placed.to + 5 * (length + pause.hidden),
-                queued: distance,
-            });
+            self.suspicion = Some(Suspicion::new(self.habits().0, length + pause.hidden, distance));
         }
-        self.suspicion.take_if(|suspicion| {
-            pause.placed.to > suspicion.until
-                || suspicion.surplus.is_calm
-                || suspicion.queued - distance > DRAINED
-        });
-        self.suspicion.as_mut().is_none_or(|suspicion| suspicion.surplus.admits(turn.records, length))
+        self.suspicion.take_if(|suspicion| suspicion.is_over(distance));
+        self.suspicion.as_mut().is_none_or(|suspicion| suspicion.admits(turn.records, length))
     }
 
     fn learn(&mut self, last: &Turn, turn: &Turn, pause: Pause) {

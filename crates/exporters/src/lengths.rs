@@ -15,8 +15,8 @@ use crate::span::{Ms, SECOND};
 const LEAST_ADVANCE: Ms = SECOND;
 /// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once.
 const REMEMBERED: Ms = SECOND * 9 / 10;
-/// 2 MiB in all.
-const BUCKETS: usize = 1 << 15;
+/// 1 MiB in all.
+const BUCKETS: usize = 1 << 14;
 /// A flow's claim to its place halves this often.
 const HALF_LIFE: Ms = 64 * SECOND;
 

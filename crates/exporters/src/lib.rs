@@ -28,7 +28,7 @@ mod span;
 mod stall;
 mod stream;
 mod succession;
-mod surplus;
+mod suspicion;
 mod timeline;
 mod turns;
 mod usual;

@@ -16,8 +16,9 @@ use std::net::IpAddr;
 use crate::clock::STEADY;
 use crate::ration::{Moment, Ration};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::surplus::LEAST;
 
+/// Fewer samples than this, on top of innocent traffic, do not beat chance.
+pub(crate) const LEAST: f32 = 50.0;
 /// A stream that is no faster than this times its usual rate is sending no backlog.
 const USUAL: f32 = 1.1;
 /// An agent that has slowed to this part of its fastest pace is no longer throttled.
@@ -218,7 +219,9 @@ impl Stall {
     /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
     pub(crate) fn late(&self) -> Option<Late> {
         let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
-        let to = if self.has_run_out() {
+        // Where the traffic has risen, the usual rate says nothing of when the backlog was sent.
+        let is_known = self.made_up_at.is_some() && self.sent <= USUAL * self.moment.elapsed;
+        let to = if self.has_run_out() && !is_known {
             to
         } else {
             to.min(self.settled.max(self.made_up_at.unwrap_or(LONG_AGO)))
