@@ -22,13 +22,19 @@ use super::outbox::Outbox;
 use super::{Event, Frame, Peer};
 
 const TICK: Duration = Duration::from_millis(300);
-/// A keepalive goes after 600 to 900 ms of sending nothing. Pings and heartbeats come sooner, so only the
-/// connections between replicas usually need one.
-const KEEPALIVE_TICKS: u8 = 3;
-/// A peer is given up after 1.8 to 2.1 s of silence.
-const SILENT_TICKS: u8 = 7;
 /// A write buffer that has grown past this is freed once it is empty.
 const KEPT_BUFFER: usize = 8 << 10;
+
+/// After how many ticks of sending nothing a node sends a keepalive. Pings and heartbeats come sooner, and so does an
+/// enforcer's report each second, so only the connections between replicas and to enforcers usually need one.
+fn keepalive_ticks(role: Role) -> u8 {
+    if role == Role::Enforcer { 5 } else { 3 }
+}
+
+/// After how many ticks of silence a peer is given up: 1.8 to 2.1 s, and for an enforcer 2.4 to 2.7 s.
+fn silent_ticks(role: Role) -> u8 {
+    keepalive_ticks(role) + 4
+}
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +43,7 @@ pub(super) enum End {
     Closed,
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("it was silent for two seconds")]
+    #[error("it was silent for too long")]
     Silent,
     #[error("it fell too far behind in reading")]
     Behind,
@@ -78,12 +84,15 @@ pub(super) struct Connection<'a> {
     ticker: Interval,
     ticks_since_write: u8,
     ticks_since_read: u8,
+    keepalive_ticks: u8,
+    silent_ticks: u8,
 }
 
 impl<'a> Connection<'a> {
     /// All of a node's connections tick together, counting from `origin`, so that it wakes once for them.
     pub(super) fn new(
         stream: Box<dyn Stream>,
+        me: Role,
         peer: &Peer,
         outbox: &'a Mutex<Option<Outbox>>,
         origin: Instant,
@@ -101,6 +110,8 @@ impl<'a> Connection<'a> {
             ticker,
             ticks_since_write: 0,
             ticks_since_read: 0,
+            keepalive_ticks: keepalive_ticks(me),
+            silent_ticks: silent_ticks(peer.role),
         }
     }
 
@@ -146,7 +157,7 @@ impl<'a> Connection<'a> {
         while self.ticker.poll_tick(context).is_ready() {
             self.ticks_since_write = self.ticks_since_write.saturating_add(1);
             self.ticks_since_read += 1;
-            if self.ticks_since_read >= SILENT_TICKS {
+            if self.ticks_since_read >= self.silent_ticks {
                 return Err(End::Silent);
             }
         }
@@ -175,7 +186,7 @@ impl<'a> Connection<'a> {
             let mut out = std::mem::take(&mut self.out);
             out.clear();
             self.with_outbox(|outbox| outbox.fill(&mut out));
-            if out.is_empty() && self.ticks_since_write >= KEEPALIVE_TICKS {
+            if out.is_empty() && self.ticks_since_write >= self.keepalive_ticks {
                 out.extend(KEEPALIVE);
             }
             if !out.is_empty() || out.capacity() <= KEPT_BUFFER {

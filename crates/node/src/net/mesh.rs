@@ -230,7 +230,7 @@ impl Mesh {
             };
             let Some(peer) = member.as_ref().map(Peer::from) else { continue };
             self.open(&link, &peer).await;
-            let mut connection = Connection::new(stream, &peer, &link.outbox, self.origin);
+            let mut connection = Connection::new(stream, self.me.role, &peer, &link.outbox, self.origin);
             // A new address leaves a working connection alone: the certificate says who it is with.
             let retired = |member: &Option<Member>| {
                 member.as_ref().is_none_or(|member| !is_holder(member, peer.role, key_generation))
