@@ -15,7 +15,7 @@ use crate::{Sample, Sketch};
 
 /// The most pieces that are logged in all, and the most memory that long flows wait in.
 const MOST_PIECES: usize = 5 << 18;
-const MOST_FLOW_BYTES: usize = 32 << 20;
+const MOST_FLOW_BYTES: usize = 16 << 20;
 /// Late records wait so many seconds for more of the same window, unless it is closed first.
 const LATE_WAIT: u64 = 4;
 /// So few late records are not worth keeping back.
