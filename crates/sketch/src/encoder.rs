@@ -40,7 +40,8 @@ impl Encoder {
         let allowance = unspent + total.map(|amount| amount / COLLECTOR_BOUND);
 
         self.writers.resize_with(plan.shards.into(), Writer::default);
-        self.writers.iter_mut().for_each(|writer| writer.layout.unit = log.unit.max(1));
+        let units = log.units();
+        self.writers.iter_mut().for_each(|writer| writer.set_units(units));
         let pass = Pass { large: &log.large, floor: allowance.map(spend) };
         pass.write(&log.v4, &routes.v4, &mut self.writers);
         pass.write(&log.v6, &routes.v6, &mut self.writers);

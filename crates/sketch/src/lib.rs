@@ -19,6 +19,7 @@ mod sketch;
 mod sketcher;
 mod snapshot;
 mod summary;
+mod units;
 mod varint;
 
 pub use old_blocks::OldBlock;

@@ -10,7 +10,7 @@ use floodwall_model::{Class, Count};
 
 use crate::address::{Address, V6};
 use crate::radix;
-use crate::varint::gcd;
+use crate::units::Units;
 
 /// Some traffic to one host. From the top: 4 bits of class, one that marks a large piece, and then records, packets
 /// and bytes, each under a bit that shows when a sum overflows. A large piece has the index of its count there instead.
@@ -52,8 +52,7 @@ pub(crate) struct Log {
     pub(crate) v4: Vec<(u32, Piece)>,
     pub(crate) v6: Vec<(V6, Piece)>,
     pub(crate) large: Vec<Count>,
-    /// It divides all the packets and bytes. Zero while there are none.
-    pub(crate) unit: u64,
+    units: Units,
     /// By a hash of its host and class, the place of a recent piece in either family.
     recent: [u32; 1 << RECENT_BITS],
 }
@@ -63,12 +62,10 @@ impl Log {
         self.v4.len() + self.v6.len()
     }
 
-    /// `unit` divides the packets and the bytes.
+    /// `rate` divides the packets and the bytes.
     #[inline(always)]
-    pub(crate) fn add(&mut self, host: IpAddr, class: Class, count: Count, unit: u32) {
-        if self.unit != 1 && self.unit != unit.into() {
-            self.unit = gcd(unit.into(), self.unit);
-        }
+    pub(crate) fn add(&mut self, host: IpAddr, class: Class, count: Count, rate: u32) {
+        self.units.note(rate);
         let Count { records, packets, bytes } = count;
         let amounts = if records >> RECORDS.1 | packets >> PACKETS.1 | bytes >> BYTES.1 == 0 {
             records << RECORDS.0 | packets << PACKETS.0 | bytes
@@ -90,12 +87,14 @@ impl Log {
 
     #[cold]
     fn add_large(&mut self, count: Count) -> u64 {
-        // Sums of pieces this large may saturate, and then nothing divides them.
-        if count.packets.max(count.bytes) >> 40 != 0 {
-            self.unit = 1;
-        }
         self.large.push(count);
         LARGE | (self.large.len() as u64 - 1)
+    }
+
+    pub(crate) fn units(&self) -> Units {
+        // Sums of pieces this large may saturate, and then nothing divides them.
+        let may_saturate = self.large.iter().any(|count| count.packets.max(count.bytes) >> 38 != 0);
+        if may_saturate { Units::ONE } else { self.units }
     }
 
     /// Puts the pieces in order of address. `buffer` is only that.
@@ -112,7 +111,7 @@ impl Log {
         self.v4.clear();
         self.v6.clear();
         self.large.clear();
-        self.unit = 0;
+        self.units = Units::default();
     }
 }
 

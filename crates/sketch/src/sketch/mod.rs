@@ -3,7 +3,7 @@
 //! It has a string of entries for each address family, in order of subnet. An entry starts with the gap from the last
 //! one's /24 or /48, above two bits for its form. The rest of its key follows if it has any. Then comes a line for each
 //! class: a byte with the class, whether another line follows and up to six records; more records; packets; bytes.
-//! Packets and bytes are in the sketch's unit. A counter ends with its floor.
+//! Packets and bytes are in one of the sketch's [units](crate::units). A counter ends with its floor.
 
 mod reader;
 mod sum;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::reader::Reader;
 pub(crate) use self::writer::Writer;
 use crate::address::{Address, V6};
+use crate::units::Units;
 
 /// The counter of a subnet.
 const SUBNET: u64 = 0;
@@ -60,8 +61,7 @@ pub struct Sketch {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    /// It divides all the packets and bytes. That is the sampling rate, where all the traffic has the same.
-    pub(crate) unit: u64,
+    pub(crate) units: Units,
     /// A sum has exact floors, since it may be added to again and again.
     pub(crate) has_exact_floors: bool,
 }
@@ -190,8 +190,9 @@ mod tests {
             unit in prop_oneof![Just(1), 1..5000u64],
             has_exact_floors: bool,
         ) {
-            let (mut entries, mut writer) = (entries, Writer::default());
-            writer.layout = Layout { unit, has_exact_floors };
+            let mut units = Units::default();
+            units.note(unit as u32);
+            let (mut entries, mut writer) = (entries, Writer::new(Layout { units, has_exact_floors }));
             entries.sort_by_key(|((target, _), _)| target.addr().is_ipv6());
             for ((target, floor), lines) in &mut entries {
                 for (_, count) in lines.iter_mut() {

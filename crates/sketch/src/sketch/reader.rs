@@ -6,10 +6,10 @@ use std::marker::PhantomData;
 use floodwall_model::Count;
 
 use super::{
-    ADDRESS, FLOOR_BITS, Key, LONE_SUBNET, Layout, MORE_LINES, MORE_RECORDS, OTHER, RECORDS_SHIFT, Sketch,
-    floor_step,
+    ADDRESS, FLOOR_BITS, Key, LONE_SUBNET, MORE_LINES, MORE_RECORDS, OTHER, RECORDS_SHIFT, Sketch, floor_step,
 };
 use crate::address::Address;
+use crate::units::Multiplier;
 use crate::varint::{take, take_or};
 
 /// For each entry, call `key`, `counts` and `advance`. Any of them gives `None` at the end, or at damage.
@@ -19,15 +19,15 @@ pub(super) struct Reader<'a, A> {
     /// Of the present entry.
     pub(super) subnet: u64,
     form: u64,
-    layout: Layout,
-    highest_floor: Count,
+    multiplier: Multiplier<'a>,
+    sketch: &'a Sketch,
     family: PhantomData<A>,
 }
 
 impl<'a, A: Address> Reader<'a, A> {
     pub(super) fn new(sketch: &'a Sketch) -> Option<Self> {
-        let (input, layout, highest_floor) = (&sketch.families[A::FAMILY][..], sketch.layout, sketch.floor);
-        let mut reader = Self { input, subnet: 0, form: 0, layout, highest_floor, family: PhantomData };
+        let (input, multiplier) = (&sketch.families[A::FAMILY][..], sketch.layout.units.multiplier());
+        let mut reader = Self { input, subnet: 0, form: 0, multiplier, sketch, family: PhantomData };
         reader.advance().map(|()| reader)
     }
 
@@ -50,13 +50,12 @@ impl<'a, A: Address> Reader<'a, A> {
     /// Hands over each class's number and count. Returns their sum, and the floor of a key with this `len`.
     #[inline(always)]
     pub(super) fn counts(&mut self, len: u8, mut each: impl FnMut(usize, Count)) -> Option<(Count, Count)> {
-        let (input, unit, mut sum) = (&mut self.input, self.layout.unit, Count::ZERO);
+        let (input, mut sum) = (&mut self.input, Count::ZERO);
         loop {
             let head = *input.split_off_first()?;
             let few = u64::from(head >> RECORDS_SHIFT);
             let records = take_or(input, few == MORE_RECORDS, few)?;
-            let (packets, bytes) = (take(input)?.wrapping_mul(unit), take(input)?.wrapping_mul(unit));
-            let count = Count { records, packets, bytes };
+            let count = self.multiplier.count(records, [take(input)?, take(input)?]);
             each(usize::from(head % MORE_LINES), count);
             sum += count;
             if head & MORE_LINES == 0 {
@@ -65,12 +64,12 @@ impl<'a, A: Address> Reader<'a, A> {
         }
         let floor = if self.form == LONE_SUBNET || self.form == ADDRESS || len == Key::<A>::LISTED {
             sum
-        } else if self.layout.has_exact_floors {
+        } else if self.sketch.layout.has_exact_floors {
             Count { records: take(input)?, packets: take(input)?, bytes: take(input)? }
         } else {
             let code;
             (code, *input) = input.split_first_chunk()?;
-            floor_of(u16::from_le_bytes(*code), sum).zip(self.highest_floor, u64::min)
+            floor_of(u16::from_le_bytes(*code), sum).zip(self.sketch.floor, u64::min)
         };
         Some((sum, select_unpredictable(len == Key::<A>::LISTED, Count::ZERO, floor)))
     }

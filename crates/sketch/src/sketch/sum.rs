@@ -13,7 +13,7 @@ use foldhash::fast::RandomState;
 use super::{Key, Layout, Reader, SEVERAL_PLANS, Sketch, Writer};
 use crate::address::{Address, V6};
 use crate::by_class::ByClass;
-use crate::varint::gcd;
+use crate::units::Units;
 
 const BLOCK_SUBNETS: u64 = 512;
 
@@ -23,11 +23,12 @@ impl Sketch {
         let mut filled = parts.iter().filter(|part| part.size() > 0);
         let total: Count = parts.iter().map(|part| part.total).sum();
         let is_saturated = total.packets.max(total.bytes) == u64::MAX;
-        let unit =
-            filled.clone().fold(u64::from(is_saturated), |unit, part| gcd(unit, part.layout.unit)).max(1);
+        let units = Units::common(
+            filled.clone().map(|part| if is_saturated { Units::ONE } else { part.layout.units }),
+        );
         let Some(first) = filled.next() else { return Self::default() };
         let plan = if filled.all(|part| part.plan == first.plan) { first.plan } else { SEVERAL_PLANS };
-        let mut writer = Writer::new(Layout { unit, has_exact_floors: true });
+        let mut writer = Writer::new(Layout { units, has_exact_floors: true });
         add_up::<u32>(parts, &mut writer);
         add_up::<V6>(parts, &mut writer);
         writer.finish(first.epochs.clone(), plan)

@@ -12,12 +12,13 @@ use super::{
     floor_step,
 };
 use crate::address::{Address, V6};
+use crate::units::{Divider, Units};
 use crate::varint::{put, put_if, set_lowest_bit};
 
 /// Encodes one sketch at a time.
 pub(crate) struct Writer {
-    /// Set it before the first entry.
-    pub(crate) layout: Layout,
+    divider: Divider,
+    has_exact_floors: bool,
     families: [Vec<u8>; 2],
     subnets: [u64; 2],
     total: Count,
@@ -28,14 +29,28 @@ pub(crate) struct Writer {
 
 impl Default for Writer {
     fn default() -> Self {
-        Self::new(Layout { unit: 1, has_exact_floors: false })
+        Self::new(Layout { units: Units::ONE, has_exact_floors: false })
     }
 }
 
 impl Writer {
-    pub(crate) fn new(layout: Layout) -> Self {
+    pub(crate) fn new(Layout { units, has_exact_floors }: Layout) -> Self {
         let (families, subnets, total, floor) = Default::default();
-        Self { layout, families, subnets, total, floor, counters: 0, hosts: 0 }
+        Self {
+            divider: units.divider(),
+            has_exact_floors,
+            families,
+            subnets,
+            total,
+            floor,
+            counters: 0,
+            hosts: 0,
+        }
+    }
+
+    /// Call it before a sketch's first entry.
+    pub(crate) fn set_units(&mut self, units: Units) {
+        self.divider = units.divider();
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -56,7 +71,7 @@ impl Writer {
         floor: Count,
         lines: impl ExactSizeIterator<Item = (Class, Count)>,
     ) {
-        let (out, unit, mut left) = (&mut self.families[A::FAMILY], self.layout.unit, lines.len());
+        let (out, mut left) = (&mut self.families[A::FAMILY], lines.len());
         if left == 0 {
             return;
         }
@@ -79,9 +94,9 @@ impl Writer {
             (left, sum) = (left - 1, sum + count);
             out.push(class as u8 | (u8::from(left > 0) * MORE_LINES) | (few as u8) << RECORDS_SHIFT);
             put_if(out, few == MORE_RECORDS, count.records);
-            for amount in [count.packets, count.bytes] {
-                put(out, if unit > 1 { amount / unit } else { amount });
-            }
+            let [packets, bytes] = self.divider.amounts(count);
+            put(out, packets);
+            put(out, bytes);
         }
         self.total += sum;
         if len == Key::<A>::LISTED {
@@ -93,7 +108,7 @@ impl Writer {
             ADDRESS => {}
             // That makes it a `LONE_SUBNET`.
             SUBNET if floor == sum => set_lowest_bit(&mut out[start..]),
-            _ if self.layout.has_exact_floors => {
+            _ if self.has_exact_floors => {
                 [floor.records, floor.packets, floor.bytes].into_iter().for_each(|amount| put(out, amount));
             }
             _ => out.extend_from_slice(&floor_code(floor, sum).to_le_bytes()),
@@ -113,7 +128,8 @@ impl Writer {
     /// Ends the sketch and keeps the buffers for the next.
     pub(crate) fn finish(&mut self, epochs: Range<Epoch>, plan: u64) -> Sketch {
         let families = self.families.each_ref().map(|bytes| Bytes::copy_from_slice(bytes));
-        let Self { layout, total, floor, counters, hosts, .. } = *self;
+        let Self { has_exact_floors, total, floor, counters, hosts, .. } = *self;
+        let layout = Layout { units: self.divider.units, has_exact_floors };
         let sketch = Sketch { epochs, plan, total, floor, layout, counters, hosts, families, checksum: 0 };
         self.families.iter_mut().for_each(Vec::clear);
         (self.subnets, self.total, self.floor, self.counters, self.hosts) = Default::default();
