@@ -31,11 +31,20 @@ Steps of the time of day in v5 and v9, which 0.3.0's mixes had and the later one
 
 | kept | why |
 | --- | --- |
-| Windows may be partial for 25 s after a step back that is no larger than the gap between the datagrams around it, in or just before a delay. | It sends the same bytes as a delay that stays. The step's windows are owed as complete after 5 s, and the delay's must not be complete and wrong. A delay can last any time, so the text gives no length, and partial is the safe side. |
+| Windows may be partial for 25 s after the faults around a step back that is no larger than the gap between the datagrams around it, in or just before a delay. | It sends the same bytes as a delay that stays. The step's windows are owed as complete after 5 s, and the delay's must not be complete and wrong. A delay can last any time, so the text gives no length, and partial is the safe side. |
 | Any other step has its 5 s from the end of the faults that it meets. | While a delay changes, a larger step with a longer delay sends the same bytes. |
 | A short flood beside a suddenly slower sFlow path is excused if, spread evenly from the silence, it would not be blocked. | An agent that stalls while its uptime stands still sends the same bytes, and the text says to judge a backlog so. |
 | A move of up to 100 ms, or an IPFIX pause more, a step that another fault cancels, and a delay that was there from the first datagram misplace records by their size. | The text says so of a step that does not show, and takes the quickest datagrams to arrive at once. |
-| A window may be partial if it was still waiting for its exporter when a disturbance began. | It waits for the lag and a second more. |
+| A window may be partial if it was still waiting for its exporter when a disturbance began. | It waits for the lag and a second more. Whole seconds hide a step's moment by another. |
+| A slower path that irregular pauses or whole seconds hide leaves windows partial for 5 s after it ends. | It sends the same bytes as a step back and then a step ahead. |
+| A coarse IPFIX router may be off by what its health says, up to two pauses and 200 ms, and by an unseen step for good. | The text makes it as exact as it allows. On a 250 ms timer, steps of 20 and of 450 ms can both move the tick by one turn. |
+| A hidden step back of flows that are stamped as they leave may revise a complete window. | It sends the same bytes as records that are later than ever. |
+| A burst across a small step ahead in IPFIX is excused if its samples, at their stamps, do not beat chance. | It sends the same bytes as traffic with a hole. In other formats the header shows the step, and the burst is owed. |
+| A lasting flood soon after an sFlow silence is not due until the mean since the silence is over 0.75 times the limit. | Until then, innocent traffic that rose as the silence began sends the same bytes. |
+| A deadline has the path's jitter and one tick more. | A few milliseconds of placement can move the proof to a one-second timer's next burst. |
+
+The last six were argued for after seeds had failed. Two more were refused. One was a second of misplacement behind an idle IPFIX router, whose first datagram of each second still shows the tick.
+The other was a deadline that waits until the mean since a silence is over the limit itself.
 
 Two checks are stricter than the text. A steady router's records must be passed on in the tick that reads them, since the time to block depends on it. And from 200 records a second innocent traffic
 must not even cross its limit, which is what the text asks when each record holds many packets. One is more lenient: a lasting flood's deadline runs from its samples' arrival, and a delay may still add its length.
@@ -50,6 +59,8 @@ must not even cross its limit, which is what the text asks when each record hold
 | 85bef3d and b3a4e16: IPFIX routers on timers. | Accepted. Windows must now be complete, which is stricter, and exact to a pause, which the text allows. The longest pause sets the margin for all of a scenario's routers, so `mixes.rs` is the closer check. |
 | 3902794: a provisional filter goes by a dismissal, and not by a settlement. | As strict. The test that went was of a timer that went, and its successors hold a filter for longer. |
 
+No other test that changed up to 9746288 lost an assertion.
+
 ### New scenarios
 
 The manual and the interface were read for promises that no scenario held. That gave `escalation`, `tokens-and-audit`, `attack-records`, `restore`, `first-week`, `low-worth`, `wide-row` and `staged-fleet`.
@@ -63,6 +74,17 @@ The judge of runs on several machines now holds a failure to 1.2 s at p99, and t
 | CA | seven machines in three sites, 3 M records a second on two shards, seed 11002 | A storm of 20,000 hosts overwhelmed the replicas. 359 floods were missed, others were up to 30 s late, and 14 windows were never mended. A site's cut, a restart of collectors and a reload each had a p99 of 587 to 615 ms. |
 | CB | `attack-records`, 11003 | A rule's curve had complete seconds of 936,600 and 867,900 packets, where the truth was 890,000. The first became its peak. |
 | CC | `staged-fleet`, 11001 | With a /11, the busier of two shards used 1.32 times the mean CPU. |
+
+### Runs while the code changed
+
+| commit | what | result |
+| --- | --- | --- |
+| 55707da | the 26 reported cases, on idle machines | All passed. |
+| 55707da | the scenarios, seed 11004, on idle machines | 110 of 114. CB and CC failed again. In `storm-v6` a large flood took over 4 s. In `shard-outage` partial windows were a 503 for good after two replicas had restarted. |
+| 55707da | 10,000 simulator seeds from 11,000,000 | 12 failed. One counted a dual export twice in a complete window. Two filters narrowed, two matched an innocent protocol, five floods were late or not stopped, and two windows were late. |
+| 55707da | 20,000 mixes from 11,000,000 | Stopped before its end, with most tests failing. The clocks had not been mended yet. |
+| a811212 | 2,860 seeds of a new climate, in which rows are cut into pieces and move | 8 failed, with no wrong count or false block. One rule never ended after its row moved, and a filter narrowed. Two floods were late or missed, and two windows were partial for an sFlow stall that never was. In the other two the check was wrong: it owed a block after the row had moved to a dead shard. |
+| 1c511e4 | 18 scenarios, seed 11011, and 200 simulator seeds, on the busy machine | `shard-outage` failed again. |
 
 ## For 0.4.0: the round before
 

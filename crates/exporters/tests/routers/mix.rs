@@ -367,6 +367,27 @@ impl Run {
         (delay(after) - delay(before) - steps.sum::<i64>()).abs() <= self.mix.unseen()
     }
 
+    /// An sFlow agent whose traffic rose to 0.75 times a limit as it fell silent sends the same bytes as one that has caught
+    /// up and is then flooded `from`. This is when the two differ: the mean since the silence is over that. By the agent's
+    /// clock a step ahead is a silence too.
+    pub(crate) fn outgrows_any_backlog(&self, from: i64, worth: i64) -> i64 {
+        let samples = self.truth();
+        let outgrows = |&(at, fault): &(i64, Fault)| {
+            let (length, skipped) = match fault {
+                Fault::Stall { length, .. } => (length, 0),
+                Fault::Step { by: by @ 1..=3_000 } => (by, by),
+                _ => return None,
+            };
+            let is_near = self.mix.format == Format::Sflow && from < at - skipped + 4 * length;
+            let since = samples.iter().filter(|sample| is_near && sample.end >= at);
+            let is_over = |(sample, count): &(&Evidence, i64)| {
+                sample.end >= from && count * 4_000 > 3 * worth * (sample.at - at + skipped)
+            };
+            since.zip(1..).find(is_over).map(|(sample, _)| sample.at).filter(|_| at <= from)
+        };
+        self.mix.faults.iter().filter_map(outgrows).max().unwrap_or(0)
+    }
+
     /// A small step ahead does not show in whole seconds, and sends the same bytes as a hole in the traffic. These are
     /// the victim's samples read that way.
     pub(crate) fn read_at_their_stamps(&self) -> Option<Vec<Evidence>> {
