@@ -39,7 +39,7 @@ within a second of the onset. Each row is six cases of 1,000 floods, on seeds th
 | 6 | 100 | 1,498 → 16 | 3,851 → 295 | 1,485 → 15 |
 
 With no restart and a worth of 100, the median and the 99th percentile of the time to stop a flood are no later in any case. At a worth of 20, five protocols at six times the limit are stopped
-in 380 ms against 360 at the median, and 1,120 against 740 at the 99th percentile.
+in 360 ms at the median by both, and in 800 against 740 at the 99th percentile.
 
 ## What each change gained
 
