@@ -9,7 +9,7 @@ use super::classes::{self, Known, Suspects, Taken};
 use super::judge::Case;
 use super::log::Piece;
 use super::proof::{Proof, Verdict};
-use super::series::Slice;
+use super::series::{Condensed, Slice};
 use crate::{SECOND, backfill_ms};
 
 /// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
@@ -46,19 +46,27 @@ impl Choice {
 }
 
 impl Detector {
-    /// What a rule must match on top of `matched`, if anything, given the verdict on what that leaves.
-    pub(super) fn choose(&self, case: Case<'_>, matched: ClassSet, left: &Verdict) -> Option<Choice> {
+    /// What a rule must match on top of `matched`, if anything, given the verdict on what that leaves. `traffic` is
+    /// [`Self::known_traffic`], if the verdict has needed that already.
+    pub(super) fn choose(
+        &self,
+        case: Case<'_>,
+        matched: ClassSet,
+        left: &Verdict,
+        traffic: Option<Vec<Known>>,
+    ) -> Option<Choice> {
+        let traffic = || traffic.unwrap_or_else(|| self.known_traffic(case));
         let (open, classes) = (case.track.choosing(case.test, self.now), matched.as_matched());
         let Some(proof) = &left.proof else {
             let is_due = |it: &&Choice| left.crossing.is_some() || it.is_unsettled(left, self.now);
             let choice = open.filter(|it| !it.waits && !matched.is_empty()).filter(is_due)?;
-            let traffic = self.known_traffic(case);
+            let traffic = traffic();
             let end = traffic.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
             let suspects = Suspects::new(&traffic, &(choice.onset..end), &choice.proof.limit);
             let taken = suspects.take(Taken { classes, ..choice.taken }, false);
             return (taken.classes != classes).then(|| Choice { taken, ..choice.clone() });
         };
-        let traffic = self.known_traffic(case);
+        let traffic = traffic();
         let flood = classes::flood_span(&traffic, matched, proof);
         let taken =
             Suspects::new(&traffic, &flood, &proof.limit).take(Taken { classes, ..Taken::default() }, true);
@@ -69,7 +77,7 @@ impl Detector {
 
     /// A target's own traffic. A collector's past is known as far back as the backfill reached, or to the last break in
     /// its alarms.
-    fn known_traffic(&self, case: Case<'_>) -> Vec<Known> {
+    pub(super) fn known_traffic(&self, case: Case<'_>) -> Vec<Known> {
         let (pieces, past) = self.cleared(case);
         let filled_from =
             self.slice(case.track.filled_at.plus_ms(-backfill_ms(case.target) - steady_lag_ms(&pieces)));
@@ -77,7 +85,8 @@ impl Detector {
         let past_end = past.iter().map(|share| share.last + 1).max().unwrap_or(Slice::MIN);
         let from = filled_from.max(case.floor).max(past_end.min(self.slice(self.collectors.whole_from)));
         // After a break, a router may be heard later than its collector, as when its templates have yet to come.
-        let resumed = |piece: &Piece| self.slice(self.collectors.whole_from_of(piece.collector));
+        let resumed: Vec<Slice> = self.collectors.each_whole_from().map(|time| self.slice(time)).collect();
+        let resumed = |piece: &Piece| resumed[usize::from(piece.collector)];
         let since_break =
             pieces.iter().filter(|piece| resumed(piece) > from && piece.share.last >= resumed(piece));
         let heard =
@@ -86,17 +95,18 @@ impl Detector {
         let totalled =
             self.tree.rules.get(&subnet_of(case.target.addr())).filter(|_| case.track.level == Level::Host);
         let totalled = totalled.copied().unwrap_or_default().as_matched();
-        let recent = pieces.iter().map(|piece| {
+        let mut known = Condensed::default();
+        for piece in &pieces {
             let heard = heard.get(&(piece.collector, piece.source)).copied();
             let from = if totalled.contains(piece.share.tag.class()) {
                 self.slice(case.track.filled_at)
             } else {
                 from
             };
-            Known { share: piece.share, from: from.max(resumed(piece)).max(heard.unwrap_or(from)) }
-        });
-        let from = from.max(self.slice(self.collectors.whole_from));
-        recent.chain(past.into_iter().map(|share| Known { share, from })).collect()
+            known.add(from.max(resumed(piece)).max(heard.unwrap_or(from)), &piece.share);
+        }
+        past.iter().for_each(|share| known.add(from.max(self.slice(self.collectors.whole_from)), share));
+        known.into_shares().map(|(from, share)| Known { share, from }).collect()
     }
 }
 

@@ -86,8 +86,9 @@ impl Collectors {
         stream.answered = answered.unwrap_or(stream.answered);
     }
 
-    pub(super) fn whole_from_of(&self, id: CollectorId) -> Time {
-        self.streams[usize::from(id)].whole_from
+    /// By collector.
+    pub(super) fn each_whole_from(&self) -> impl Iterator<Item = Time> {
+        self.streams.iter().map(|stream| stream.whole_from)
     }
 
     /// How far a collector has read, in milliseconds from the origin.

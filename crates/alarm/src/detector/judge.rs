@@ -6,10 +6,11 @@ use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
 use ipnet::IpNet;
 
 use super::Detector;
+use super::classes::Known;
 use super::log::{HORIZON, Piece};
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
-use super::series::{Amount, Share, Slice, extent};
+use super::series::{Amount, Condensed, Share, Slice, extent};
 use super::track::{Proved, Test, Track, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
@@ -21,6 +22,8 @@ const ANSWER_MS: i64 = 1000;
 /// A target is not judged again for a millisecond for each so many shares that were read, which keeps it under a fifth
 /// of a core. That is within these bounds.
 const SHARES_PER_MS: usize = 10_000;
+/// A look that takes out the narrower targets costs this many times as much.
+const CLEARING: usize = 3;
 /// What a look costs beside its shares, in shares.
 const LOOK: usize = 300;
 /// A target whose judgement reads more shares than this is watched only while its signs are warm.
@@ -52,6 +55,8 @@ struct Finding {
     verdict: Verdict,
     /// The traffic that the verdict's proof rests on.
     shares: Vec<Share>,
+    /// The same with what is known of its past, for a wide target.
+    known: Option<Vec<Known>>,
     /// A wide target is proved flooded, but narrower ones may yet explain that.
     waits: bool,
     work: usize,
@@ -147,8 +152,8 @@ impl Detector {
     ) -> Finding {
         let case = self.case(target, row, test);
         let covered = case.track.covered(test);
-        let finding = self.look(case, covered, from);
-        let Some(choice) = self.choose(case, covered, &finding.verdict) else {
+        let mut finding = self.look(case, covered, from);
+        let Some(choice) = self.choose(case, covered, &finding.verdict, finding.known.take()) else {
             self.tree.track(target).expect("it is tracked").choices[test as usize].take_if(|it| it.waits);
             return finding;
         };
@@ -201,7 +206,7 @@ impl Detector {
     /// it beats chance does it name classes, with which it starts the next rule should this one have just ended.
     fn returned(&self, target: IpNet, row: &Row, from: Slice) -> Result<Crossing, f64> {
         let case = self.case(target, row, Test::Chosen);
-        let shares = self.shares(case, from);
+        let (shares, _) = self.shares(case, from);
         let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
         let matched = case.track.matched;
         match (verdict.proof, verdict.crossing) {
@@ -211,47 +216,43 @@ impl Detector {
         }
     }
 
-    fn shares(&self, case: Case<'_>, from: Slice) -> Vec<Share> {
-        let (mut shares, mut past) = (Vec::new(), Vec::new());
-        self.tree.own(
-            (case.target, case.row, case.test),
-            from,
-            |piece| shares.push(piece.share),
-            |share| past.push(*share),
-        );
-        shares.append(&mut past);
-        shares
+    /// A target's own traffic, and how many shares were read for it.
+    fn shares(&self, case: Case<'_>, from: Slice) -> (Vec<Share>, usize) {
+        let (mut recent, mut shares) = (Condensed::default(), Vec::new());
+        let own = (case.target, case.row, case.test);
+        self.tree.own(own, from, |piece| recent.add((), &piece.share), |share| shares.push(*share));
+        let read = recent.count + shares.len();
+        shares.extend(recent.into_shares().map(|((), share)| share));
+        (shares, read)
     }
 
     /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.
     fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
-        let (limits, mut work) = (case.test.limits(case.row, case.target), 0);
-        let mut try_on = |shares: Vec<Share>, from: Slice| {
-            work += shares.len() + extent(&shares, from).len() + LOOK;
-            (prove(&shares, from, &limits, matched), shares)
+        let (limits, from) = (case.test.limits(case.row, case.target), from.max(case.floor));
+        let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
+            verdict: prove(&shares, from, &limits, matched),
+            work: read + extent(&shares, from).len() + LOOK,
+            shares,
+            ..Finding::default()
         };
-        let from = from.max(case.floor);
-        let (mut verdict, mut shares) = try_on(self.shares(case, from), from);
-        if verdict.crossing.is_some() && from > case.floor {
-            let highest = verdict.highest;
-            (verdict, shares) = try_on(self.shares(case, case.floor), case.floor);
-            verdict.highest = highest;
+        let mut found = try_on(self.shares(case, from), from);
+        if found.verdict.crossing.is_some() && from > case.floor {
+            let whole = try_on(self.shares(case, case.floor), case.floor);
+            let verdict = Verdict { highest: found.verdict.highest, ..whole.verdict };
+            found = Finding { verdict, work: found.work + whole.work, ..whole };
         }
-        let mut waits = false;
-        if verdict.proof.is_some() && case.track.level != Level::Host {
+        if found.verdict.proof.is_some() && case.track.level != Level::Host {
             let (watch, asked_at) = case.track.asked;
-            verdict.proof = None;
+            found.verdict.proof = None;
             if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
-                let sorted = 4 * shares.len();
-                let (pieces, mut rest) = self.cleared(case);
-                rest.extend(pieces.into_iter().map(|piece| piece.share));
-                let cleared;
-                (cleared, shares) = try_on(rest, case.floor);
-                (verdict.proof, work) = (cleared.proof, work + sorted);
+                let known = self.known_traffic(case);
+                found.shares = known.iter().map(|it| it.share).collect();
+                found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
+                (found.known, found.work) = (Some(known), CLEARING * found.work);
             }
-            waits = verdict.proof.is_none();
+            found.waits = found.verdict.proof.is_none();
         }
-        Finding { verdict, shares, waits, work }
+        found
     }
 
     /// Renews a proof. The last seconds nearly always do, which matters when tens of thousands are unanswered.
@@ -259,10 +260,10 @@ impl Detector {
         let (from, matched) =
             (case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND), case.track.matched);
         if case.track.level == Level::Host {
-            let shares = self.shares(case, from);
+            let (shares, read) = self.shares(case, from);
             let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
             if verdict.proof.is_some() {
-                return Finding { verdict, work: shares.len() + LOOK, shares, waits: false };
+                return Finding { verdict, work: read + LOOK, shares, ..Finding::default() };
             }
         }
         self.look(case, matched, case.floor)

@@ -9,7 +9,8 @@ use std::cmp::Reverse;
 
 use floodwall_model::{ClassLimit, ClassSet, chance};
 use floodwall_wire::alarm::SLICE_MS;
-
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 use ipnet::IpNet;
 
 use super::collectors::Collectors;
@@ -69,22 +70,37 @@ pub(super) fn remove_on_course(
     visible: &Visible,
 ) {
     let target_of = |piece: &Piece| bits_of(piece.host) >> (like.max_prefix_len() - like.prefix_len());
-    pieces.sort_by_cached_key(|piece| (target_of(piece), Reverse(piece.share.first())));
-    let targets = pieces.chunk_by(|a, b| target_of(a) == target_of(b));
-    let cleared = targets.flat_map(|pieces| {
-        let shares = || pieces.iter().map(|piece| &piece.share);
+    let mut sums = IndexMap::<u128, Amount, FixedState>::default();
+    let add = |piece: &&Piece| {
+        let entry = sums.entry(target_of(piece));
+        let place = entry.index();
+        *entry.or_default() += piece.share.amount();
+        place
+    };
+    let places: Vec<usize> = pieces.iter().map(add).collect();
+    // A piece is on course only if all of its target's traffic would be over the limit in the time since. That spares
+    // most pieces of a carpet the sorting. A target that may have crossed is looked at whole.
+    let load = |sum: Amount| limits.iter().map(|limit| sum.load(units(limit.limit))).fold(0.0, f64::max);
+    let reach = |sum: &Amount| if load(*sum) > 1.0 { f64::INFINITY } else { load(sum.plus_deviations(1.0)) };
+    let reaches: Vec<f64> = sums.values().map(reach).collect();
+    let (mut suspects, mut places) = (vec![Vec::new(); sums.len()], places.into_iter());
+    pieces.retain(|piece| {
+        let place = places.next().filter(|place| visible.since(piece.share.first()) < reaches[*place]);
+        place.inspect(|place| suspects[*place].push(*piece)).is_none()
+    });
+    for (mut suspects, reach) in suspects.into_iter().zip(reaches) {
+        suspects.sort_by_cached_key(|piece| Reverse(piece.share.first()));
+        let shares = || suspects.iter().map(|piece| &piece.share);
         // A backlog can hold the whole of a flood that is over, before the target itself has been judged.
-        let sum = shares().fold(Amount::default(), |sum, share| sum + share.amount());
-        if limits.iter().any(|limit| sum.load(units(limit.limit)) > 1.0)
+        let is_proved = reach.is_infinite()
             && prove(&shares().copied().collect::<Vec<_>>(), Slice::MIN, limits, ClassSet::NONE)
                 .proof
-                .is_some()
-        {
-            return &[][..];
+                .is_some();
+        if !is_proved {
+            let count = limits.iter().map(|limit| on_course(shares(), limit, visible)).max().unwrap_or(0);
+            pieces.extend(&suspects[count..]);
         }
-        &pieces[limits.iter().map(|limit| on_course(shares(), limit, visible)).max().unwrap_or(0)..]
-    });
-    *pieces = cleared.copied().collect();
+    }
 }
 
 /// How many of a target's shares, newest first, have come at a rate that may be a flood.

@@ -1,10 +1,13 @@
 //! Traffic over time, and its sums over spans.
 
+use std::hash::Hash;
 use std::ops::{Add, AddAssign, Mul, Range, Sub};
 
 use floodwall_model::chance::Samples;
 use floodwall_model::{Limit, Volume};
 use floodwall_wire::alarm::Tag;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 
 use crate::SECOND;
 
@@ -131,6 +134,29 @@ impl Share {
             ((self.last + 1).min(span.end) - self.first().max(span.start), Slice::from(self.length) + 1);
         let counts = slices == own || (slices > 0 && self.age != Age::Second);
         if counts { self.amount() * (f64::from(slices) / f64::from(own)) } else { Amount::default() }
+    }
+}
+
+/// Adds up the shares that differ only in their amounts and have the same key. A carpet's million become a few thousand.
+#[derive(Default)]
+pub(super) struct Condensed<K> {
+    sums: IndexMap<(u64, K), (Share, Amount), FixedState>,
+    /// How many shares have been added.
+    pub(super) count: usize,
+}
+
+impl<K: Hash + Eq> Condensed<K> {
+    #[inline]
+    pub(super) fn add(&mut self, key: K, share: &Share) {
+        let kind = u32::from(share.length) << 16 | u32::from(share.tag.0) << 8 | share.age as u32;
+        let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
+        self.sums.entry((kind, key)).or_insert((*share, Amount::default())).1 += share.amount();
+        self.count += 1;
+    }
+
+    pub(super) fn into_shares(self) -> impl Iterator<Item = (K, Share)> {
+        let sum = |like: Share, amount| Share::new(like.first()..like.last + 1, like.tag, like.age, amount);
+        self.sums.into_iter().map(move |((_, key), (like, amount))| (key, sum(like, amount)))
     }
 }
 
