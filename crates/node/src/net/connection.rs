@@ -1,40 +1,27 @@
 //! One live connection: writing, reading, and noticing that the peer has gone silent.
-//!
-//! Silence is counted in ticks, not measured in time. A node that was itself paused sees one tick however
-//! long the pause, and so reads what its peers sent meanwhile before it judges them.
+
+mod liveness;
 
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use floodwall_model::Role;
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::time::Instant;
 
+use self::liveness::Liveness;
 use super::framing::{Assembler, KEEPALIVE, TooLong};
 use super::mesh::{Mesh, Stream, message_limit};
 use super::outbox::Outbox;
 use super::{Event, Frame, Peer};
 
-const TICK: Duration = Duration::from_millis(300);
 /// A write buffer that has grown past this is freed once it is empty.
 const KEPT_BUFFER: usize = 8 << 10;
-
-/// After how many ticks of sending nothing a node sends a keepalive. Pings and heartbeats come sooner, and so does an
-/// enforcer's report each second, so only the connections between replicas and to enforcers usually need one.
-fn keepalive_ticks(role: Role) -> u8 {
-    if role == Role::Enforcer { 5 } else { 3 }
-}
-
-/// After how many ticks of silence a peer is given up: 1.8 to 2.1 s, and for an enforcer 2.4 to 2.7 s.
-fn silent_ticks(role: Role) -> u8 {
-    keepalive_ticks(role) + 4
-}
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -81,11 +68,7 @@ pub(super) struct Connection<'a> {
     out: Vec<u8>,
     written: usize,
     unflushed: bool,
-    ticker: Interval,
-    ticks_since_write: u8,
-    ticks_since_read: u8,
-    keepalive_ticks: u8,
-    silent_ticks: u8,
+    liveness: Liveness,
 }
 
 impl<'a> Connection<'a> {
@@ -97,9 +80,6 @@ impl<'a> Connection<'a> {
         outbox: &'a Mutex<Option<Outbox>>,
         origin: Instant,
     ) -> Self {
-        let past = Duration::from_nanos((origin.elapsed().as_nanos() % TICK.as_nanos()) as u64);
-        let mut ticker = tokio::time::interval_at(Instant::now() + (TICK - past), TICK);
-        ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
         Self {
             stream,
             outbox,
@@ -107,11 +87,7 @@ impl<'a> Connection<'a> {
             out: Vec::new(),
             written: 0,
             unflushed: false,
-            ticker,
-            ticks_since_write: 0,
-            ticks_since_read: 0,
-            keepalive_ticks: keepalive_ticks(me),
-            silent_ticks: silent_ticks(peer.role),
+            liveness: Liveness::new(me, peer.role, origin),
         }
     }
 
@@ -140,7 +116,7 @@ impl<'a> Connection<'a> {
         if let Err(TrySendError::Full(event)) = queue.try_send(Event::Message(peer.clone(), message)) {
             // The peer is not to blame for the silence while this node is not reading.
             let write_meanwhile = poll_fn(|context| {
-                self.ticks_since_read = 0;
+                self.liveness.handle_read();
                 self.tend(context).err().map_or(Poll::Pending, Poll::Ready)
             });
             tokio::select! {
@@ -154,12 +130,8 @@ impl<'a> Connection<'a> {
 
     /// Does everything but read.
     fn tend(&mut self, context: &mut Context<'_>) -> Result<(), End> {
-        while self.ticker.poll_tick(context).is_ready() {
-            self.ticks_since_write = self.ticks_since_write.saturating_add(1);
-            self.ticks_since_read += 1;
-            if self.ticks_since_read >= self.silent_ticks {
-                return Err(End::Silent);
-            }
+        if self.liveness.poll_silent(context) {
+            return Err(End::Silent);
         }
         if self.with_outbox(|outbox| outbox.poll_overflowed(context.waker())) {
             return Err(End::Behind);
@@ -176,7 +148,8 @@ impl<'a> Connection<'a> {
             while self.written < self.out.len() {
                 self.written +=
                     ready!(Pin::new(&mut self.stream).poll_write(context, &self.out[self.written..]))?;
-                (self.unflushed, self.ticks_since_write) = (true, 0);
+                self.unflushed = true;
+                self.liveness.handle_write();
             }
             // Flushing first leaves the choice of lane as late as it can be.
             if self.unflushed {
@@ -186,7 +159,7 @@ impl<'a> Connection<'a> {
             let mut out = std::mem::take(&mut self.out);
             out.clear();
             self.with_outbox(|outbox| outbox.fill(&mut out));
-            if out.is_empty() && self.ticks_since_write >= self.keepalive_ticks {
+            if out.is_empty() && self.liveness.needs_keepalive {
                 out.extend(KEEPALIVE);
             }
             if !out.is_empty() || out.capacity() <= KEPT_BUFFER {
@@ -212,7 +185,7 @@ impl<'a> Connection<'a> {
             let message = self.assembler.feed(&mut rest)?;
             let used = buffer.len() - rest.len();
             Pin::new(&mut self.stream).consume(used);
-            self.ticks_since_read = 0;
+            self.liveness.handle_read();
             if let Some(message) = message {
                 return Poll::Ready(Ok(message));
             }

@@ -1,0 +1,83 @@
+//! When a connection needs a keepalive, and when its peer has been silent for too long.
+//!
+//! Time is counted in ticks that all of a node's connections share, so that it wakes once for them. A connection sleeps
+//! until the first tick at which something could be due. A peer is first suspected, and given up only a tick later, so
+//! a node that was itself paused reads what its peers sent meanwhile before it judges them.
+
+use std::pin::Pin;
+use std::task::Context;
+use std::time::Duration;
+
+use floodwall_model::Role;
+use tokio::time::{Instant, Sleep};
+
+const TICK_MS: u64 = 300;
+/// A peer is suspected this many ticks after its keepalive was due. Most are then given up after 1.8 to 2.1 s of silence.
+const SUSPECT_AFTER: u64 = 3;
+
+/// After how many ticks of sending nothing a node sends a keepalive. Pings and heartbeats come sooner, and so does an
+/// enforcer's report each second, so only the connections between replicas and to enforcers usually need one.
+fn keepalive_ticks(role: Role) -> u64 {
+    if role == Role::Enforcer { 5 } else { 3 }
+}
+
+pub(super) struct Liveness {
+    origin: Instant,
+    timer: Pin<Box<Sleep>>,
+    me: Role,
+    peer: Role,
+    /// The ticks of the last write and the last read.
+    wrote_in: u64,
+    read_in: u64,
+    is_suspect: bool,
+    pub(super) needs_keepalive: bool,
+}
+
+impl Liveness {
+    /// Ticks are counted from `origin`.
+    pub(super) fn new(me: Role, peer: Role, origin: Instant) -> Self {
+        let (timer, now) = (Box::pin(tokio::time::sleep_until(origin)), tick(origin));
+        Self {
+            origin,
+            timer,
+            me,
+            peer,
+            wrote_in: now,
+            read_in: now,
+            is_suspect: false,
+            needs_keepalive: false,
+        }
+    }
+
+    pub(super) fn handle_write(&mut self) {
+        (self.wrote_in, self.needs_keepalive) = (tick(self.origin), false);
+    }
+
+    pub(super) fn handle_read(&mut self) {
+        (self.read_in, self.is_suspect) = (tick(self.origin), false);
+    }
+
+    /// Whether the peer has been silent for too long. If not, the task is woken when anything may be due.
+    pub(super) fn poll_silent(&mut self, context: &mut Context<'_>) -> bool {
+        while self.timer.as_mut().poll(context).is_ready() {
+            let now = tick(self.origin);
+            let suspect_in = self.read_in + keepalive_ticks(self.peer) + SUSPECT_AFTER;
+            // A verdict that is itself late follows a pause of this node.
+            if self.is_suspect && self.timer.deadline().elapsed() < Duration::from_millis(TICK_MS) {
+                return true;
+            }
+            self.is_suspect = now >= suspect_in;
+            if now >= self.wrote_in + keepalive_ticks(self.me) {
+                (self.wrote_in, self.needs_keepalive) = (now, true);
+            }
+            let next = suspect_in.min(self.wrote_in + keepalive_ticks(self.me));
+            let next = if now > suspect_in { now + 2 } else { next.max(now + 1) };
+            self.timer.as_mut().reset(self.origin + Duration::from_millis(next * TICK_MS));
+        }
+        false
+    }
+}
+
+fn tick(origin: Instant) -> u64 {
+    origin.elapsed().as_millis() as u64 / TICK_MS
+}
