@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 
 use anyhow::Result;
 use rand::rngs::StdRng;
@@ -46,20 +47,22 @@ pub(crate) fn play(
     for &index in mine {
         exporters[index] = Some(Exporter::new(plan, index, collectors, clock, from * TICKS)?);
     }
+    let streams: Vec<Turns> = plan.streams.iter().map(|stream| Turns::new(stream, &exporters)).collect();
     let mut last_prompt = from as f64;
     for second in from..plan.seconds.ceil() as i64 {
         let mut played = Played { second: second as usize, ..Played::default() };
-        let near = |stream: &&Stream| {
-            let ended = (second - stream.held / TICKS) as f64;
-            stream.during.start < ended + 2.0 && ended - 2.0 < stream.during.end
-        };
-        let streams: Vec<&Stream> = plan.streams.iter().filter(near).collect();
-        for now in second * TICKS..tick(plan.seconds).min((second + 1) * TICKS) {
+        let ticks = second * TICKS..tick(plan.seconds).min((second + 1) * TICKS);
+        let mut busy = vec![Vec::new(); TICKS as usize];
+        for turns in &streams {
+            let ended = (second - turns.stream.held / TICKS) as f64;
+            if turns.stream.during.start < ended + 2.0 && ended - 2.0 < turns.stream.during.end {
+                turns.busy_ticks(ticks.clone(), &mut |now| busy[(now - ticks.start) as usize].push(turns));
+            }
+        }
+        for (now, busy) in ticks.zip(busy) {
             let due = now as f64 / TICKS as f64;
             clock.sleep_until(due);
-            for stream in &streams {
-                hand_out(stream, now - stream.held, &mut exporters);
-            }
+            busy.iter().for_each(|turns| turns.hand_out(now, &mut exporters));
             for exporter in exporters.iter_mut().flatten() {
                 exporter.export(due, clock, &mut played)?;
             }
@@ -74,16 +77,54 @@ pub(crate) fn play(
     Ok(())
 }
 
-/// Gives each router its turns of the records that end at tick `now`.
-fn hand_out(stream: &Stream, now: i64, exporters: &mut [Option<Exporter>]) {
-    let (first, end, turn) = (stream.before(now), stream.before(now + 1), stream.routers.len());
-    for start in (first..end).take(turn) {
-        if let Some(exporter) = &mut exporters[stream.routers[start as usize % turn]] {
-            exporter.waiting.extend((start..end).step_by(turn).map(|index| Flow {
+/// A stream, and the turns in it of the routers that one thread plays. A thread has under a hundredth of a large run's
+/// routers, so it must not look at the others' turns, nor at every stream in every tick.
+struct Turns<'a> {
+    stream: &'a Stream,
+    /// Each turn's place in the round, and its router, in order.
+    mine: Vec<(u64, usize)>,
+}
+
+impl<'a> Turns<'a> {
+    fn new(stream: &'a Stream, exporters: &[Option<Exporter>]) -> Self {
+        let all = (0..).zip(stream.routers.iter().copied());
+        Self { stream, mine: all.filter(|(_, router)| exporters[*router].is_some()).collect() }
+    }
+
+    /// The first of each turn's records that end in these ticks, with its router, in order.
+    fn firsts(&self, ticks: Range<i64>) -> impl Iterator<Item = (u64, usize)> {
+        let [first, end] = [ticks.start, ticks.end].map(|at| self.stream.before(at - self.stream.held));
+        let round = (self.stream.routers.len() as u64).max(1);
+        let (passed, coming) =
+            self.mine.split_at(self.mine.partition_point(|(place, _)| *place < first % round));
+        let record =
+            move |&(place, router): &(u64, usize)| (first + (place + round - first % round) % round, router);
+        coming.iter().chain(passed).map(record).take_while(move |(index, _)| *index < end)
+    }
+
+    /// Calls `visit` for each of these ticks in which some of the records are these routers'.
+    fn busy_ticks(&self, ticks: Range<i64>, visit: &mut impl FnMut(i64)) {
+        let middle = ticks.start.midpoint(ticks.end);
+        match ticks.end - ticks.start {
+            _ if self.firsts(ticks.clone()).next().is_none() => {}
+            1 => visit(ticks.start),
+            _ => [ticks.start..middle, middle..ticks.end]
+                .into_iter()
+                .for_each(|half| self.busy_ticks(half, visit)),
+        }
+    }
+
+    /// Gives each router its turns of the records that end at tick `now`.
+    fn hand_out(&self, now: i64, exporters: &mut [Option<Exporter>]) {
+        let (stream, ended) = (self.stream, now - self.stream.held);
+        let end = stream.before(ended + 1);
+        for (start, router) in self.firsts(now..now + 1) {
+            let exporter = exporters[router].as_mut().expect("it is one of this thread's");
+            exporter.waiting.extend((start..end).step_by(stream.routers.len()).map(|index| Flow {
                 sample: stream.table[index as usize % stream.table.len()],
                 packets: stream.packets(),
-                start_ms: (now - stream.span) * TICK_MS,
-                end_ms: now * TICK_MS,
+                start_ms: (ended - stream.span) * TICK_MS,
+                end_ms: ended * TICK_MS,
             }));
         }
     }
