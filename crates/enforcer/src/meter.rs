@@ -39,8 +39,8 @@ struct Report {
     to: Instant,
     /// It broke a silence, so how long it covers shows only from the pace of the next.
     is_first: bool,
-    /// The microseconds between the report before it and `from`.
-    idle: i64,
+    /// When the report before it came.
+    since: Instant,
     dropped: Volume,
 }
 
@@ -63,14 +63,14 @@ impl Meter {
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
             last => {
-                let idle = last.as_ref().map_or(0, |last| (second_ago.0 - last.to.0).max(0));
+                let since = last.as_ref().map_or(now, |last| last.to);
                 let last = last.filter(|last| now - last.to < SILENCE);
                 let from = last.as_ref().map_or(second_ago, |last| last.to.max(second_ago));
                 let is_first = last.is_none();
                 if let Some(first) = last.filter(|last| last.is_first) {
                     first.from = Instant(first.to.0 - (now.0 - from.0));
                 }
-                self.reports.push_back(Report { from, to: now, is_first, idle, dropped });
+                self.reports.push_back(Report { from, to: now, is_first, since, dropped });
                 self.reports.retain(|report| report.to > second_ago);
             }
         }
@@ -78,7 +78,9 @@ impl Meter {
         let start = last.to.0 - SECOND_US;
         let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
         let rate = span.zip(last.during(SECOND_US), u64::min);
-        let idle = self.reports.iter().map(|report| report.idle).sum::<i64>() as f64 / SECOND_US as f64;
+        let idle = self.reports.iter().map(|report| (report.from.0 - report.since.0).max(0)).sum::<i64>()
+            as f64
+            / SECOND_US as f64;
         let sure = rate.zip(self.pace, |rate, pace| {
             rate.saturating_sub((pace as f64 * idle) as u64).max(rate.min(pace))
         });
@@ -117,6 +119,14 @@ mod tests {
             let dropped = measure(&mut meter, [(6000, report - 1), (6010, 1), (6100, 100)]);
             assert_eq!((dropped.rate.packets, dropped.backlog.packets), (report, backlog));
         }
+    }
+
+    #[test]
+    fn a_backlog_that_comes_in_two_parts_is_marked_whole() {
+        let mut meter = Meter::default();
+        peak(&mut meter, (0..=20).map(|tenth| (tenth * 100, 100)));
+        let dropped = measure(&mut meter, [(5000, 1800), (5100, 100), (5900, 2000)]);
+        assert_eq!(dropped.rate.packets - dropped.backlog.packets, 1000);
     }
 
     #[test]
