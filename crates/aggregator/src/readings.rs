@@ -323,6 +323,9 @@ impl Sheet<'_> {
         let seen = self.sources.detector.reading(target, epoch);
         watch.raise_peaks(&seen.collectors);
         watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
+        if watch.was_elsewhere_in(epoch) {
+            return;
+        }
         watch.note_absences(epoch, &self.lacks);
         self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);

@@ -188,6 +188,11 @@ impl Watch {
         }
     }
 
+    /// Whether a second is from before this shard read the target, which another shard may have had then.
+    pub(crate) fn was_elsewhere_in(&self, epoch: Epoch) -> bool {
+        !self.witnessed && self.first_read.is_none_or(|first| epoch < first)
+    }
+
     /// Notes that a second lacks some of a collector's deltas. If that loss reaches back to the flood's start, it may
     /// hold the collector's peak, which the siblings may have seen.
     pub(crate) fn note_loss(&mut self, collector: CollectorId, epoch: Epoch) {

@@ -1,6 +1,6 @@
 //! Rows move between shards while a collector, or the replicas, still have the old plan.
 
-use floodwall_model::{Plan, Row, Time};
+use floodwall_model::{Place, Plan, Row, Time};
 use floodwall_wire::query::Status;
 
 use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, plan, victim, window_of};
@@ -144,4 +144,26 @@ async fn a_burst_that_straddles_its_move_to_a_new_shard_is_judged_whole_and_coun
             assert_eq!((part.status, packets(&part)), (Status::Complete, 0));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_calls_no_second_quiet_from_before_the_target_moved_to_it() {
+    let mut shard = Shard::start().await;
+    let move_victim = async |shard: &mut Shard, home| {
+        let from = shard.change_plan(|plan| {
+            plan.shards = 2;
+            plan.move_rows([Place::whole(plan.customers.rows()[0].prefix, home)]);
+        });
+        (0..2).for_each(|collector| shard.tell_plans(collector));
+        shard.run(10.0).await;
+        from
+    };
+    move_victim(&mut shard, 1).await;
+    shard.block_victim();
+    shard.run(5.0).await;
+    let from = move_victim(&mut shard, 0).await;
+    shard.collectors[0].add([198, 18, 9, 9].into(), Time::start_of(from - 3), 1);
+    shard.run(3.0).await;
+    let first_read = shard.readings.keys().map(|(_, epoch)| *epoch).min().unwrap();
+    assert!((from - 1..=from).contains(&first_read), "{} s before the move", from - first_read);
 }
