@@ -9,6 +9,9 @@
 //! leader is silent, a follower sends at once until it speaks again. Followers pass commits on only now and then, for a
 //! node whose connection to the leader has silently failed.
 //!
+//! A provisional filter with its warrant is many times as long as a committed one. A storm's would fill the controller's link
+//! for longer than their commit takes, so only so many go in a second, and the commit brings the rest.
+//!
 //! All waits grow with the number of nodes, so a small cluster hardly has any. `journal/fan-out.md` has the measurements.
 
 use std::time::Duration;
@@ -23,6 +26,11 @@ const HOLD: Duration = Duration::from_micros(200);
 const FOLLOWER_GAP: Duration = Duration::from_micros(1500);
 /// For each node: how much longer it holds one that the leader has sent. The leader may have stopped half way.
 const PATIENCE: Duration = Duration::from_micros(400);
+/// For each node: the time that one provisional filter uses up. With 400 edges that is 500 filters a second.
+const FILTER_COST: Duration = Duration::from_micros(5);
+/// The most of that time that can be saved up, and the least that is worth a write.
+const MOST_SAVED: Duration = Duration::from_millis(500);
+const LEAST_SAVED: Duration = Duration::from_millis(25);
 /// The waits grow no further past this many nodes.
 const MOST_NODES: usize = 500;
 /// For how long a follower stands in for a leader that has been slow, or that some edge cannot reach.
@@ -40,6 +48,8 @@ pub(crate) struct Pace {
     stand_in_until: Instant,
     /// Until then, the leader is taken to be too slow.
     slow_until: Instant,
+    /// The time until then has been used up by provisional filters.
+    spent_until: Option<Instant>,
 }
 
 impl Pace {
@@ -59,9 +69,26 @@ impl Pace {
         let after = |at: Option<Instant>, wait: Duration| at.map_or(now, |at| at + wait * self.nodes);
         let (hold, commit_gap) =
             if self.holds(follows, now) { (HOLD, FOLLOWER_GAP) } else { (Duration::ZERO, COMMIT_GAP) };
-        let provisional = unsent_since.map(|since| after(Some(since), hold));
+        let provisional = unsent_since.map(|since| {
+            let due = after(Some(since), hold);
+            self.spent_until.map_or(due, |spent| due.max(spent + LEAST_SAVED))
+        });
         let committed = (version > self.published).then(|| after(self.published_at, commit_gap));
         Some(provisional.into_iter().chain(committed).min()?.max(after(self.written_at, GAP)))
+    }
+
+    fn saved(&self, now: Instant) -> Duration {
+        self.spent_until.map_or(MOST_SAVED, |spent| MOST_SAVED.min(now.max(spent) - spent))
+    }
+
+    /// How many provisional filters may go now.
+    pub(crate) fn allowance(&self, now: Instant) -> usize {
+        self.saved(now).div_duration_f64(FILTER_COST * self.nodes.max(1)) as usize
+    }
+
+    pub(crate) fn spend(&mut self, filters: usize, now: Instant) {
+        let left = self.saved(now).saturating_sub(FILTER_COST * self.nodes * filters as u32);
+        self.spent_until = Some(Instant(now.0 - left.as_micros() as i64));
     }
 
     /// A provisional filter that had waited since then has been sent.
@@ -120,6 +147,22 @@ mod tests {
             }
         }
         writes
+    }
+
+    #[test]
+    fn a_storms_provisional_filters_are_rationed_only_where_there_are_many_edges() {
+        for (edges, in_two_seconds) in [(400, 1200..1300), (4, 20_000..20_001)] {
+            let (mut pace, mut sent) = (Pace::default(), 0);
+            pace.set_nodes(edges);
+            for now in (0..2000).map(|ms| Instant(ms * 1000)) {
+                if pace.due(None, Some(Instant(0)), false, now).is_some_and(|due| due <= now) {
+                    let filters = pace.allowance(now).min(20_000 - sent);
+                    pace.spend(filters, now);
+                    sent += filters;
+                }
+            }
+            assert!(in_two_seconds.contains(&sent), "{sent} to {edges} edges");
+        }
     }
 
     #[test]

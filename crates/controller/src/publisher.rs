@@ -75,9 +75,10 @@ impl Publisher {
         let for_edges = version.filter(|_| kept_until.is_none());
         if is_due(self.edges.due(for_edges, unsent_since(decider), follows, now)) {
             if let Some(since) = unsent_since(decider) {
-                writes.provisional = decider.poll_provisional(context);
-                if writes.provisional.is_some() {
+                writes.provisional = decider.poll_provisional(self.edges.allowance(now), context);
+                if let Some(provisional) = &writes.provisional {
                     self.edges.handle_provisional(since, follows, now);
+                    self.edges.spend(provisional.filters.len(), now);
                 }
             }
             let roles = if writes.provisional.is_some() { &[] } else { EDGES };

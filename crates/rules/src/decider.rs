@@ -249,9 +249,9 @@ impl Decider {
         self.pending.unsent_since(patience, now)
     }
 
-    /// The filters that are to be committed as things stand, and that the edges may lack.
-    pub fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
-        self.pending.poll_provisional(context)
+    /// The filters that are to be committed as things stand, and that the edges may lack. Those beyond `most` wait.
+    pub fn poll_provisional(&mut self, most: usize, context: Context<'_>) -> Option<Provisional> {
+        self.pending.poll_provisional(most, context)
     }
 
     fn handle_crossing(&mut self, mut crossing: Crossing, context: Context<'_>) {

@@ -4,6 +4,7 @@
 //! it answers for that filter: the flood stays here until the ledger matches all that the edges were given, however slow
 //! the commit. If the controller is lost meanwhile, the filter's [warrant](crate::warrant) stands in for it.
 
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -184,7 +185,25 @@ impl Pending {
         self.unsent.values().map(since).min().or((!self.unconfirmed.is_empty()).then_some(now))
     }
 
-    pub(crate) fn poll_provisional(&mut self, context: Context<'_>) -> Option<Provisional> {
+    /// If not all can be sent, large floods go first. Then come those that have had no filter, the newest first, since
+    /// the older ones' commit is nearer.
+    fn unsent_in_turn(&self, most: usize) -> Vec<IpNet> {
+        let mut targets: Vec<_> = self.unsent.keys().copied().collect();
+        if targets.len() > most {
+            let turn = |target: &IpNet| {
+                let flood = self.floods.get(target)?;
+                Some((
+                    !flood.is_large(),
+                    flood.provisional_since.is_some(),
+                    Reverse(self.unsent[target].since),
+                ))
+            };
+            targets.sort_by_cached_key(turn);
+        }
+        targets
+    }
+
+    pub(crate) fn poll_provisional(&mut self, most: usize, context: Context<'_>) -> Option<Provisional> {
         let Context { ledger, instant, now, .. } = context;
         self.has_unannounced = false;
         let mut message =
@@ -198,7 +217,11 @@ impl Pending {
                 None => ProvisionalFilter { filter, warrant: None, is_large: false },
             });
         }
-        for target in std::mem::take(&mut self.unsent).into_keys() {
+        for target in self.unsent_in_turn(most) {
+            if message.filters.len() >= most {
+                break;
+            }
+            self.unsent.remove(&target);
             let Some(flood) = self.floods.get_mut(&target) else { continue };
             flood.tried_at = instant;
             let is_first = flood.provisional_since.is_none();

@@ -59,6 +59,8 @@ pub enum Message {
 
     /// The leader has sent the edges provisional filters that match this much, so the followers need not.
     FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
+    /// Another message's length, and that message compressed. The transport unpacks it.
+    Packed(usize, bytes::Bytes),
 }
 
 impl Message {
@@ -89,6 +91,7 @@ impl Message {
 
             Self::Query(_) => (from, to) == (Controller, Aggregator),
             Self::Answer(_) => (from, to) == (Aggregator, Controller),
+            Self::Packed(..) => false,
         }
     }
 }

@@ -46,14 +46,31 @@ pub enum Event {
 pub struct Frame(pub Bytes);
 
 impl Frame {
+    /// Long lists of filters are compressed, since each goes to hundreds of nodes.
     pub fn new(message: &Message) -> Self {
-        Self(postcard::to_stdvec(message).expect("every message has a postcard form").into())
+        let plain = postcard::to_stdvec(message).expect("every message has a postcard form");
+        if !matches!(message, Message::Rules(_) | Message::Provisional(_))
+            || !PACKED_BYTES.contains(&plain.len())
+        {
+            return Self(plain.into());
+        }
+        let packed = zstd::bulk::compress(&plain, 1).expect("writing to memory cannot fail");
+        Self::new(&Message::Packed(plain.len(), packed.into()))
     }
 
     pub fn decode(&self) -> Result<Message, postcard::Error> {
-        postcard::from_bytes(&self.0)
+        match postcard::from_bytes(&self.0)? {
+            Message::Packed(length, packed) if PACKED_BYTES.contains(&length) => {
+                let plain = zstd::bulk::decompress(&packed, length);
+                postcard::from_bytes(&plain.map_err(|_| postcard::Error::DeserializeBadEncoding)?)
+            }
+            message => Ok(message),
+        }
     }
 }
+
+/// The lengths of the messages that are worth compressing, and safe to unpack.
+const PACKED_BYTES: std::ops::Range<usize> = 4 << 10..16 << 20;
 
 /// One of a connection's two ordered streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,5 +172,29 @@ impl Inbox {
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
         self.queries.try_recv().or_else(|_| self.events.try_recv()).ok()
+    }
+}
+
+#[cfg(test)]
+mod frame_tests {
+    use floodwall_model::{Action, ClassSet, Filter};
+    use floodwall_wire::rules::RuleUpdate;
+
+    use super::*;
+
+    #[test]
+    fn a_storms_filters_take_under_sixteen_bytes_each() {
+        let filter = |nth: u32| Filter {
+            rule_id: format!("r{:016x}", xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes())).into(),
+            target: std::net::IpAddr::from([12, (nth / 160) as u8, (nth % 160) as u8, 1]).into(),
+            classes: ClassSet::ALL,
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Default::default(),
+        };
+        let update = RuleUpdate { put: (0..20_000).map(filter).collect(), ..RuleUpdate::default() };
+        let frame = Frame::new(&Message::Rules(update.clone()));
+        assert!(frame.0.len() < 16 * 20_000, "{} bytes", frame.0.len());
+        assert!(matches!(frame.decode(), Ok(Message::Rules(read)) if read == update));
     }
 }

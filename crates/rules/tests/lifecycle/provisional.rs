@@ -269,3 +269,17 @@ fn a_covers_widening_that_only_an_edge_remembers_is_committed() {
     rig.lead();
     assert!(rig.rule("10.0.0.6/31").filter.classes.contains(Class::Icmp));
 }
+
+#[test]
+fn filters_that_find_no_room_in_one_write_follow_in_the_next_and_the_newest_goes_first() {
+    let mut rig = Rig::new();
+    for host in 1..=3 {
+        rig.hear(rig.crossing(&format!("10.0.0.{host}/32"), Class::Udp));
+        rig.stall(10);
+    }
+    let mut write = || Vec::from_iter(rig.provisional_up_to(2).iter().map(|filter| filter.target));
+    assert_eq!(
+        [write(), write(), write()],
+        [vec![net("10.0.0.3/32"), net("10.0.0.2/32")], vec![net("10.0.0.1/32")], vec![]]
+    );
+}

@@ -220,7 +220,7 @@ impl Rig {
 
     /// The provisional filter that is due, as an edge would present it after it has dropped something.
     pub(crate) fn orphan(&mut self) -> Orphan {
-        let sent = self.decider.poll_provisional(context!(self)).unwrap().filters.remove(0);
+        let sent = self.decider.poll_provisional(usize::MAX, context!(self)).unwrap().filters.remove(0);
         let (target, warrant) = (sent.filter.target, sent.warrant.unwrap());
         Orphan {
             target,
@@ -275,7 +275,11 @@ impl Rig {
     }
 
     pub(crate) fn provisional(&mut self) -> Vec<Filter> {
-        let provisional = self.decider.poll_provisional(context!(self)).unwrap_or_default();
+        self.provisional_up_to(usize::MAX)
+    }
+
+    pub(crate) fn provisional_up_to(&mut self, most: usize) -> Vec<Filter> {
+        let provisional = self.decider.poll_provisional(most, context!(self)).unwrap_or_default();
         provisional.filters.into_iter().map(|it| it.filter).collect()
     }
 
