@@ -122,7 +122,10 @@ fn short_flows(stream: &Stream, must: &Range<i64>, may: &Range<i64>, add: &mut i
 }
 
 fn long_flows(stream: &Stream, must: &Range<i64>, may: &Range<i64>, add: &mut impl FnMut(&Sample, Bounds)) {
-    for end in may.start..may.end + stream.span {
+    // The flows that lie wholly inside count as short ones do, which spares a minute nearly all of its work.
+    let inside = (must.start + stream.span).min(must.end)..must.end;
+    short_flows(stream, &inside, &inside, add);
+    for end in (may.start..may.end + stream.span).filter(|end| !inside.contains(end)) {
         for index in stream.before(end)..stream.before(end + 1) {
             let sample = &stream.table[index as usize % stream.table.len()];
             let share = |ticks: &Range<i64>, round: fn(f64) -> f64| {

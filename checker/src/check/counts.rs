@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use ipnet::IpNet;
 
@@ -71,13 +71,16 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) {
     once_while_partial(plan, record, report);
 }
 
+/// A truth that the first auditor to need it works out.
+type Shared<'a> = Arc<OnceLock<Arc<Truth<'a>>>>;
+
 /// Judges answers as they come, for a run whose rows are too many to keep.
 pub(crate) struct Auditor<'a> {
     plan: &'a Plan,
     origin: i64,
     targets: &'a [IpNet],
     /// Summaries are asked for over and over, and their truth is six rows a period.
-    summaries: Mutex<BTreeMap<(i64, i64), Arc<Truth<'a>>>>,
+    summaries: Mutex<BTreeMap<(i64, i64), Shared<'a>>>,
 }
 
 impl<'a> Auditor<'a> {
@@ -111,11 +114,8 @@ impl<'a> Auditor<'a> {
         if query != SUMMARY {
             return work_out();
         }
-        let summaries = || self.summaries.lock().expect("no auditor panics");
-        let known = summaries().get(&key).cloned();
-        let truth = known.unwrap_or_else(work_out);
-        summaries().insert(key, truth.clone());
-        truth
+        let once = self.summaries.lock().expect("no auditor panics").entry(key).or_default().clone();
+        once.get_or_init(work_out).clone()
     }
 }
 
