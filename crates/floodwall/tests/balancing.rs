@@ -81,7 +81,9 @@ fn a_heavy_row_is_spread_with_no_wrong_count_and_no_lost_filter() {
     let subnets = (0..=255).map(|subnet| Ipv4Addr::new(198, 18, subnet, 9));
     let moved: BTreeSet<_> = subnets.filter(|address| shard_of(*address) != home).collect();
     assert!((108..=148).contains(&moved.len()), "{} subnets moved", moved.len());
-    block(*moved.first().unwrap());
+    let victim = *moved.first().unwrap();
+    assert_eq!(get(&format!("explain/{victim}"))["owner"]["shard"].as_u64(), shard_of(victim));
+    block(victim);
     assert_eq!((shard_of(first), &block(first)["installed_at"]), (home, &filter["installed_at"]));
     assert_eq!(get("rules")["rules"].as_array().unwrap().len(), 2);
     assert!(cluster.command(&["reload"]).status.success());

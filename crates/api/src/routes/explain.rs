@@ -120,7 +120,7 @@ pub(super) async fn explain(
         address,
         blocked,
         verdict,
-        owner: Prefix::new(row, &plan),
+        owner: Prefix::for_target(row, address.into(), &plan),
         epoch: view.as_ref().map(|view| view.period.epoch()),
         status: view.as_ref().map(|view| view.status),
         missing: view.map(|view| view.missing).unwrap_or_default(),
