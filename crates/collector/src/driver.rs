@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use floodwall_exporters::Refusal;
-use floodwall_model::{Instant, Plan, Role, SLICE_MS};
+use floodwall_model::{Instant, Plan, Role};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
+use floodwall_wire::alarm::SLICE_MS;
 use rand::Rng;
 
 use crate::collector::Collector;
@@ -17,7 +18,7 @@ use crate::saver::Saver;
 use crate::{Received, Socket};
 
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
-pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(2);
+pub(crate) const LONGEST_TICK: Duration = SLICE.saturating_mul(4);
 /// How long after a slice ends its tick comes, for the datagrams that are on their way.
 const TICK_DELAY_MS: i64 = 1;
 /// Collectors tick in groups, each at its own true time. An aggregator wakes once for a whole group, and has
@@ -249,8 +250,8 @@ fn read(
 fn between_ticks(plan: &Plan) -> Duration {
     match (plan.with_role(Role::Collector).count() * usize::from(plan.shards), plan.shards) {
         (_, 17..) => LONGEST_TICK,
-        (..=100, ..=8) => SLICE / 2,
-        _ => SLICE,
+        (..=100, ..=8) => SLICE,
+        _ => 2 * SLICE,
     }
 }
 

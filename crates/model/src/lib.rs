@@ -28,4 +28,4 @@ pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};
 pub use privilege::Privilege;
 pub use ranges::Ranges;
 pub use rule::{Action, Crossing, Filter, RuleId};
-pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, SLICE_MS, SLICES, Time};
+pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, Time};

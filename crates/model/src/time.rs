@@ -5,10 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Slices in a second. Detection slides its one-second span a slice at a time.
-pub const SLICES: usize = 20;
-/// The length of a slice.
-pub const SLICE_MS: i64 = 1000 / SLICES as i64;
 /// Traffic further ahead of a replica's time comes from a collector that has the wrong one, and is no evidence.
 pub const FURTHEST_AHEAD_MS: i64 = 3_000;
 
@@ -29,11 +25,6 @@ impl Time {
     /// The window that holds this moment.
     pub const fn epoch(self) -> Epoch {
         self.0.div_euclid(1000)
-    }
-
-    /// The slice of its window that holds this moment.
-    pub const fn slice(self) -> u8 {
-        (self.0.rem_euclid(1000) / SLICE_MS) as u8
     }
 
     /// This moment moved by a signed number of milliseconds.

@@ -96,7 +96,7 @@ impl Rig {
             sketches: self.sketcher.take_all().into_iter().map(|(_, sketch)| sketch).collect(),
             exports: Default::default(),
             outlook: Vec::new(),
-            closes: Vec::from_iter((time.slice() == 0 && close.epoch >= START).then_some(close)),
+            closes: Vec::from_iter((time.0 % 1000 < 50 && close.epoch >= START).then_some(close)),
             attributions: Vec::new(),
         }
     }

@@ -1,11 +1,11 @@
 //! A model of the detector: a limit is crossed in some second, and the samples of some span beat chance.
 
 use floodwall_model::chance::{Samples, spans_ms};
+use floodwall_wire::alarm::SLICE_MS as SLICE;
 
 use crate::rig::Rig;
 
-const SLICE: i64 = 50;
-const SLICES: usize = 20;
+const SLICES: usize = (1_000 / SLICE) as usize;
 /// The slices reach this far before and after a run.
 const ROOM: i64 = 5_000;
 
