@@ -18,8 +18,11 @@ const HOLE_MS: i64 = 1000;
 const BREAKS: (i64, usize) = (180_000, 16);
 /// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
 const MOST_TARGETS: usize = 1 << 17;
-/// The least time between two requests, and the longest that the end of a watch waits for one.
-const BETWEEN_WATCHES_MS: [i64; 2] = [10, 500];
+/// The least time between two requests, by a replica's place in its shard. A request wakes every collector, and what any
+/// replica asks for is sent to all, so only one of them needs to be quick.
+const BETWEEN_WATCHES_MS: [i64; 3] = [40, 120, 200];
+/// The longest that the end of a watch waits for a request.
+const UNHURRIED_MS: i64 = 1000;
 
 /// A watch from this time gets the last few seconds, as every watch does.
 const USUAL_BACKFILL: Time = Time(i64::MAX);
@@ -125,6 +128,8 @@ pub(super) struct Watchlist {
     totalled: BTreeMap<IpNet, ClassSet>,
     retotalled: BTreeSet<IpNet>,
     kept: u8,
+    /// This replica's, among those of its shard.
+    pub(super) place: usize,
     is_urgent: bool,
     is_everything: bool,
     number: u32,
@@ -206,7 +211,7 @@ impl Watchlist {
 
     /// When the next request is due.
     pub(super) fn due(&self) -> Option<Time> {
-        let wait_ms = BETWEEN_WATCHES_MS[usize::from(!self.is_urgent)];
+        let wait_ms = if self.is_urgent { BETWEEN_WATCHES_MS[self.place.min(2)] } else { UNHURRIED_MS };
         (self.is_urgent || !self.changed.is_empty() || !self.retotalled.is_empty())
             .then(|| self.asked_at.plus_ms(wait_ms))
     }

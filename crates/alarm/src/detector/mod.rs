@@ -138,6 +138,11 @@ impl Detector {
         self.plans = plans;
     }
 
+    /// Says which of its shard's replicas this is, from zero.
+    pub fn set_place(&mut self, place: usize) {
+        self.watchlist.place = place;
+    }
+
     /// Says whether the replica gets less processor time than it needs.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
