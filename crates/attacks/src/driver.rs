@@ -16,6 +16,8 @@ use crate::recorder::Attack;
 use crate::store;
 
 const LISTEN_EVERY: Duration = Duration::from_millis(100);
+/// Adding up the drops takes a pass over all attacks, so it is done at every fifth turn of listening.
+const TURNS_TO_A_SUM: u32 = 5;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const TIDY_EVERY: Duration = Duration::from_secs(30);
 /// A window is looked at at this age, and again at the second age if it was not complete.
@@ -59,18 +61,21 @@ async fn listen(attacks: &Arc<Attacks>, mut tap: Tap, sources: &impl Sources) {
     let mut ticker = tokio::time::interval(LISTEN_EVERY);
     ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     // The ledger is read before the messages, which may be about a rule that is new.
-    let mut messages = Vec::new();
+    let (mut messages, mut turn) = (Vec::new(), 0);
     loop {
         tokio::select! {
             biased;
             _ = ticker.tick() => {
                 let (changes, now) = (sources.changes().await, attacks.controller.now());
-                let plans = attacks.controller.plans_or_files();
                 let mut recorder = attacks.recorder();
                 changes.into_iter().for_each(|attack| recorder.handle_attack(attack, now));
                 drop(recorder);
                 messages.drain(..).for_each(|(from, message)| handle(attacks, &from, message, now));
-                attacks.recorder().handle_tick(now.epoch(), plans.newest().with_role(Role::Enforcer).count());
+                turn = (turn + 1) % TURNS_TO_A_SUM;
+                if turn == 0 {
+                    let plans = attacks.controller.plans_or_files();
+                    attacks.recorder().handle_tick(now.epoch(), plans.newest().with_role(Role::Enforcer).count());
+                }
             }
             Some((from, message)) = tap.messages.recv() => match message {
                 Message::Attacks(bytes) => attacks.handle_peer(from, &bytes),

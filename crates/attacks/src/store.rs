@@ -3,6 +3,9 @@
 //! Curves are kept by minute and then by attack. A save therefore writes neighbouring pages however many attacks
 //! there are, and old curves go as one range.
 
+use std::cell::RefCell;
+use std::io::Read;
+
 use floodwall_model::{Epoch, Time};
 use redb::{
     Database, Error, Key, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition,
@@ -10,6 +13,9 @@ use redb::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::Compressor;
+use zstd::stream::read::Decoder;
+use zstd::zstd_safe::DCtx;
 
 use crate::curve::{Curve, Steps};
 use crate::record::{Details, Head, Record, Search};
@@ -33,6 +39,12 @@ const SIZE: TableDefinition<(), u64> = TableDefinition::new("size");
 /// When the records outgrow their space, the oldest go, this much time's worth at once.
 const EVICTION_MS: i64 = 600_000;
 
+thread_local! {
+    // Making a context costs more than packing a record with it.
+    static PACKER: RefCell<Compressor<'static>> = Compressor::new(1).expect("the level is valid").into();
+    static UNPACKER: RefCell<DCtx<'static>> = DCtx::create().into();
+}
+
 fn corrupted(error: impl ToString) -> Error {
     Error::Corrupted(error.to_string())
 }
@@ -42,7 +54,7 @@ fn plain(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn packed(value: &impl Serialize) -> Vec<u8> {
-    zstd::bulk::compress(&plain(value), 1).expect("writing to memory cannot fail")
+    PACKER.with_borrow_mut(|packer| packer.compress(&plain(value))).expect("writing to memory cannot fail")
 }
 
 fn head_at(
@@ -57,7 +69,11 @@ fn unpacked<T: DeserializeOwned>(
     key: (i64, &str),
 ) -> Result<Option<T>, Error> {
     let Some(bytes) = table.get(key)? else { return Ok(None) };
-    postcard::from_bytes(&zstd::decode_all(bytes.value()).map_err(corrupted)?).map(Some).map_err(corrupted)
+    let mut plain = Vec::new();
+    let unpack =
+        |context: &mut DCtx<'static>| Decoder::with_context(bytes.value(), context).read_to_end(&mut plain);
+    UNPACKER.with_borrow_mut(unpack).map_err(corrupted)?;
+    postcard::from_bytes(&plain).map(Some).map_err(corrupted)
 }
 
 fn minute_of(epoch: Epoch) -> Epoch {
