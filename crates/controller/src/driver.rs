@@ -32,6 +32,10 @@ const IMMINENT_SECONDS: i64 = 10;
 /// How long after it was last in touch with a majority a controller still sends provisional filters: one failover
 /// between distant sites. After that it is probably cut off, and its ledger may be out of date.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
+/// A commit costs three syncs, and a round of messages between each controller and every aggregator. Provisional filters
+/// do not wait for it, so the leader leaves this long between proposals for each aggregator, up to the longest gap.
+const PROPOSAL_GAP: Duration = Duration::from_millis(8);
+const LONGEST_PROPOSAL_GAP: Duration = Duration::from_millis(100);
 /// The most events that are taken in, and the most slices of crossings that are judged, before the controller acts.
 const BATCH: usize = 256;
 const SLICES: usize = 8;
@@ -60,7 +64,7 @@ pub(crate) async fn run(
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
-            () = clock.sleep_until(driver.write_at.unwrap_or_default()), if driver.write_at.is_some() => true,
+            () = clock.sleep_until(driver.act_at.unwrap_or_default()), if driver.act_at.is_some() => true,
             _ = ticker.tick() => driver.handle_tick(),
             Some(Ok(state)) = driver.replaying.join_next() => driver.handle_replayed(state),
             event = driver.downlink.next() => driver.handle_events(event),
@@ -93,8 +97,10 @@ struct Driver {
     publisher: Publisher,
     /// The leader as of the last tick, if that is another controller.
     followed: Option<NodeName>,
-    /// Set while there is news for other nodes that is not due yet.
-    write_at: Option<Instant>,
+    /// Set while there is news for other nodes, or a proposal, that is not due yet.
+    act_at: Option<Instant>,
+    proposal_gap: Duration,
+    propose_at: Instant,
     backlog: Backlog,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
@@ -121,7 +127,9 @@ impl Driver {
             has_served: false,
             publisher: Publisher::default(),
             followed: None,
-            write_at: None,
+            act_at: None,
+            proposal_gap: Duration::ZERO,
+            propose_at: Instant::default(),
             backlog: Backlog::default(),
             seal_key: SealKey(downlink.env.rng.random()),
             edge_version: 0,
@@ -158,6 +166,8 @@ impl Driver {
         if self.handle.0.plans.borrow().as_ref().is_none_or(|old| old.newest().version != newest.version) {
             tracing::info!(version = newest.version, from = newest.from, "plan committed");
             self.publisher.handle_plan(newest);
+            self.proposal_gap =
+                LONGEST_PROPOSAL_GAP.min(PROPOSAL_GAP * newest.with_role(Role::Aggregator).count() as u32);
             self.metrics.plan_version.set(newest.version as i64);
             self.handle.0.plans.send_replace(Some(plans.clone()));
             self.downlink.publish_plans(plans.clone());
@@ -319,7 +329,13 @@ impl Driver {
         else {
             return;
         };
+        let now = self.handle.0.clock.instant();
+        if now < self.propose_at {
+            self.act_at = self.act_at.into_iter().chain([self.propose_at]).min();
+            return;
+        }
         let Some(change) = self.poll_change() else { return };
+        self.propose_at = now + self.proposal_gap;
         let handle = self.handle.clone();
         self.committing.spawn(async move {
             let (consensus, began) = (&handle.0.consensus, handle.0.clock.instant());
@@ -343,7 +359,7 @@ impl Driver {
         let mut publisher = std::mem::take(&mut self.publisher);
         let writes = self.decide(|decider, context| publisher.poll(decider, context, is_in_touch, follows));
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
-        (self.publisher, self.write_at) = (publisher, next_at);
+        (self.publisher, self.act_at) = (publisher, next_at);
         if let Some(provisional) = provisional {
             let net = &self.downlink.env.net;
             let sent: Vec<_> =
