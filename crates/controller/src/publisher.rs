@@ -74,7 +74,8 @@ impl Publisher {
         let kept_until = decider.keep_filters_until().filter(|until| now < *until);
         let for_edges = version.filter(|_| kept_until.is_none());
         if is_due(self.edges.due(for_edges, unsent_since(decider), follows, now)) {
-            if let Some(since) = unsent_since(decider) {
+            let is_held = |since: &Instant| !is_due(self.edges.due(None, Some(*since), follows, now));
+            if let Some(since) = unsent_since(decider).filter(|since| !is_held(since)) {
                 writes.provisional = decider.poll_provisional(self.edges.allowance(now), context);
                 if let Some(provisional) = &writes.provisional {
                     self.edges.handle_provisional(since, follows, now);
