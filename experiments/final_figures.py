@@ -74,16 +74,18 @@ def bench(name, options):
 
 
 def beside_fastnetmon(peers, rounds):
-    """Both take 200,000 records a second in turn, and then a flood at twice the limit."""
+    """Both take 200,000 records a second in turn, and on other cores floods of four kinds. It needs Debian's fastnetmon."""
     ours = f"{Path(__file__).resolve().parent / 'as-a-peer'} %s {Path(NEW).resolve()} {{dir}} {{port}}"
     cost = ["cost", "--tools", "fastnetmon,custom", "--no-max", "--runs", str(rounds)]
     cost += ["--custom-cmd", ours % "up", "--custom-count", ours % "count"]
     ban = ["time-to-ban", "--tools", "fastnetmon-avg1,custom", "--no-crash", "--custom-cmd", ours % "up" + " {notify}"]
-    for command in (cost, ban):
-        run = subprocess.run([peers / "run.py", *command], capture_output=True, text=True)
+    start = lambda command, cores: subprocess.Popen(
+        [peers / "run.py", *command, "--cores", cores], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    for run in [start(cost, "24-27"), start(ban, "8-11")]:
+        output = run.communicate()[0]
         if run.returncode:
-            sys.exit(run.stderr[-300:])
-        for tool, rows in json.loads(run.stdout.splitlines()[-1])["results"].items():
+            sys.exit(f"failed: {run.args}")
+        for tool, rows in json.loads(output.splitlines()[-1])["results"].items():
             shown = ("per_cpu_s", "rss_mib", "loss", "caught", "ms")
             rows = (f"{name}: " + ", ".join(f"{key} {row[key]}" for key in shown if key in row) for name, row in rows.items())
             print(tool.replace("custom", "floodwall"), "; ".join(rows), flush=True)

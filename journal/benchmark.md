@@ -69,3 +69,70 @@ The cluster's memory is the sum of resident sizes, which counts the program's sh
 | `--preset caches --scale 0.25 --seconds 80`, 1 shard | 3,261 / 10,557 / 10,557 | 0.38 | 170 of 253 floods missed, no window complete |
 
 The benchmark's own process took 7.3 cores for the whole carrier, 3.5 to 3.8 for half, and 4.4 for the tidy load.
+
+## The routers' own cost
+
+At the whole carrier the benchmark took about 7 of the 32 cores, and once fell 1.3 s behind. The aim was 2.5 cores with the load unchanged.
+The judge and the ideal detector were not the cause, since both run after the routers have stopped.
+
+| change | why |
+| --- | --- |
+| Routers that carry the same floods share one table of them, and search it from a guide. | Each had 30 KB of its own, and a binary search through cold memory was the hottest spot. |
+| One bit for its subnet lets most packets past the blocks. | Each packet cost three hash lookups. |
+| Unchanged blocks are not handed out again, and drops are added up in an array. | All threads met a new table every 25 ms. |
+
+`cargo run --release -p floodwall-traffic --example digest` plays 52 million records on one thread with no sockets. Its digest of all datagrams is the same before and
+after, so the load is the same to the byte. Its cost fell from 204 to 110 ns a record, in one run each on a busy machine.
+
+**In the benchmark that gained little, and the aim is missed:** the whole carrier still takes 7.0 cores. A thread that wakes every 4 ms among 475 processes
+starts cold, and most of the cost was never ours. This profile is of a061fd7 at the whole carrier.
+
+| part | share | cores |
+| --- | --- | --- |
+| `sendmmsg` for about 900,000 datagrams a second, less the next row | 40% | 2.8 |
+| the kernel's receive path, `net_rx_action` | 19% | 1.3 |
+| sleeping, and the rest of the kernel | 4% | 0.3 |
+| making the records, and asking the cluster | 37% | 2.6 |
+
+**Loopback's receive path is charged to the sender.** The kernel runs that soft interrupt inside the sending call, up to the collector's socket queue, and this kernel does not account
+interrupt time apart. So 1.3 cores, or 110 ns a record, that a collector's machine would spend on a real interface are in no role's figure, beside whatever its driver costs. That holds alike for
+every build and every other tool measured here. Reading the socket and copying the datagram are charged to the collector.
+
+Segmentation offload would cut the sender's kernel time most, and was not used. Loopback hands such a batch whole to a socket that accepts coalesced datagrams, as a collector's does. That would
+make the collectors cheaper than they are, and it needs datagrams of equal size. So 4.4 cores are the floor for this load.
+
+## Loads that were not tuned on
+
+One run each of a061fd7 on 32 idle cores, by `experiments/final_figures.py untuned`. They are at a quarter of the carrier, and the last at half. Every answer was right.
+
+| load | time to block | lag, p99 | M records a CPU-second | counting and alarm bytes | breakdown, longest | largest collector, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| the usual mix | 510 / 614 / 673 | 47 | 0.89 | 1.2, 2.3 | 19 | 73 |
+| flat | 508 / 614 / 668 | 52 | 0.93 | 1.2, 3.3 | 22 | 71 |
+| all sFlow | 464 / 586 / 632 | 39 | 0.84 | 0.9, 2.1 | 17 | 64 |
+| nine tenths IPv6 | 510 / 614 / 671 | 46 | 0.84 | 1.7, 4.5 | 18 | 94 |
+| ten times the customers, scattered | 507 / 623 / 659 | 46 | 0.79 | 2.0, 2.3 | 59 | 87 |
+| limits ten times as high, a tenth of the floods | 506 / 2,693 / 2,693 | 2,212 | 0.98 | 1.1, 1.5 | 530 | 77 |
+| the same at e716573 | 504 / 956 / 956 | 461 | 1.05 | 0.9, 1.5 | 229 | 68 |
+
+**High limits found a real fault.** Their carpet is half a million sums a second, and each look at it sorted them all twice, and the choice of protocols did so again. That held the replica's one thread,
+so other floods waited too. Now like shares are added up first, the narrower targets are taken out once, and only pieces that can be on course are sorted. One look at such a carpet in the
+detector's test rig went from 402 to 82 ms. The carpet is now the slowest flood, and with 54 floods it is also the 99th percentile. Other changes landed between the two rows.
+
+## Against the baseline
+
+[`baseline`](baseline.md) and e716573 in turn, at half the carrier with two shards each, for 30 s with seeds 100 and 101.
+
+| | `baseline` | e716573 |
+| --- | --- | --- |
+| time to block | 566 / 1,448 / 2,269; 557 / 1,511 / 2,271 | 511 / 643 / 748; 507 / 620 / 662 |
+| lag behind the ideal detector, p99 | 983; 1,032 | 97; 39 |
+| five protocols and the carpet, longest | 1,808 and 2,269; 2,115 and 2,271 | 748 and 568; 626 and 599 |
+| M records a CPU-second | 0.45; 0.44 | 0.81; 0.84 |
+| cores of collectors, aggregators, controllers and enforcers, second run | 4.4, 4.9, 1.7, 2.6 | 4.1, 1.5, 0.8, 0.8 |
+| a random window's breakdown, longest | 1,006; 1,175 | 40; 35 |
+| MiB: largest collector, and the cluster with shared pages once | 45, 4,564; 46, 4,605 | 76, 3,995; 72, 3,280 |
+| windows complete in time, of 21 | 13; 10 | 21; 21 |
+| false blocks | 3; 0 | 0; 0 |
+
+In the first run of e716573 the generator was once 109 ms late.
