@@ -16,9 +16,9 @@ use floodwall_udp::{Datagram, Receiver};
 
 /// A chunk is handed over once it has this many bytes, bookkeeping included.
 const CHUNK_BYTES: usize = 128 << 10;
-/// About 64 MiB, which outlasts the sketching of a second at any rate that can be kept up. With all of them full, the
-/// kernel's queue fills and drops.
-const CHUNKS: usize = 384;
+/// About 128 MiB, which lasts [`LONGEST_WAIT`] at any rate that can be kept up. With all of them full, the kernel's queue
+/// fills and drops.
+const CHUNKS: usize = 768;
 /// No chunk is added while one that has waited this long is still queued, since a longer queue only delays blocks.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 /// How long the thread leaves an empty socket alone.

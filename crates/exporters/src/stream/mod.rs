@@ -69,6 +69,8 @@ pub(crate) struct Stream {
     turns: Turns,
     pub(crate) backlog: Backlog,
     waiting: VecDeque<Waiting>,
+    /// No datagram waits before then, since there has been no room for those that did.
+    unheld_until: Ms,
     /// Until then datagrams wait, in the order of their numbers.
     reordering_until: Option<Ms>,
     sample_loss: SampleLoss,
@@ -102,6 +104,7 @@ impl Stream {
             turns: Turns::default(),
             backlog: Backlog::new(arrived),
             waiting: VecDeque::new(),
+            unheld_until: LONG_AGO,
             reordering_until: None,
             sample_loss: SampleLoss::default(),
         }

@@ -32,7 +32,11 @@ impl Stream {
         F: FnMut(&Flows<'_>),
     {
         let must_wait = self.is_unsure(Some(datagram)) || self.timeline.coarseness() > STEADY;
-        if must_wait && *cx.outlet.held_records < MAX_HELD_RECORDS {
+        if must_wait && *cx.outlet.held_records >= MAX_HELD_RECORDS && !self.waiting.is_empty() {
+            // Holding afresh would copy every record, only to let it go again as soon.
+            self.unheld_until = arrived + SECOND;
+        }
+        if must_wait && *cx.outlet.held_records < MAX_HELD_RECORDS && arrived >= self.unheld_until {
             *cx.outlet.held_records += datagram.records.len() + 1;
             let follows = |other: &Waiting| {
                 self.reordering_until.is_none()
