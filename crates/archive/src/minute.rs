@@ -1,6 +1,5 @@
 //! One shard's minute: made from its windows, and stored as the bytes that the replicas agree on.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,7 +8,6 @@ use floodwall_sketch::{Findings, Snapshot, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -50,18 +48,6 @@ pub(crate) struct Minute {
 /// The epochs of the minute that starts at `start`.
 pub(crate) fn span(start: Epoch) -> Range<Epoch> {
     start..start + 60
-}
-
-/// Raises a row's entry to `peak`, unit by unit.
-pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, peak: Peak) {
-    match peaks.get_mut(&peak.row).filter(|held| held.customer == peak.customer) {
-        Some(held) => {
-            held.host = peak.host.zip(held.host, u64::max);
-            held.subnet = peak.subnet.zip(held.subnet, u64::max);
-            held.prefix = peak.prefix.zip(held.prefix, u64::max);
-        }
-        None => drop(peaks.insert(peak.row, peak)),
-    }
 }
 
 impl Draft {

@@ -10,8 +10,7 @@ use std::sync::{Arc, Mutex};
 use floodwall_model::{Count, Epoch};
 use floodwall_sketch::{Peaks, Snapshot};
 use floodwall_wire::query::Peak;
-
-use crate::minute::raise_peak;
+use ipnet::IpNet;
 
 /// The most minutes that have running peaks. Beyond it the oldest loses its own.
 const MAX_MINUTES: usize = 3;
@@ -106,6 +105,18 @@ impl RunningPeaks {
 
     pub(crate) fn forget(&self, start: Epoch) {
         self.0.lock().unwrap().remove(&start);
+    }
+}
+
+/// Raises a row's entry to `peak`, unit by unit.
+pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, peak: Peak) {
+    match peaks.get_mut(&peak.row).filter(|held| held.customer == peak.customer) {
+        Some(held) => {
+            held.host = peak.host.zip(held.host, u64::max);
+            held.subnet = peak.subnet.zip(held.subnet, u64::max);
+            held.prefix = peak.prefix.zip(held.prefix, u64::max);
+        }
+        None => drop(peaks.insert(peak.row, peak)),
     }
 }
 

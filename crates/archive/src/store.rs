@@ -23,7 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::index::{self, ByProtocol, add};
-use crate::minute::{Minute, raise_peak, span};
+use crate::minute::{Minute, span};
+use crate::peaks::raise_peak;
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 
 pub(crate) const NAME: &str = floodwall_node::ARCHIVE;

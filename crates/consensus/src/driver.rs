@@ -20,12 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::database::{Change, Contents};
 use crate::link::{Packet, Request, Response};
 use crate::machine::{Applier, Snapshot};
-use crate::member::Seat;
 use crate::network::Network;
 use crate::rejoin::{Account, Admission, CAMPAIGN, Rejoin, Source};
 use crate::store::Writer;
 use crate::types::{self, Entry, LeaderId, LogId, Types, Vote, position};
-use crate::{Consensus, Leadership, Machine, witness};
+use crate::{Charter, Consensus, Leadership, Machine, witness};
 
 /// Requests from other controllers that are served at once, and the longest that one may take.
 const SERVED_AT_ONCE: usize = 1024;
@@ -36,6 +35,12 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_BYTES: usize = 16 << 20;
 const COMPACT_EVERY: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// A member that has been admitted.
+pub(crate) struct Seat<M: Machine> {
+    pub(crate) raft: Raft<Types, Applier<M>>,
+    pub(crate) charter: Charter,
+}
 
 /// Why a member stopped.
 #[derive(Debug, thiserror::Error)]

@@ -10,20 +10,19 @@ use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
+use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
-use openraft::{Raft, ReadPolicy};
 use rand::Rng;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::driver::{self, Stopped};
+use crate::driver::{self, Seat, Stopped};
 use crate::link::{Link, Packet, Request, Response};
-use crate::machine::Applier;
 use crate::outlook::Outlook;
 use crate::rejoin::{Account, Source};
 use crate::store::{Store, command_bytes};
-use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, Types, encode};
+use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, encode};
 use crate::{Calls, Charter, Machine};
 
 /// How long a read or a proposal waits for a leader: by then a lost connection has been noticed.
@@ -64,12 +63,6 @@ pub struct Standing {
     pub caught_up: bool,
     /// It leads, and has applied all that earlier leaders committed.
     pub leadership: Option<Leadership>,
-}
-
-/// A member that has been admitted.
-pub(crate) struct Seat<M: Machine> {
-    pub(crate) raft: Raft<Types, Applier<M>>,
-    pub(crate) charter: Charter,
 }
 
 pub(crate) struct Shared<M: Machine> {

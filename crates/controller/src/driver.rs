@@ -24,7 +24,7 @@ use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
 use crate::publisher::{Publisher, Writes};
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, files};
+use crate::{Base, Handle, PackedTexts, startup};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -53,7 +53,7 @@ pub(crate) async fn run(
     let mut driver = Driver::new(handle.clone(), downlink);
     let clock = &handle.0.clock;
     let mut ticker = clock.ticker(TICK);
-    let mut report = std::pin::pin!(files::report(&handle, base, texts).fuse());
+    let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     loop {
         let may_act = tokio::select! {
             biased;

@@ -16,6 +16,7 @@ mod pace;
 mod plans;
 mod publisher;
 mod released;
+mod startup;
 mod state;
 mod tap;
 
@@ -27,9 +28,9 @@ use floodwall_node::{DiskError, Downlink, Env};
 
 pub use access::{Access, Actor, Deed, Denial, Entry, Token};
 pub use balance::balance;
-pub use files::{Base, Files, PackedTexts, digest};
+pub use files::{Base, Files, PackedTexts, Route, digest};
 pub use handle::{Error, Handle};
-pub use plans::{Registry, Rejection, Reloaded, Revision, Route};
+pub use plans::{Registry, Rejection, Reloaded, Revision};
 pub use tap::Tap;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use floodwall_model::{Epoch, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{Base, Draft, PackedTexts};
+use crate::files::{Base, Draft, PackedTexts, Route};
 
 /// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
 /// the next leader that commits it.
@@ -28,21 +28,6 @@ const LEAST_BYTES: usize = 1_200_000;
 const MOST_REVISIONS: usize = 1000;
 /// The files of earlier plans are kept, newest first, up to this many compressed bytes.
 const MOST_TEXT_BYTES: usize = 16 << 20;
-
-/// How a plan came to the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Route {
-    /// The controllers started with its files.
-    Start,
-    /// A reload or an edit that named the plan which it replaced.
-    Checked,
-    /// A reload through the API that named no plan.
-    Unchecked,
-    Forced,
-    /// The controllers moved rows between shards. The files are those of the plan before.
-    Balanced,
-}
 
 /// The record of one plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]

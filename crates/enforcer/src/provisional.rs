@@ -9,20 +9,23 @@
 //! rule's target, and a pause or a new plan may forbid any. Rules end many times a second, and an edge that alone heard
 //! a dying leader's last commit must still take the other controllers' filters.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use floodwall_model::{ClassSet, Filter, Instant};
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::{Dismissal, ProvisionalFilter};
+use foldhash::fast::FixedState;
 use ipnet::IpNet;
-
-use crate::wanted::ByTarget;
 
 /// A filter that has waited this long asks the leader to settle it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most ends that are told apart.
 const ENDS: usize = 8192;
+
+/// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
+pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
 #[derive(Debug)]
 pub(crate) struct Awaiting {

@@ -4,21 +4,18 @@
 //! it changes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::{Dismissal, Provisional, RuleUpdate};
-use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
-use crate::provisional::{Awaiting, Provisionals};
+use crate::provisional::{Awaiting, ByTarget, Provisionals};
 
 pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
-/// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
-pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
 
 /// How far a set can be trusted to be the current one, and so what may be done to a real edge for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

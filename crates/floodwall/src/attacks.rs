@@ -4,14 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use floodwall_api::report;
-use floodwall_api::routes::attacks::{Attack, Attacks, Record, Totals};
+use floodwall_api::routes::attacks::{Attack, Attacks, Record};
 use floodwall_config::parse_network;
 use floodwall_model::{Epoch, NodeName, Time};
 use ipnet::IpNet;
 
 use crate::client::{Client, Cluster, Route};
-use crate::output::{self, Table, or_dash};
-use crate::rules::{self, print, section};
+use crate::output::{self, Table, print, section};
+use crate::rules;
 use crate::units::{self, bounded, moment};
 
 /// The most attacks in one answer.
@@ -112,22 +112,6 @@ fn id_of(client: &Client, id_or_target: String) -> Result<String> {
     Ok(found.attacks.first().ok_or_else(none)?.rule.id.to_string())
 }
 
-fn duration(totals: &Totals) -> String {
-    or_dash(
-        totals.flood_seconds.map(|seconds| format!("{}{seconds} s", if totals.complete { "" } else { "≥ " })),
-    )
-}
-
-pub(crate) fn in_words(totals: &Totals) -> String {
-    format!(
-        "Peak: {}. Over the limit for: {}. Volume: {}. Dropped: {}.",
-        bounded(totals.peak, totals.complete, units::traffic),
-        duration(totals),
-        bounded(totals.volume, totals.complete, units::amount),
-        bounded(totals.dropped, totals.complete, units::amount),
-    )
-}
-
 fn table(attacks: &[Attack]) -> Result<()> {
     let mut table =
         Table::new(&["ID", "BEGAN", "TARGET", "CUSTOMER", "STOPPED", "STATE", "LASTED", "PEAK", "VOLUME"]);
@@ -139,7 +123,7 @@ fn table(attacks: &[Attack]) -> Result<()> {
             rule.customer.clone(),
             if units::name(rule.origin) == "alert" { "nothing".into() } else { rule.matches() },
             rules::state(rule),
-            duration(totals),
+            units::lasted(totals),
             bounded(totals.peak, totals.complete, units::traffic),
             bounded(totals.volume, totals.complete, units::amount),
         ]);
@@ -161,7 +145,7 @@ fn list(found: Attacks) -> Result<()> {
 
 fn show(record: Record) -> Result<()> {
     table(std::slice::from_ref(&record.attack))?;
-    output::line(format!("\n{}", in_words(&record.attack.totals)))?;
+    output::line(format!("\n{}", units::in_words(&record.attack.totals)))?;
     section(&["TIME", "STEP"], record.timeline.iter().map(|step| vec![moment(step.at), step.what.clone()]))?;
     let edges = record.edges.iter();
     let edges =

@@ -66,3 +66,21 @@ pub(crate) fn exit_code(outcome: Result<()>) -> ExitCode {
         Some(Exit::NotFound(_)) => 5,
     })
 }
+
+pub(crate) fn print<T: Serialize>(
+    json: bool,
+    answer: T,
+    for_people: impl FnOnce(T) -> Result<()>,
+) -> Result<()> {
+    if json { self::json(&answer) } else { for_people(answer) }
+}
+
+pub(crate) fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> Result<()> {
+    if rows.len() == 0 {
+        return Ok(());
+    }
+    let mut table = Table::new(headings);
+    rows.for_each(|row| table.row(row));
+    line("")?;
+    table.print()
+}

@@ -11,12 +11,10 @@ use floodwall_config::rate::{self, Unit};
 use floodwall_model::{Class, Mitigation, Protocol, Volume};
 use ipnet::IpNet;
 use jiff::SignedDuration;
-use serde::Serialize;
 use ureq::http::Method;
 
-use crate::attacks;
 use crate::client::{Client, Cluster, Route};
-use crate::output::{self, Exit, Table, or_dash};
+use crate::output::{self, Exit, Table, or_dash, print, section};
 use crate::units::{self, moment};
 
 #[derive(clap::Args)]
@@ -154,14 +152,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
-pub(crate) fn print<T: Serialize>(
-    json: bool,
-    answer: T,
-    for_people: impl FnOnce(T) -> Result<()>,
-) -> Result<()> {
-    if json { output::json(&answer) } else { for_people(answer) }
-}
-
 fn route_of(client: &Client, id_or_target: &str) -> Result<Route> {
     let Ok(target) = parse_network(id_or_target) else { return Ok(Route::new("rules").item(id_or_target)) };
     match client.get::<Rules>(Route::new("rules"))?.rules.iter().find(|rule| rule.target == target) {
@@ -263,7 +253,7 @@ fn story(story: Story) -> Result<()> {
             units::limit(crossed)
         ))?;
     }
-    story.totals.iter().try_for_each(|totals| output::line(attacks::in_words(totals)))?;
+    story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;
     let steps = story.timeline.iter().map(|step| {
         vec![moment(step.at), format!("{:+} ms", step.at.ms_since(rule.detected_at)), step.what.clone()]
@@ -291,14 +281,4 @@ pub(crate) fn shares(lists: [Vec<Share>; 5]) -> Result<()> {
         section(&[heading, "TRAFFIC"], shares.into_iter().map(row))?;
     }
     Ok(())
-}
-
-pub(crate) fn section(headings: &[&str], rows: impl ExactSizeIterator<Item = Vec<String>>) -> Result<()> {
-    if rows.len() == 0 {
-        return Ok(());
-    }
-    let mut table = Table::new(headings);
-    rows.for_each(|row| table.row(row));
-    output::line("")?;
-    table.print()
 }

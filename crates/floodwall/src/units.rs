@@ -1,12 +1,14 @@
 //! Rates, times and names as the command line reads and shows them.
 
-use floodwall_api::routes::rule::Rate;
+use floodwall_api::routes::rule::{Rate, Totals};
 pub(crate) use floodwall_config::rate::{scaled, traffic};
 use floodwall_model::{Epoch, Time, Volume};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::output::or_dash;
 
 /// A figure that may be unknown, or a lower bound.
 pub(crate) fn bounded(volume: Option<Volume>, is_complete: bool, show: fn(Volume) -> String) -> String {
@@ -52,6 +54,22 @@ pub(crate) fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, String> {
 /// A variant's name in the API.
 pub(crate) fn name(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
+}
+
+pub(crate) fn lasted(totals: &Totals) -> String {
+    or_dash(
+        totals.flood_seconds.map(|seconds| format!("{}{seconds} s", if totals.complete { "" } else { "≥ " })),
+    )
+}
+
+pub(crate) fn in_words(totals: &Totals) -> String {
+    format!(
+        "Peak: {}. Over the limit for: {}. Volume: {}. Dropped: {}.",
+        bounded(totals.peak, totals.complete, traffic),
+        lasted(totals),
+        bounded(totals.volume, totals.complete, amount),
+        bounded(totals.dropped, totals.complete, amount),
+    )
 }
 
 #[cfg(test)]

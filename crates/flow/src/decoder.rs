@@ -4,8 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::announced::Pass;
 use crate::field::Scratch;
-use crate::sessions::{Pass, Sessions};
+use crate::sessions::Sessions;
 use crate::{Datagram, Format, Header, Skip, StreamId, sets, sflow, v5};
 
 /// Why a whole datagram was refused.

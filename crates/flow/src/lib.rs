@@ -3,6 +3,7 @@
 //! Give each UDP payload to [`Decoder::decode`]. A datagram whose header cannot be trusted is refused
 //! whole. In any other, a bad set or sample is counted in [`Datagram::skips`] and the rest is read.
 
+mod announced;
 mod cursor;
 mod datagram;
 mod decoder;

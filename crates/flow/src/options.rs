@@ -2,9 +2,9 @@
 
 use std::num::NonZeroU32;
 
+use crate::announced::{Announced, Pass};
 use crate::field::{Number, Offsets, Row, id};
 use crate::rates::{RateFields, Rates, Scope};
-use crate::sessions::{Announced, Pass};
 use crate::{RateChange, Timeouts};
 
 /// The selector algorithm (field 304) that keeps every packet whose fields match.

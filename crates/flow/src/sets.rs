@@ -5,12 +5,13 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
+use crate::announced::Pass;
 use crate::cursor::Cursor;
 use crate::field::{Rows, Scratch};
 use crate::layout::FlowLayout;
 use crate::options::boot_unix_ms;
 use crate::rates::Selection;
-use crate::sessions::{FoundRates, Key, Pass, Sessions};
+use crate::sessions::{FoundRates, Key, Sessions};
 use crate::template::{Definition, Layout, Template};
 use crate::{Datagram, Direction, Format, Header, Record, Skip, StreamId};
 

@@ -23,10 +23,10 @@ use crate::edges::Edges;
 use crate::escalation::{self, Sizes};
 use crate::exposure::Exposure;
 use crate::flood::{self, Flood};
+use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, Source, Tally};
 use crate::silence::Listener;
-use crate::warrant::Hearing;
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
 /// How often quiet seconds are counted.

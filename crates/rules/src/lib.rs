@@ -14,6 +14,7 @@ mod exposure;
 mod flood;
 mod journal;
 mod ledger;
+mod orphans;
 mod pending;
 mod prefix;
 mod proposals;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 
 use crate::flood::Flood;
-use crate::sampler::Origin;
+use crate::sample::Origin;
 
 /// The search for an origin starts from a table that is indexed by this many of its random bits.
 const GUIDE_BITS: u32 = 11;

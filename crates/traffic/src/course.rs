@@ -4,7 +4,7 @@ use floodwall_model::Time;
 use floodwall_model::chance::{Samples, spans_ms};
 use serde::{Deserialize, Serialize};
 
-use crate::sampler::{Origin, Sample};
+use crate::sample::{Origin, Sample};
 
 /// Records to a flood's target that left one router together, with the same flow times.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::World;
 use crate::packet::{Packet, ordinary_share};
 use crate::random::Dice;
-use crate::sampler::{Origin, Sample};
+use crate::sample::{Origin, Sample};
 use crate::scenario::{Pacing, Shape};
 
 /// A randomly sampled flood is followed until it has had this many limits' worth of packets...

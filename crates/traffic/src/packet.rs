@@ -39,6 +39,12 @@ pub(crate) fn ordinary_share(classes: ClassSet) -> f64 {
 
 /// The smallest packet sent: IPv6 and TCP headers.
 const MIN_SIZE: u16 = 60;
+
+pub(crate) const ETHERNET_LEN: u16 = 14;
+pub(crate) const CHECKSUM_LEN: u16 = 4;
+/// What a frame adds to its IP packet.
+pub(crate) const FRAME_OVERHEAD: u16 = ETHERNET_LEN + CHECKSUM_LEN;
+
 pub(crate) const MAX_SIZE: u16 = 1500;
 /// More than the bits of any packet with its Ethernet framing.
 pub(crate) const MAX_FRAME_BITS: u64 = 1600 * 8;

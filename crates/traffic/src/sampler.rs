@@ -14,31 +14,14 @@ use rand_distr::{Distribution, Poisson};
 use crate::World;
 use crate::candidates::Candidates;
 use crate::packet::Packet;
+use crate::sample::{Origin, Sample};
 use crate::scenario::Format;
-use crate::truth::EDGE_MS;
+
+/// A record this near a window's edge may count next door.
+pub(crate) const EDGE_MS: i64 = 50;
 
 /// The length of a slot. It divides a second.
 pub(crate) const SLOT_MS: i64 = 4;
-
-/// Whose traffic a record is. Floods are numbered by their position in the world.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
-    Background,
-    Flood(u32),
-    /// The ordinary traffic of this flood's target.
-    Victim(u32),
-}
-
-/// A flow record, or an sFlow sample, in true time.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Sample {
-    pub(crate) origin: Origin,
-    pub(crate) packet: Packet,
-    /// The sampled packets that it holds.
-    pub(crate) packets: u32,
-    pub(crate) start: Time,
-    pub(crate) end: Time,
-}
 
 /// What a router may sample in one second of the scenario.
 struct Second {

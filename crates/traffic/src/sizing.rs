@@ -1,7 +1,7 @@
 //! Limits under which ordinary traffic is innocent, however it happens to be sampled.
 
+use crate::profile::Profile;
 use crate::scenario::{Format, RouterSpec};
-use crate::world::Profile;
 
 /// Traffic passes nine tenths of the limit that fits it in at most one span of e to this power.
 const RARITY: f64 = 18.0;

@@ -18,10 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::World;
 use crate::course::Course;
 use crate::flood::Run;
-use crate::sampler::{SLOT_MS, Sample, Sampler};
-
-/// A record this near a window's edge may count next door.
-pub(crate) const EDGE_MS: i64 = 50;
+use crate::sample::Sample;
+use crate::sampler::{EDGE_MS, SLOT_MS, Sampler};
 
 /// The range in which a true count lies. The ends differ only by records near a window's edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

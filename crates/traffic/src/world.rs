@@ -5,43 +5,21 @@ use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
-use floodwall_model::{Count, Customers, Epoch, Limits};
+use floodwall_model::{Customers, Epoch, Limits};
 use ipnet::IpNet;
 
 use crate::borrowed;
-use crate::export::FRAME_OVERHEAD;
 use crate::flood::Flood;
 use crate::network::{Background, Network, Rates};
 use crate::packet::{MAX_SIZE, Packet};
+use crate::profile::Profile;
 use crate::random::Dice;
-use crate::sampler::{SLOT_MS, Sample};
+use crate::sampler::SLOT_MS;
 use crate::scenario::{FloodSpec, Format, Pacing, Scenario, ScenarioError, Shape, VectorUse, require};
 use crate::sizing::Sizing;
 
 /// Where `floods_included` holds, the rate is the mean from this second on, when the routers are known.
 const STEADY_FROM_MS: i64 = 6000;
-
-/// What is fixed about one router.
-#[derive(Clone, Debug)]
-pub(crate) struct Profile {
-    pub(crate) address: Ipv4Addr,
-    pub(crate) format: Format,
-    pub(crate) sampling: u32,
-    pub(crate) clock_error_ms: i64,
-    /// How long its flow records wait after their end.
-    pub(crate) lag_ms: i64,
-    pub(crate) dice: Dice,
-}
-
-impl Profile {
-    /// What a record adds to a window.
-    #[inline]
-    pub(crate) fn count(&self, sample: &Sample) -> Count {
-        let size = sample.packet.size + if self.format == Format::Sflow { FRAME_OVERHEAD } else { 0 };
-        let packets = u64::from(sample.packets) * u64::from(self.sampling);
-        Count { records: 1, packets, bytes: packets * u64::from(size) }
-    }
-}
 
 pub struct World {
     scenario: Scenario,

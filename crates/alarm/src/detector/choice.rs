@@ -1,49 +1,18 @@
 //! Gives [`classes`] a target's traffic with what is known of its past, and keeps a flood's choice of classes open.
 
-use floodwall_model::{ClassSet, Level, Time, subnet_of};
+use floodwall_model::{ClassSet, Level, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 use itertools::Itertools;
 
 use super::Detector;
 use super::classes::{self, Known, Suspects, Taken};
-use super::judge::Case;
-use super::log::Piece;
-use super::proof::{Proof, Verdict};
-use super::series::{Condensed, Slice};
+use super::proof::Verdict;
+use super::series::{Condensed, Piece, Slice};
+use super::track::{Case, Choice};
 use crate::{SECOND, backfill_ms};
 
-/// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
-/// this long.
-const OPEN_MS: i64 = 8000;
 /// A crossing waits this long at most while its choice is in doubt.
 const DOUBT_MS: i64 = 750;
-/// For so long a choice is made again even if nothing crosses, while it leaves a rising class or a second over this
-/// part of the limit.
-const AGAIN: (i64, f64) = (1000, 0.5);
-
-/// The choice of one flood's classes.
-#[derive(Clone)]
-pub(super) struct Choice {
-    pub(super) proof: Proof,
-    pub(super) proved_at: Time,
-    onset: Slice,
-    pub(super) taken: Taken,
-    /// No crossing has been sent for it yet.
-    pub(super) waits: bool,
-}
-
-impl Choice {
-    pub(super) fn is_open(&self, now: Time) -> bool {
-        now.ms_since(self.proved_at) <= OPEN_MS
-    }
-
-    /// Whether it is worth making again soon, given the verdict on what it leaves.
-    pub(super) fn is_unsettled(&self, left: &Verdict, now: Time) -> bool {
-        let Taken { classes, may_leave_flood, rising, .. } = self.taken;
-        let may_grow = may_leave_flood || !rising.without(classes).is_empty() || left.highest > AGAIN.1;
-        self.waits || (may_grow && now.ms_since(self.proved_at) <= AGAIN.0)
-    }
-}
 
 impl Detector {
     /// What a rule must match on top of `matched`, if anything, given the verdict on what that leaves. `traffic` is

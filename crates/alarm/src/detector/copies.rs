@@ -10,8 +10,7 @@ use floodwall_wire::dual::Source;
 use foldhash::{HashMap, HashSet};
 
 use super::CollectorId;
-use super::log::Piece;
-use super::series::Slice;
+use super::series::{Piece, Slice};
 use crate::SECOND;
 
 /// More than two collectors' estimates of one time of sending differ by.

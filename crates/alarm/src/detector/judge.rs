@@ -7,11 +7,11 @@ use ipnet::IpNet;
 
 use super::Detector;
 use super::classes::Known;
-use super::log::{HORIZON, Piece};
+use super::log::HORIZON;
 use super::narrower::{Visible, remove_on_course};
 use super::proof::{Proof, Verdict, prove};
-use super::series::{Amount, Condensed, Share, Slice, extent};
-use super::track::{Proved, Test, Track, WARM_LOAD, WARM_MS};
+use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
+use super::track::{Case, Proved, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
@@ -37,17 +37,6 @@ const CHOOSING_MS: i64 = 50;
 const REPEAT: (i64, u32) = (250, 3);
 /// Evidence that arrived longer ago than this starts no rule.
 const FRESH_MS: i64 = 10_000;
-
-/// One target under one test.
-#[derive(Clone, Copy)]
-pub(super) struct Case<'a> {
-    pub(super) target: IpNet,
-    pub(super) row: &'a Row,
-    pub(super) test: Test,
-    pub(super) track: &'a Track,
-    /// Traffic before this is no evidence.
-    pub(super) floor: Slice,
-}
 
 /// What a look at a target found, and what it cost.
 #[derive(Default)]

@@ -1,16 +1,13 @@
 //! The exact sums that have come for one prefix: as they came for a few seconds, and then ever more coarsely.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 
 use floodwall_wire::alarm::Tag;
-use floodwall_wire::dual::Source;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
-use super::CollectorId;
 use super::copies::Copies;
-use super::series::{Age, Amount, Series, Share, Slice, second_of, slices_of};
+use super::series::{Age, Amount, Piece, Series, Share, Slice, second_of, slices_of};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
 use crate::combiner::Combiner;
@@ -25,29 +22,6 @@ const FOLDS_PER_COARSENING: u8 = 4;
 
 /// Traffic by its first slice, the one after its last, and its tag.
 pub(super) type Folded = Combiner<(Slice, Slice, Tag), Amount>;
-
-/// An exact sum, with where it came from.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Piece {
-    pub(super) share: Share,
-    pub(super) host: IpAddr,
-    pub(super) collector: CollectorId,
-    pub(super) source: Source,
-    /// The slices from its last to its arrival at the collector.
-    pub(super) lag: i16,
-    /// The slices from its sending to that arrival.
-    pub(super) delay: u16,
-}
-
-impl Piece {
-    pub(super) fn arrived(&self) -> Slice {
-        self.share.last + Slice::from(self.lag)
-    }
-
-    pub(super) fn sent(&self) -> Slice {
-        self.arrived() - Slice::from(self.delay)
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Log {

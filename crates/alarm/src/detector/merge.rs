@@ -9,8 +9,8 @@ use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
-use super::log::{HORIZON, Piece};
-use super::series::{Age, Amount, Share, Slice};
+use super::log::HORIZON;
+use super::series::{Age, Amount, Piece, Share, Slice};
 use super::track::{TRIAL_MS, Test, Track};
 use super::tree::{Tree, wider};
 use super::warmth::Warm;

@@ -87,7 +87,7 @@ pub struct Detector {
     /// The ruled prefixes that stay watched however quiet they are.
     read: BTreeSet<IpNet>,
     /// Kept from one alarm to the next for their memory.
-    pieces: Vec<(log::Piece, bool)>,
+    pieces: Vec<(series::Piece, bool)>,
     folded: log::Folded,
     warm: Vec<warmth::Warm>,
     has_dual_export: bool,
@@ -170,7 +170,7 @@ impl Detector {
     fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
-        let (customers, mut strays) = (&plan.customers, Vec::<log::Piece>::new());
+        let (customers, mut strays) = (&plan.customers, Vec::<series::Piece>::new());
         for prefix in self.tree.prefixes() {
             let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
             let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();

@@ -14,9 +14,9 @@ use indexmap::IndexMap;
 use ipnet::IpNet;
 
 use super::collectors::Collectors;
-use super::log::{HORIZON, Piece};
+use super::log::HORIZON;
 use super::proof::{evidence, prove, seconds};
-use super::series::{Amount, Share, Slice, units};
+use super::series::{Amount, Piece, Share, Slice, units};
 use crate::{SECOND, bits_of};
 
 /// A target is on course if its rate would beat chance within this many seconds more.

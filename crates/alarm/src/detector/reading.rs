@@ -4,8 +4,7 @@ use floodwall_model::{Class, Epoch, Time, Volume};
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use ipnet::IpNet;
 
-use super::log::Piece;
-use super::series::{Amount, Series, units};
+use super::series::{Amount, Piece, Series, units};
 use super::track::Test;
 use super::{CollectorId, Detector};
 use crate::SECOND;

@@ -1,14 +1,17 @@
 //! Traffic over time, and its sums over spans.
 
 use std::hash::Hash;
+use std::net::IpAddr;
 use std::ops::{Add, AddAssign, Mul, Range, Sub};
 
 use floodwall_model::chance::Samples;
 use floodwall_model::{Limit, Volume};
 use floodwall_wire::alarm::Tag;
+use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
+use super::CollectorId;
 use crate::SECOND;
 
 /// A slice's number, counted from a whole second near the detector's start.
@@ -232,4 +235,27 @@ pub(super) fn slices_of(second: i32) -> Range<Slice> {
 pub(super) fn extent(shares: &[Share], from: Slice) -> Range<Slice> {
     let start = shares.iter().map(Share::first).min().unwrap_or(0).max(from);
     start..shares.iter().map(|share| share.last + 1).max().unwrap_or(0).max(start)
+}
+
+/// An exact sum, with where it came from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Piece {
+    pub(super) share: Share,
+    pub(super) host: IpAddr,
+    pub(super) collector: CollectorId,
+    pub(super) source: Source,
+    /// The slices from its last to its arrival at the collector.
+    pub(super) lag: i16,
+    /// The slices from its sending to that arrival.
+    pub(super) delay: u16,
+}
+
+impl Piece {
+    pub(super) fn arrived(&self) -> Slice {
+        self.share.last + Slice::from(self.lag)
+    }
+
+    pub(super) fn sent(&self) -> Slice {
+        self.arrived() - Slice::from(self.delay)
+    }
 }

@@ -8,9 +8,9 @@ use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
 use super::bucket::{Bucket, Shape};
-use super::choice::Choice;
+use super::classes::Taken;
 use super::log::HORIZON;
-use super::proof::Verdict;
+use super::proof::{Proof, Verdict};
 use super::series::{Share, Slice};
 use crate::SECOND;
 use crate::scale::Scale;
@@ -19,6 +19,14 @@ use crate::scale::Scale;
 pub(super) const TRIAL_MS: i64 = 1500;
 pub(super) const WARM_MS: i64 = 16_000;
 pub(super) const WARM_LOAD: f64 = 0.8;
+
+/// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
+/// this long.
+const OPEN_MS: i64 = 8000;
+/// For so long a choice is made again even if nothing crosses, while it leaves a rising class or a second over this
+/// part of the limit.
+const AGAIN: (i64, f64) = (1000, 0.5);
+
 /// A flow that has this much of a second at the limit keeps its target watched until its next record is due.
 const HEAVY_FLOW: f32 = 0.2;
 /// Once the headroom is used up, the target is judged within this time even if its bucket does not overflow.
@@ -179,4 +187,39 @@ impl Track {
         (self.judged_from, self.judged_at, self.not_before) = (from, now, not_before);
         self.unjudged_from = verdict.crossed_from.unwrap_or(Slice::MAX);
     }
+}
+
+/// The choice of one flood's classes.
+#[derive(Clone)]
+pub(super) struct Choice {
+    pub(super) proof: Proof,
+    pub(super) proved_at: Time,
+    pub(super) onset: Slice,
+    pub(super) taken: Taken,
+    /// No crossing has been sent for it yet.
+    pub(super) waits: bool,
+}
+
+impl Choice {
+    pub(super) fn is_open(&self, now: Time) -> bool {
+        now.ms_since(self.proved_at) <= OPEN_MS
+    }
+
+    /// Whether it is worth making again soon, given the verdict on what it leaves.
+    pub(super) fn is_unsettled(&self, left: &Verdict, now: Time) -> bool {
+        let Taken { classes, may_leave_flood, rising, .. } = self.taken;
+        let may_grow = may_leave_flood || !rising.without(classes).is_empty() || left.highest > AGAIN.1;
+        self.waits || (may_grow && now.ms_since(self.proved_at) <= AGAIN.0)
+    }
+}
+
+/// One target under one test.
+#[derive(Clone, Copy)]
+pub(super) struct Case<'a> {
+    pub(super) target: IpNet,
+    pub(super) row: &'a Row,
+    pub(super) test: Test,
+    pub(super) track: &'a Track,
+    /// Traffic before this is no evidence.
+    pub(super) floor: Slice,
 }

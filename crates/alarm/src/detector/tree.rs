@@ -12,8 +12,8 @@ use indexmap::IndexMap;
 use ipnet::IpNet;
 
 use super::copies::Copies;
-use super::log::{Log, Piece};
-use super::series::{Share, Slice};
+use super::log::Log;
+use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
 
 const CELL_BITS: u8 = 13;

@@ -2,18 +2,16 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::header;
-use axum::response::{IntoResponse, Response};
-use floodwall_attacks::{Head, Merged, Search, Steps, Unanswered};
+use floodwall_attacks::{Merged, Search, Steps, Unanswered};
 use floodwall_model::{Epoch, NodeName, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::present::Moment;
-use super::rule::{Rule, Share, Source, Stage, Step, Story, class_shares};
+use super::rule::{Rule, Share, Stage, Step, Story, Totals, class_shares};
 use super::{DEFAULT_LIMIT, network};
-use crate::{Api, Error, report, schema};
+use crate::{Api, Error, schema};
 
 const MOST_ATTACKS: usize = 1000;
 /// The steps of a curve if the request does not say.
@@ -22,41 +20,6 @@ const USUAL_STEPS: i64 = 1200;
 impl From<Unanswered> for Error {
     fn from(_: Unanswered) -> Self {
         Self::Unavailable("no controller can read its record of attacks".into())
-    }
-}
-
-/// What an attack came to.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Totals {
-    /// The most that was sent at the target in one second. Null if nothing was measured.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub peak: Option<Volume>,
-    /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub volume: Option<Volume>,
-    /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub dropped: Option<Volume>,
-    /// The first second that was over the limit, if any was.
-    pub flood_from: Option<i64>,
-    /// For how long from then it was over the limit, any pauses included.
-    pub flood_seconds: Option<u64>,
-    /// False if some second lacks a router or an edge, so that the figures are lower bounds.
-    pub complete: bool,
-}
-
-impl Totals {
-    fn new(head: &Head, rule: &Rule) -> Self {
-        let (totals, complete) = (&head.totals, head.is_complete());
-        let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
-        Self {
-            peak: known(totals.peak),
-            volume: known(totals.volume()),
-            dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
-            flood_from: totals.flood.map(|(first, _)| first),
-            flood_seconds: totals.flood_seconds(),
-            complete,
-        }
     }
 }
 
@@ -240,6 +203,13 @@ pub(super) struct CurveQuery {
     points: Option<i64>,
 }
 
+impl CurveQuery {
+    /// The whole curve, in at most so many points.
+    pub(super) fn whole(points: i64) -> Self {
+        Self { points: Some(points), ..Self::default() }
+    }
+}
+
 /// `None` if there is no such attack.
 pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Option<(Record, Story)>, Error> {
     let points = query.points.unwrap_or(USUAL_STEPS);
@@ -286,7 +256,7 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     Ok(Some((record, story)))
 }
 
-async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<Record, Error> {
+pub(super) async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<Record, Error> {
     let found = find(api, id, query).await?;
     found
         .map(|(record, _)| record)
@@ -302,19 +272,6 @@ pub(super) async fn show(
     Query(query): Query<CurveQuery>,
 ) -> Result<Json<Record>, Error> {
     Ok(Json(must_find(&api, &id, query).await?))
-}
-
-/// A report for the customer: one HTML file with a plot, which loads nothing else and holds no operator's remarks.
-#[utoipa::path(get, path = "/attacks/{id}/report", tag = "attacks", params(("id" = String, Path)),
-    responses((status = OK, content_type = "text/html", body = String)))]
-pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
-    let record =
-        must_find(&api, &id, CurveQuery { points: Some(report::POINTS), ..CurveQuery::default() }).await?;
-    let headers = [
-        (header::CONTENT_TYPE, "text/html; charset=utf-8"),
-        (header::CONTENT_SECURITY_POLICY, report::POLICY),
-    ];
-    Ok((headers, report::render(&record, api.controller.now())).into_response())
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ pub(crate) mod live;
 pub mod plans;
 mod present;
 pub mod problems;
+mod report;
 pub mod review;
 pub mod rule;
 pub mod rules;
@@ -57,7 +58,7 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(rules::unsuppress))
         .routes(routes!(attacks::search))
         .routes(routes!(attacks::show))
-        .routes(routes!(attacks::report))
+        .routes(routes!(report::report))
         .routes(routes!(customers::lookup))
         .routes(routes!(customers::search))
         .routes(routes!(explain::explain))

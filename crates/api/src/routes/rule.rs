@@ -1,5 +1,6 @@
 //! A rule as JSON.
 
+use floodwall_attacks::Head;
 use floodwall_model::{
     Action, Class, ClassLimit, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume,
 };
@@ -8,7 +9,6 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::attacks::Totals;
 use crate::schema;
 
 /// A block rule, or an alert: a flood that is reported and not blocked.
@@ -318,4 +318,39 @@ fn shares(volumes: &[(impl ToString, Volume)]) -> Vec<Share> {
         .collect();
     shares.sort_by_key(|share| std::cmp::Reverse(share.packets));
     shares
+}
+
+/// What an attack came to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    /// The most that was sent at the target in one second. Null if nothing was measured.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub peak: Option<Volume>,
+    /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub volume: Option<Volume>,
+    /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped: Option<Volume>,
+    /// The first second that was over the limit, if any was.
+    pub flood_from: Option<i64>,
+    /// For how long from then it was over the limit, any pauses included.
+    pub flood_seconds: Option<u64>,
+    /// False if some second lacks a router or an edge, so that the figures are lower bounds.
+    pub complete: bool,
+}
+
+impl Totals {
+    pub(super) fn new(head: &Head, rule: &Rule) -> Self {
+        let (totals, complete) = (&head.totals, head.is_complete());
+        let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
+        Self {
+            peak: known(totals.peak),
+            volume: known(totals.volume()),
+            dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
+            flood_from: totals.flood.map(|(first, _)| first),
+            flood_seconds: totals.flood_seconds(),
+            complete,
+        }
+    }
 }

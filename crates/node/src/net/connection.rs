@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use self::liveness::Liveness;
 use super::framing::{Assembler, KEEPALIVE, TooLong};
-use super::mesh::{Mesh, Stream, message_limit};
+use super::metrics::Metrics;
 use super::outbox::Outbox;
-use super::{Event, Frame, Peer};
+use super::{Event, Frame, InboxSender, Peer};
 
 /// A write buffer that has grown past this is freed once it is empty.
 const KEPT_BUFFER: usize = 8 << 10;
@@ -61,6 +61,27 @@ impl End {
     }
 }
 
+/// An authenticated byte stream to a peer.
+pub trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The longest message that a role may send, and the most that it queues in a lane for one peer.
+pub(super) fn message_limit(role: Role) -> usize {
+    match role {
+        Role::Collector | Role::Enforcer => 16 << 20,
+        Role::Aggregator | Role::Controller => 256 << 20,
+    }
+}
+
+/// The node that a connection's messages are delivered to.
+#[derive(Clone, Copy)]
+pub(super) struct Destination<'a> {
+    pub(super) role: Role,
+    pub(super) inbox: &'a InboxSender,
+    pub(super) metrics: &'a Metrics,
+}
+
 pub(super) struct Connection<'a> {
     stream: Box<dyn Stream>,
     outbox: &'a Mutex<Option<Outbox>>,
@@ -92,27 +113,27 @@ impl<'a> Connection<'a> {
     }
 
     /// Moves messages both ways until the connection ends.
-    pub(super) async fn run(&mut self, mesh: &Mesh, peer: &Peer) -> End {
+    pub(super) async fn run(&mut self, node: Destination<'_>, peer: &Peer) -> End {
         loop {
-            if let Err(end) = self.deliver_one(mesh, peer).await {
+            if let Err(end) = self.deliver_one(node, peer).await {
                 return end;
             }
         }
     }
 
-    async fn deliver_one(&mut self, mesh: &Mesh, peer: &Peer) -> Result<(), End> {
+    async fn deliver_one(&mut self, node: Destination<'_>, peer: &Peer) -> Result<(), End> {
         let bytes = poll_fn(|context| {
             self.tend(context)?;
             self.poll_read(context)
         })
         .await?;
-        mesh.metrics.received_messages.inc();
-        mesh.metrics.received_bytes.inc_by(bytes.len() as u64);
+        node.metrics.received_messages.inc();
+        node.metrics.received_bytes.inc_by(bytes.len() as u64);
         let message = Frame(bytes).decode()?;
-        if !message.allowed(peer.role, mesh.me.role) {
+        if !message.allowed(peer.role, node.role) {
             return Err(End::Forbidden(peer.role));
         }
-        let queue = mesh.inbox.queue_for(&message);
+        let queue = node.inbox.queue_for(&message);
         if let Err(TrySendError::Full(event)) = queue.try_send(Event::Message(peer.clone(), message)) {
             // The peer is not to blame for the silence while this node is not reading.
             let write_meanwhile = poll_fn(|context| {

@@ -10,12 +10,12 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use floodwall_model::{Member, NodeName, Role};
-use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{Connection, End};
+use super::connection::{Connection, Destination, End, Stream, message_limit};
 use super::framing::KEEPALIVE;
 use super::metrics::Metrics;
 use super::outbox::Outbox;
@@ -27,11 +27,6 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_m
 /// The pause after reaching a node that would not have the connection. Each such attempt costs a handshake.
 const RETRY_REFUSED: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// An authenticated byte stream to a peer.
-pub trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// A stream, and the generation of the key with which its other end proved who it is.
 pub struct Verified {
@@ -51,14 +46,6 @@ pub trait Dial: Send + Sync {
     /// Wraps a peer's task before it is spawned, so that a simulated machine can pause it.
     fn host(&self, task: Task) -> Task {
         task
-    }
-}
-
-/// The longest message that a role may send, and the most that it queues in a lane for one peer.
-pub(super) fn message_limit(role: Role) -> usize {
-    match role {
-        Role::Collector | Role::Enforcer => 16 << 20,
-        Role::Aggregator | Role::Controller => 256 << 20,
     }
 }
 
@@ -242,7 +229,7 @@ impl Mesh {
                     replacement = Some(stream);
                     End::Replaced
                 }
-                end = connection.run(&self, &peer) => end,
+                end = connection.run(Destination { role: self.me.role, inbox: &self.inbox, metrics: &self.metrics }, &peer) => end,
             };
             drop(connection);
             self.close(&link, peer, &end).await;

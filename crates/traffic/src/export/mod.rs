@@ -6,10 +6,9 @@ mod v5;
 
 use floodwall_model::Time;
 
-pub(crate) use self::sflow::FRAME_OVERHEAD;
 use crate::packet::Packet;
+use crate::profile::Profile;
 use crate::scenario::Format;
-use crate::world::Profile;
 
 /// The largest datagram, which leaves room for tunnel headers in a 1,500-byte packet.
 const DATAGRAM_MAX: usize = 1420;

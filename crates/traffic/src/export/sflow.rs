@@ -5,13 +5,9 @@ use std::net::{IpAddr, Ipv4Addr};
 use floodwall_model::{Protocol, Time};
 
 use super::{Boot, DATAGRAM_MAX, Encoder, INPUT_INTERFACE, OUTPUT_INTERFACE, Record, put};
-use crate::packet::Packet;
-use crate::world::Profile;
+use crate::packet::{CHECKSUM_LEN, ETHERNET_LEN, FRAME_OVERHEAD, Packet};
+use crate::profile::Profile;
 
-const ETHERNET_LEN: u16 = 14;
-const CHECKSUM_LEN: u16 = 4;
-/// What a frame adds to its IP packet.
-pub(crate) const FRAME_OVERHEAD: u16 = ETHERNET_LEN + CHECKSUM_LEN;
 const CAPTURE_MAX: u16 = 128;
 const HEADER_LEN: usize = 28;
 /// A flow sample's own fields, and those of its raw-header record.

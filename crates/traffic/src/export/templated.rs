@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use floodwall_model::Time;
 
 use super::{Boot, DATAGRAM_MAX, Encoder, INPUT_INTERFACE, OUTPUT_INTERFACE, Record, put};
+use crate::profile::Profile;
 use crate::scenario::Format;
-use crate::world::Profile;
 
 /// The templates of IPv4 and IPv6 records.
 const DATA_TEMPLATES: [u16; 2] = [256, 257];

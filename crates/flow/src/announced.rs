@@ -1,0 +1,58 @@
+//! What a v9 or IPFIX exporter has said of itself in options records.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timeouts;
+use crate::rates::{Rates, Scope};
+
+/// Past this many scopes with timeouts in a session, the rest share the system's.
+const MAX_TIMEOUT_SCOPES: usize = 64;
+
+/// What a session's options records have said.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Announced {
+    pub(crate) rates: Rates,
+    /// The longest of any scope. A flow's span is capped by them, and a cap that is too short makes it a burst.
+    pub(crate) timeouts: Timeouts,
+    pub(crate) boot_unix_ms: Option<i64>,
+    #[serde(skip)]
+    timeouts_by_scope: BTreeMap<Scope, Timeouts>,
+}
+
+impl Announced {
+    /// Takes over what another session announced and this one has not. A boot time does not outlast a restart.
+    pub(crate) fn inherit(&mut self, other: &Self) {
+        self.rates.inherit(&other.rates);
+        self.timeouts.active_s = self.timeouts.active_s.or(other.timeouts.active_s);
+        self.timeouts.idle_s = self.timeouts.idle_s.or(other.timeouts.idle_s);
+    }
+
+    pub(crate) fn note_timeouts(&mut self, scope: Scope, stated: Timeouts, pass: Pass) {
+        if stated == Timeouts::default() {
+            return;
+        }
+        let scopes = &mut self.timeouts_by_scope;
+        let has_room = scopes.len() < MAX_TIMEOUT_SCOPES || scopes.contains_key(&scope);
+        let known = scopes.entry(if has_room { scope } else { Scope::System }).or_default();
+        pass.update(&mut known.active_s, stated.active_s);
+        pass.update(&mut known.idle_s, stated.idle_s);
+        let longest = |of: fn(&Timeouts) -> Option<u32>| scopes.values().filter_map(of).max();
+        self.timeouts.active_s = longest(|known| known.active_s).or(self.timeouts.active_s);
+        self.timeouts.idle_s = longest(|known| known.idle_s).or(self.timeouts.idle_s);
+    }
+}
+
+/// Whether a datagram is fresh, and so may replace what is known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    First,
+    Again,
+}
+
+impl Pass {
+    pub(crate) fn update<T: Copy>(self, known: &mut Option<T>, stated: Option<T>) {
+        *known = if self == Self::First { stated.or(*known) } else { known.or(stated) };
+    }
+}

@@ -1,0 +1,92 @@
+//! Adopts or dismisses the provisional filters that no commit has followed, by their [warrants](crate::warrant).
+
+use std::time::Duration;
+
+use floodwall_model::Instant;
+use floodwall_wire::edge::{Drops, Orphan};
+use floodwall_wire::rules::Dismissal;
+
+use crate::flood::Flood;
+use crate::pending::is_crowded_out;
+use crate::verdict::judge;
+use crate::warrant::Warrant;
+use crate::{Context, Decider, is_fresh};
+
+/// An orphan is dismissed only after every edge has had its turn to report. Another edge may have the flood's drops.
+const HEARING: Duration = Duration::from_millis(1500);
+/// A hearing is forgotten once no edge has presented its target for this long.
+const ADJOURNED: Duration = Duration::from_secs(3);
+
+/// When a target's orphans were first and last presented.
+#[derive(Debug)]
+pub(crate) struct Hearing {
+    began: Instant,
+    last: Instant,
+}
+
+impl Hearing {
+    pub(crate) fn is_open(&self, now: Instant) -> bool {
+        now - self.last < ADJOURNED
+    }
+}
+
+impl Decider {
+    /// Adopts the floods behind an edge's orphans where it can, and returns the orphans that the edge should remove.
+    /// `drops` are from the same report.
+    pub(crate) fn handle_orphans(
+        &mut self,
+        orphans: &[Orphan],
+        drops: Option<&Drops>,
+        context: Context<'_>,
+    ) -> Vec<Dismissal> {
+        let ledger = context.ledger;
+        let mut dismissals = Vec::new();
+        // A controller that knows less than the edge cannot tell what is allowed.
+        for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
+            let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
+            let warrants = orphan.warrants.iter().filter_map(|it| Warrant::open(it, ledger.seal_key()?));
+            let mut flooded = vec![orphan.target];
+            for warrant in warrants.filter(|it| it.target == orphan.target) {
+                flooded.push(warrant.evidence.target);
+                self.adopt(warrant, orphan.has_dropped, is_blind, context);
+            }
+            let is_coming = (ledger.answering(orphan.target))
+                .is_some_and(|rule| rule.version > orphan.version)
+                || flooded.into_iter().any(|target| self.pending.will_block(target, context));
+            let now = context.instant;
+            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
+            hearing.last = now;
+            if !is_coming && now - hearing.began >= HEARING {
+                dismissals.push(Dismissal { target: orphan.target, serial: orphan.serial });
+            }
+        }
+        dismissals
+    }
+
+    /// An old proof alone starts no rule. If the filter has dropped something, or a controller still stands behind it, it
+    /// is good for as long as its rule would have stood. Past that, the edges must be dropping more than the limit, or be
+    /// unable to tell.
+    fn adopt(&mut self, warrant: Warrant, has_dropped: bool, is_blind: bool, context: Context<'_>) {
+        if warrant.is_overtaken(context) {
+            return;
+        }
+        let (ledger, target, limit) = (context.ledger, warrant.evidence.target, warrant.evidence.limit.limit);
+        let is_widening = ledger.rule(warrant.target).is_some();
+        let is_vouched_for = is_fresh(warrant.sealed_at, context.now);
+        let mut flood = Flood::adopted(warrant, context);
+        if !has_dropped && !is_vouched_for {
+            flood.disown(context.instant);
+        }
+        if !flood.is_alive(context)
+            && (is_blind
+                || is_widening
+                || limit.load(self.edges.dropped_ahead(target, context.instant)) > 1.0)
+        {
+            flood.seen_at = context.instant;
+        }
+        if judge(&flood, context).blocks() && !is_crowded_out(&flood, context) {
+            let matched = ledger.answering(target).map(|rule| rule.matched());
+            self.pending.handle_flood(flood, matched.unwrap_or_default(), context);
+        }
+    }
+}
